@@ -1,0 +1,1 @@
+//! Device API: SQLite storage and network driver.

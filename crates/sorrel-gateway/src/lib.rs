@@ -1,0 +1,1 @@
+//! Gateway: device connections, admission and forwarding.

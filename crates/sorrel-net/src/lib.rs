@@ -1,0 +1,1 @@
+//! TLS, framed links and metrics endpoints shared by the processes.

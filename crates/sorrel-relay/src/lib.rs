@@ -1,0 +1,1 @@
+//! Relay node: coordinator, replica and cluster map.

@@ -1,0 +1,1 @@
+//! Load generator, history checker and deterministic simulator.

@@ -1,0 +1,1 @@
+//! One relay node's durable cell set.

@@ -1,0 +1,1 @@
+//! The device protocol as a sans-IO state machine.

@@ -1,0 +1,192 @@
+//! Sealed channels: encryption between a device and any relay node, through a gateway.
+//!
+//! A channel is one HPKE encapsulation, used for one mailbox. Every request carries the
+//! [`ChannelHeader`], so a node needs no state to open it and caches the [`Channel`] only to save
+//! the public-key operation.
+
+use std::fmt;
+
+use bytes::Bytes;
+use hpke::aead::ExportOnlyAead;
+use hpke::kdf::HkdfSha256;
+use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
+use rand::{CryptoRng, RngExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES};
+use crate::codec::{self, DecodeError};
+use crate::relay_key::{Kem, RelayPrivateKey, RelayPublicKey};
+
+const HPKE_INFO: &[u8] = b"sorrel1 channel";
+
+/// Identifies a channel. While the channel lasts it is a pseudonym, so it is never stored or logged.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChannelHeader {
+    /// The generation of the relay key that the channel is encapsulated to.
+    pub key_epoch: u32,
+    /// The HPKE encapsulated key.
+    pub encapsulated_key: [u8; 32],
+}
+
+/// An encrypted payload.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// Random. The nonce of a request also binds the messages that answer or follow it.
+    pub nonce: Nonce,
+    /// The ciphertext and its tag.
+    pub ciphertext: Bytes,
+}
+
+/// The role of a sealed payload, authenticated as associated data.
+///
+/// A gateway therefore cannot reflect a payload, answer one request with another's response, or
+/// drop or reorder pushes without detection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub enum Context {
+    /// A [`WriteRequest`](crate::mailbox::WriteRequest).
+    Write,
+    /// The [`WriteResponse`](crate::mailbox::WriteResponse) to a write request.
+    Response {
+        /// The nonce of the request.
+        request_nonce: Nonce,
+    },
+    /// A [`SubscribeRequest`](crate::mailbox::SubscribeRequest).
+    Subscribe,
+    /// A [`Push`](crate::mailbox::Push) on a subscription.
+    Push {
+        /// The nonce of the subscribe request.
+        request_nonce: Nonce,
+        /// Counts the pushes of the subscription from 0.
+        push_index: u64,
+    },
+    /// An [`Ack`](crate::mailbox::Ack) on a subscription.
+    Ack {
+        /// The nonce of the subscribe request.
+        request_nonce: Nonce,
+    },
+}
+
+/// Why a channel or a sealed payload could not be opened. Safe to log; retrying does not help.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ChannelError {
+    /// The X25519 public key is a low-order point.
+    #[error("invalid HPKE key")]
+    InvalidKey,
+
+    /// The payload was modified, or sealed for another channel or context.
+    #[error(transparent)]
+    Authentication(#[from] AuthenticationError),
+
+    /// The plaintext is not a value of the expected type.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// The key of one channel, on either end.
+pub struct Channel {
+    header: ChannelHeader,
+    key: AeadKey,
+}
+
+impl Channel {
+    /// Creates a channel on a device. Costs two X25519 operations.
+    pub fn initiate(
+        relay_key: &RelayPublicKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, ChannelError> {
+        let public_key = Deserializable::from_bytes(&relay_key.bytes)?;
+        let (encapsulated_key, context) = hpke::setup_sender_with_rng::<
+            ExportOnlyAead,
+            HkdfSha256,
+            Kem,
+        >(&OpModeS::Base, &public_key, HPKE_INFO, rng)?;
+        let header = ChannelHeader {
+            key_epoch: relay_key.key_epoch,
+            encapsulated_key: encapsulated_key.to_bytes().into(),
+        };
+        Self::from_exporter(header, |secret| context.export(&[], secret))
+    }
+
+    /// Opens a channel on a relay node, with the key of `header.key_epoch`. Costs one X25519
+    /// operation.
+    pub fn accept(
+        header: ChannelHeader,
+        relay_key: &RelayPrivateKey,
+    ) -> Result<Self, ChannelError> {
+        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, Kem>(
+            &OpModeR::Base,
+            &relay_key.private_key,
+            &Deserializable::from_bytes(&header.encapsulated_key)?,
+            HPKE_INFO,
+        )?;
+        Self::from_exporter(header, |secret| context.export(&[], secret))
+    }
+
+    /// Returns the header that accompanies each request.
+    pub fn get_header(&self) -> ChannelHeader {
+        self.header
+    }
+
+    /// Encodes and encrypts `payload`.
+    pub fn seal<T: Serialize>(
+        &self,
+        context: Context,
+        payload: &T,
+        rng: &mut impl CryptoRng,
+    ) -> Sealed {
+        let nonce: [u8; NONCE_BYTES] = rng.random();
+        let mut buffer = Vec::with_capacity(codec::get_encoded_size(payload) + TAG_BYTES);
+        codec::encode_into(payload, &mut buffer);
+        buffer.extend([0; TAG_BYTES]);
+        self.key.seal(nonce, &codec::encode(&context), &mut buffer);
+        Sealed {
+            nonce,
+            ciphertext: buffer.into(),
+        }
+    }
+
+    /// Decrypts and decodes `sealed`.
+    pub fn open<T: DeserializeOwned>(
+        &self,
+        context: Context,
+        sealed: Sealed,
+    ) -> Result<T, ChannelError> {
+        let mut buffer = Vec::from(sealed.ciphertext);
+        let plaintext = self
+            .key
+            .open(sealed.nonce, &codec::encode(&context), &mut buffer)?;
+        Ok(codec::decode(plaintext)?)
+    }
+
+    fn from_exporter(
+        header: ChannelHeader,
+        export: impl FnOnce(&mut [u8]) -> Result<(), hpke::HpkeError>,
+    ) -> Result<Self, ChannelError> {
+        let mut secret = Zeroizing::new([0; 32]);
+        export(secret.as_mut())?;
+        Ok(Self {
+            header,
+            key: AeadKey::new(&secret),
+        })
+    }
+}
+
+impl From<hpke::HpkeError> for ChannelError {
+    fn from(_: hpke::HpkeError) -> Self {
+        Self::InvalidKey
+    }
+}
+
+impl fmt::Debug for ChannelHeader {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ChannelHeader(..)")
+    }
+}
+
+impl fmt::Debug for Sealed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Sealed(..)")
+    }
+}

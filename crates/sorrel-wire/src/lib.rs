@@ -1,0 +1,21 @@
+//! Cells, identifiers, frames and sealed channels: everything that crosses a process boundary
+//! between a device, a gateway and a relay node.
+//!
+//! This crate has no type for a sender or a group, so the server crates that depend on it have
+//! none either. `docs/protocol.md` specifies the formats.
+
+pub mod aead;
+pub mod cell;
+pub mod channel;
+pub mod codec;
+pub mod frame;
+pub mod keys;
+pub mod mailbox;
+pub mod relay_key;
+pub mod signature;
+
+pub use cell::{CELL_BYTES, Cell, CellBody};
+pub use keys::{CellId, MailboxId, ReadKey, ReleaseKey, WriteKey};
+
+/// Version of every format in this crate. Connections negotiate it before the first frame.
+pub const PROTOCOL_VERSION: u8 = 1;
