@@ -1,1 +1,17 @@
-//! One relay node's durable cell set.
+//! One relay node's durable set of cells and tombstones. `docs/storage.md` describes the formats.
+
+mod digest;
+mod error;
+mod memory;
+mod shard;
+mod store;
+mod update;
+
+pub use digest::{Digest, DigestKey, Summary};
+pub use error::StoreError;
+pub use memory::MemoryStore;
+pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};
+pub use store::{
+    CellKey, CellPage, EntryState, LogPosition, Notifier, ScrubReport, Store, StoreConfig, Usage,
+};
+pub use update::{Applied, Update};

@@ -1,0 +1,62 @@
+//! Order-independent digests of sets of live cells.
+
+use std::iter::Sum;
+use std::ops::{AddAssign, SubAssign};
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use sorrel_wire::{CellId, MailboxId, define_opaque_bytes};
+
+define_opaque_bytes! {
+    /// Keys the digests. All nodes of a cluster share it, and no device knows it, so a writer
+    /// cannot choose cell IDs whose hashes cancel. It cannot change once a store is created.
+    #[derive(Copy)]
+    pub struct DigestKey(16);
+}
+
+/// The wrapping sum of the keyed hashes of a set of cells. The empty set has digest 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// The size and digest of a set of live cells. Summaries of disjoint sets add.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Summary {
+    /// Number of live cells.
+    pub cell_count: u64,
+    /// Digest of their keys.
+    pub digest: Digest,
+}
+
+impl DigestKey {
+    /// Returns the summary of the set that holds only this cell.
+    pub fn summarize_cell(&self, mailbox_id: &MailboxId, cell_id: &CellId) -> Summary {
+        let hash =
+            SipHasher13::new_with_key(&self.0).hash([mailbox_id.0, cell_id.0].as_flattened());
+        Summary {
+            cell_count: 1,
+            digest: Digest(hash),
+        }
+    }
+}
+
+impl AddAssign for Summary {
+    fn add_assign(&mut self, other: Self) {
+        self.cell_count += other.cell_count;
+        self.digest.0 = self.digest.0.wrapping_add(other.digest.0);
+    }
+}
+
+impl SubAssign for Summary {
+    fn sub_assign(&mut self, other: Self) {
+        self.cell_count -= other.cell_count;
+        self.digest.0 = self.digest.0.wrapping_sub(other.digest.0);
+    }
+}
+
+impl Sum for Summary {
+    fn sum<I: Iterator<Item = Self>>(summaries: I) -> Self {
+        let mut total = Self::default();
+        summaries.for_each(|summary| total += summary);
+        total
+    }
+}

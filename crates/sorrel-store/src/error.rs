@@ -1,0 +1,63 @@
+//! Store errors. None names a mailbox or a cell, so all may be logged.
+
+use std::io;
+
+use crate::ShardId;
+
+/// Why a store operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The update would grow its mailbox past the caller's limit. Nothing was applied.
+    #[error("cell_count={cell_count} would exceed max_cell_count={max_cell_count}")]
+    LimitExceeded {
+        /// Live cells that the mailbox would hold after the update.
+        cell_count: u64,
+        /// The limit of the update.
+        max_cell_count: u64,
+    },
+
+    /// The update appends more cells than one batch may hold. Nothing was applied.
+    #[error("append_count={append_count} exceeds max_append_count={max_append_count}")]
+    BatchTooLarge {
+        /// Number of cells in the update.
+        append_count: usize,
+        /// [`sorrel_wire::mailbox::MAX_BATCH_CELLS`].
+        max_append_count: usize,
+    },
+
+    /// The disk is behind and the write buffers are full. Nothing was applied; retry later.
+    #[error("write buffers are full")]
+    Busy,
+
+    /// The disk has no space for more cells. Nothing was applied; reads and removals continue.
+    #[error("disk is full")]
+    DiskFull,
+
+    /// The index of a shard failed its checksum, so the set of its cells is unknown. Delete the
+    /// shard and copy it from other replicas.
+    #[error("index of shard={} is corrupt", shard.0)]
+    CorruptShard {
+        /// The damaged shard.
+        shard: ShardId,
+    },
+
+    /// Durable data other than one shard is damaged. Empty the directory and rejoin.
+    #[error("store is corrupt: {detail}")]
+    Corrupt {
+        /// The structure that failed its check.
+        detail: String,
+    },
+
+    /// The directory belongs to another format version, credential or configuration. Its data may
+    /// be intact, so it must not be erased automatically.
+    #[error("store is incompatible: {detail}")]
+    Incompatible {
+        /// The parameter that differs.
+        detail: String,
+    },
+
+    /// A read, write or fsync failed. The node must stop: after a failed fsync the state of the
+    /// page cache is unknown.
+    #[error("storage I/O failed: {0}")]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,430 @@
+//! A deterministic in-memory store: the reference model, and the simulator's fast disk.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::ops::Bound;
+use std::time::Duration;
+
+use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
+
+use crate::update::UpdatePlan;
+use crate::{
+    Applied, CellKey, CellPage, EntryState, LogPosition, MailboxRange, ScrubReport, ShardId, Store,
+    StoreConfig, StoreError, Summary, Update, Usage,
+};
+
+/// A [`Store`] without I/O, threads or randomness.
+///
+/// A requested sync completes in the next [`Store::poll_durable_position`], or, after
+/// [`Self::set_manual_sync`], in [`Self::complete_sync`]. A clone is a disk snapshot.
+#[derive(Debug, Clone)]
+pub struct MemoryStore {
+    config: StoreConfig,
+    current: State,
+    durable: State,
+    unsynced: VecDeque<Mutation>,
+    requested_position: LogPosition,
+    is_sync_manual: bool,
+    has_sync_failed: bool,
+    capacity_bytes: u64,
+    scrub_cursor: Option<CellKey>,
+}
+
+#[derive(Debug, Clone, Default)]
+struct State {
+    position: LogPosition,
+    mailboxes: BTreeMap<MailboxId, Mailbox>,
+    /// Per shard, the current and the previous generation.
+    tombstones: BTreeMap<ShardId, [BTreeSet<CellKey>; 2]>,
+    metadata: BTreeMap<Vec<u8>, Vec<u8>>,
+    cell_count: u64,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Mailbox {
+    summary: Summary,
+    /// `None` is a body that fails its checksum.
+    cells: BTreeMap<CellId, Option<CellBody>>,
+}
+
+#[derive(Debug, Clone)]
+enum Mutation {
+    Update {
+        mailbox_id: MailboxId,
+        cells: Vec<Cell>,
+        tombstones: Vec<CellId>,
+    },
+    RotateTombstones(ShardId),
+    DeleteShard(ShardId),
+    SetMetadata(Vec<u8>, Option<Vec<u8>>),
+}
+
+impl MemoryStore {
+    /// Creates an empty store of unlimited capacity.
+    pub fn new(config: StoreConfig) -> Self {
+        Self {
+            config,
+            current: State::default(),
+            durable: State::default(),
+            unsynced: VecDeque::new(),
+            requested_position: LogPosition(0),
+            is_sync_manual: false,
+            has_sync_failed: false,
+            capacity_bytes: u64::MAX,
+            scrub_cursor: None,
+        }
+    }
+
+    /// Selects whether syncs wait for [`Self::complete_sync`].
+    pub fn set_manual_sync(&mut self, is_sync_manual: bool) {
+        self.is_sync_manual = is_sync_manual;
+    }
+
+    /// Returns whether a requested sync has not completed.
+    pub fn is_sync_pending(&self) -> bool {
+        self.durable.position < self.requested_position
+    }
+
+    /// Makes durable every mutation before the last [`Store::request_sync`].
+    pub fn complete_sync(&mut self) {
+        if !self.has_sync_failed {
+            self.persist_mutations((self.requested_position.0 - self.durable.position.0) as usize);
+        }
+    }
+
+    /// Makes [`Store::poll_durable_position`] fail until the next [`Self::crash`].
+    pub fn fail_sync(&mut self) {
+        self.has_sync_failed = true;
+    }
+
+    /// Simulates a power loss and restart that keeps only the first `surviving_count` unsynced
+    /// mutations.
+    pub fn crash(&mut self, surviving_count: usize) {
+        self.persist_mutations(surviving_count);
+        self.unsynced.clear();
+        self.current = self.durable.clone();
+        self.requested_position = self.durable.position;
+        self.has_sync_failed = false;
+        self.scrub_cursor = None;
+    }
+
+    /// Makes the body of a live cell fail its checksum. Returns whether the cell is live.
+    pub fn corrupt_cell(&mut self, key: &CellKey) -> bool {
+        let corrupt_body = |state: &mut State| {
+            let mailbox = state.mailboxes.get_mut(&key.mailbox_id)?;
+            mailbox.cells.get_mut(&key.cell_id).map(|body| *body = None)
+        };
+        corrupt_body(&mut self.durable);
+        corrupt_body(&mut self.current).is_some()
+    }
+
+    /// Sets the disk size. Growth beyond it fails with [`StoreError::DiskFull`].
+    pub fn set_capacity(&mut self, capacity_bytes: u64) {
+        self.capacity_bytes = capacity_bytes;
+    }
+
+    fn persist_mutations(&mut self, mutation_count: usize) {
+        for mutation in self
+            .unsynced
+            .drain(..mutation_count.min(self.unsynced.len()))
+        {
+            self.durable.apply_mutation(&self.config, &mutation);
+        }
+    }
+
+    fn append_mutation(&mut self, mutation: Mutation) -> LogPosition {
+        self.current.apply_mutation(&self.config, &mutation);
+        self.unsynced.push_back(mutation);
+        self.current.position
+    }
+
+    fn find_body(&self, mailbox_id: &MailboxId, cell_id: &CellId) -> Option<&Option<CellBody>> {
+        self.current.mailboxes.get(mailbox_id)?.cells.get(cell_id)
+    }
+}
+
+impl State {
+    fn apply_mutation(&mut self, config: &StoreConfig, mutation: &Mutation) {
+        self.position.0 += 1;
+        match mutation {
+            Mutation::Update {
+                mailbox_id,
+                cells,
+                tombstones,
+            } => {
+                self.update_mailbox(config, *mailbox_id, cells, tombstones);
+            }
+            Mutation::RotateTombstones(shard) => {
+                let [current, previous] = self.tombstones.entry(*shard).or_default();
+                *previous = std::mem::take(current);
+            }
+            Mutation::DeleteShard(shard) => {
+                let range = config.layout.get_range(*shard);
+                for (_, mailbox) in self
+                    .mailboxes
+                    .extract_if(range.first..=range.last, |_, _| true)
+                {
+                    self.cell_count -= mailbox.summary.cell_count;
+                }
+                self.tombstones.remove(shard);
+            }
+            Mutation::SetMetadata(key, Some(value)) => {
+                self.metadata.insert(key.clone(), value.clone());
+            }
+            Mutation::SetMetadata(key, None) => {
+                self.metadata.remove(key);
+            }
+        }
+    }
+
+    fn update_mailbox(
+        &mut self,
+        config: &StoreConfig,
+        mailbox_id: MailboxId,
+        cells: &[Cell],
+        tombstones: &[CellId],
+    ) {
+        let mailbox = self.mailboxes.entry(mailbox_id).or_default();
+        for cell in cells {
+            if mailbox
+                .cells
+                .insert(cell.id, Some(cell.body.clone()))
+                .is_none()
+            {
+                mailbox.summary += config.digest_key.summarize_cell(&mailbox_id, &cell.id);
+                self.cell_count += 1;
+            }
+        }
+        for &cell_id in tombstones {
+            if mailbox.cells.remove(&cell_id).is_some() {
+                mailbox.summary -= config.digest_key.summarize_cell(&mailbox_id, &cell_id);
+                self.cell_count -= 1;
+            }
+            let shard = config.layout.get_shard(&mailbox_id);
+            self.tombstones.entry(shard).or_default()[0].insert(CellKey {
+                mailbox_id,
+                cell_id,
+            });
+        }
+        if mailbox.cells.is_empty() {
+            self.mailboxes.remove(&mailbox_id);
+        }
+    }
+
+    fn iterate_mailboxes(
+        &self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+    ) -> impl Iterator<Item = (MailboxId, Summary)> {
+        let start = match after {
+            Some(after) if after >= range.first => Bound::Excluded(after),
+            _ => Bound::Included(range.first),
+        };
+        self.mailboxes
+            .range((start, Bound::Unbounded))
+            .take_while(move |(mailbox_id, _)| **mailbox_id <= range.last)
+            .map(|(mailbox_id, mailbox)| (*mailbox_id, mailbox.summary))
+    }
+}
+
+impl Store for MemoryStore {
+    fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
+        let mailbox_id = update.mailbox_id;
+        let cell_count = self.summarize_mailbox(&mailbox_id).cell_count;
+        let mut plan = UpdatePlan::default();
+        plan.compute(&update, cell_count, |cell_id| {
+            self.get_state(&mailbox_id, cell_id)
+        })?;
+        let growth = plan.cell_count.saturating_sub(cell_count);
+        if growth > 0
+            && (self.current.cell_count + growth) * CELL_BYTES as u64 > self.capacity_bytes
+        {
+            return Err(StoreError::DiskFull);
+        }
+        if !plan.is_empty() {
+            self.append_mutation(Mutation::Update {
+                mailbox_id,
+                cells: plan.select_inserted(update.append).cloned().collect(),
+                tombstones: plan.tombstones.iter().map(|entry| entry.0).collect(),
+            });
+        }
+        Ok(plan.to_applied(self.current.position))
+    }
+
+    fn replace_cell(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell: &Cell,
+    ) -> Result<LogPosition, StoreError> {
+        if self.find_body(mailbox_id, &cell.id).is_some() {
+            self.append_mutation(Mutation::Update {
+                mailbox_id: *mailbox_id,
+                cells: vec![cell.clone()],
+                tombstones: Vec::new(),
+            });
+        }
+        Ok(self.current.position)
+    }
+
+    fn rotate_tombstones(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
+        Ok(self.append_mutation(Mutation::RotateTombstones(shard)))
+    }
+
+    fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
+        Ok(self.append_mutation(Mutation::DeleteShard(shard)))
+    }
+
+    fn set_metadata(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<LogPosition, StoreError> {
+        Ok(self.append_mutation(Mutation::SetMetadata(
+            key.to_vec(),
+            value.map(<[u8]>::to_vec),
+        )))
+    }
+
+    fn get_metadata(&self, key: &[u8]) -> Option<&[u8]> {
+        self.current.metadata.get(key).map(Vec::as_slice)
+    }
+
+    fn list_metadata(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
+        crate::store::select_by_prefix(&self.current.metadata, prefix)
+    }
+
+    fn get_applied_position(&self) -> LogPosition {
+        self.current.position
+    }
+
+    fn request_sync(&mut self) {
+        self.requested_position = self.current.position;
+    }
+
+    fn poll_durable_position(&mut self) -> Result<LogPosition, StoreError> {
+        if self.has_sync_failed {
+            return Err(io::Error::other("injected fsync failure").into());
+        }
+        if !self.is_sync_manual {
+            self.complete_sync();
+        }
+        Ok(self.durable.position)
+    }
+
+    fn run_maintenance(&mut self, _now: Duration) -> Result<(), StoreError> {
+        self.request_sync();
+        Ok(())
+    }
+
+    fn get_state(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell_id: &CellId,
+    ) -> Result<EntryState, StoreError> {
+        if self.find_body(mailbox_id, cell_id).is_some() {
+            return Ok(EntryState::Live);
+        }
+        let key = CellKey {
+            mailbox_id: *mailbox_id,
+            cell_id: *cell_id,
+        };
+        let generations = self
+            .current
+            .tombstones
+            .get(&self.config.layout.get_shard(mailbox_id));
+        let has_tombstone = generations
+            .into_iter()
+            .flatten()
+            .any(|keys| keys.contains(&key));
+        Ok(if has_tombstone {
+            EntryState::Tombstone
+        } else {
+            EntryState::Absent
+        })
+    }
+
+    fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary {
+        let mailbox = self.current.mailboxes.get(mailbox_id);
+        mailbox.map(|mailbox| mailbox.summary).unwrap_or_default()
+    }
+
+    fn summarize_range(&self, range: MailboxRange) -> Summary {
+        self.current
+            .iterate_mailboxes(range, None)
+            .map(|(_, summary)| summary)
+            .sum()
+    }
+
+    fn list_mailboxes(
+        &self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+        limit: usize,
+    ) -> Vec<(MailboxId, Summary)> {
+        self.current
+            .iterate_mailboxes(range, after)
+            .take(limit)
+            .collect()
+    }
+
+    fn list_cell_ids(
+        &mut self,
+        mailbox_id: &MailboxId,
+        after: Option<CellId>,
+        limit: usize,
+    ) -> Result<Vec<CellId>, StoreError> {
+        let bounds = (
+            after.map_or(Bound::Unbounded, Bound::Excluded),
+            Bound::Unbounded,
+        );
+        let mailbox = self.current.mailboxes.get(mailbox_id);
+        let cells = mailbox
+            .into_iter()
+            .flat_map(|mailbox| mailbox.cells.range(bounds));
+        Ok(cells.map(|(cell_id, _)| *cell_id).take(limit).collect())
+    }
+
+    fn read_cells(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell_ids: &[CellId],
+    ) -> Result<CellPage, StoreError> {
+        let mut page = CellPage::default();
+        for &id in cell_ids {
+            match self.find_body(mailbox_id, &id) {
+                Some(Some(body)) => page.cells.push(Cell {
+                    id,
+                    body: body.clone(),
+                }),
+                Some(None) => page.corrupt_cell_ids.push(id),
+                None => {}
+            }
+        }
+        Ok(page)
+    }
+
+    fn scrub_cells(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError> {
+        let cursor = self.scrub_cursor;
+        let (report, cursor) = crate::store::scrub_by_reading(self, cursor, cell_budget)?;
+        self.scrub_cursor = cursor;
+        Ok(report)
+    }
+
+    fn get_usage(&self) -> Usage {
+        let disk_bytes = self.current.cell_count * CELL_BYTES as u64;
+        let generations = self.current.tombstones.values().flatten();
+        Usage {
+            cell_count: self.current.cell_count,
+            mailbox_count: self.current.mailboxes.len() as u64,
+            tombstone_count: generations.map(|keys| keys.len() as u64).sum(),
+            disk_bytes,
+            available_bytes: self.capacity_bytes.saturating_sub(disk_bytes),
+        }
+    }
+
+    fn write_checkpoint(&mut self) -> Result<(), StoreError> {
+        self.request_sync();
+        self.complete_sync();
+        self.poll_durable_position().map(drop)
+    }
+}

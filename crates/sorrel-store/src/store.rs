@@ -1,0 +1,262 @@
+//! The interface of a node's cell set.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::{Cell, CellId, MailboxId};
+
+use crate::{Applied, DigestKey, MailboxRange, ShardId, ShardLayout, StoreError, Summary, Update};
+
+/// One node's cells, tombstones and metadata.
+///
+/// A mutation is visible to reads at once and returns a [`LogPosition`]. It survives a crash once
+/// [`Self::poll_durable_position`] reaches that position. A crash loses a suffix of the mutations,
+/// never one in the middle. No method waits for a disk write; reads may wait for a disk read.
+///
+/// One thread owns the store and calls, in a loop: mutations and reads; [`Self::request_sync`] if
+/// someone waits for a position; [`Self::poll_durable_position`] whenever the [`Notifier`] has
+/// fired; and [`Self::run_maintenance`] about every 100 ms.
+pub trait Store: Send {
+    /// Applies `update` atomically.
+    fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError>;
+
+    /// Overwrites the body of a live cell that failed its checksum. Does nothing to any other
+    /// state.
+    fn replace_cell(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell: &Cell,
+    ) -> Result<LogPosition, StoreError>;
+
+    /// Starts a new tombstone generation in `shard` and expires the one before the current one, so
+    /// a tombstone lasts until the second call after it was written.
+    fn rotate_tombstones(&mut self, shard: ShardId) -> Result<LogPosition, StoreError>;
+
+    /// Deletes every cell and tombstone of `shard`. Works on a corrupt shard too.
+    fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError>;
+
+    /// Sets a metadata value, or deletes it with `None`. All metadata stays in memory and is
+    /// rewritten at each checkpoint, so keep the total below a few MiB.
+    fn set_metadata(&mut self, key: &[u8], value: Option<&[u8]>)
+    -> Result<LogPosition, StoreError>;
+
+    /// Returns a metadata value.
+    fn get_metadata(&self, key: &[u8]) -> Option<&[u8]>;
+
+    /// Returns the metadata whose keys start with `prefix`, in key order.
+    fn list_metadata(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])>;
+
+    /// Returns the position of the latest mutation. An answer based on a read is durable once this
+    /// position is.
+    fn get_applied_position(&self) -> LogPosition;
+
+    /// Starts making every mutation so far durable. Requests that arrive during an fsync share the
+    /// next one. Without a request, [`Self::run_maintenance`] syncs eventually.
+    fn request_sync(&mut self);
+
+    /// Returns the highest durable position. It never decreases, also across restarts, unless the
+    /// disk was rolled back. An error is fatal.
+    fn poll_durable_position(&mut self) -> Result<LogPosition, StoreError>;
+
+    /// Advances background work. `now` is monotonic time from any origin. An error is fatal.
+    fn run_maintenance(&mut self, now: Duration) -> Result<(), StoreError>;
+
+    /// Returns the state of one cell.
+    fn get_state(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell_id: &CellId,
+    ) -> Result<EntryState, StoreError>;
+
+    /// Returns the summary of one mailbox, from memory.
+    fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary;
+
+    /// Returns the summary of all mailboxes in `range`, from memory.
+    fn summarize_range(&self, range: MailboxRange) -> Summary;
+
+    /// Returns the first `limit` mailboxes in `range` that have live cells and an ID above `after`,
+    /// in ID order, from memory.
+    fn list_mailboxes(
+        &self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+        limit: usize,
+    ) -> Vec<(MailboxId, Summary)>;
+
+    /// Returns the first `limit` live cell IDs above `after`, in ID order. Fewer than `limit` means
+    /// that the scan is complete.
+    fn list_cell_ids(
+        &mut self,
+        mailbox_id: &MailboxId,
+        after: Option<CellId>,
+        limit: usize,
+    ) -> Result<Vec<CellId>, StoreError>;
+
+    /// Reads the live cells among `cell_ids`, in request order, and verifies their checksums.
+    fn read_cells(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell_ids: &[CellId],
+    ) -> Result<CellPage, StoreError>;
+
+    /// Verifies about `cell_budget` stored cells, continuing where the last call stopped.
+    fn scrub_cells(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError>;
+
+    /// Returns aggregate sizes.
+    fn get_usage(&self) -> Usage;
+
+    /// Makes every mutation durable and empties the write-ahead log. Blocks on the disk, so it is
+    /// for shutdown.
+    fn write_checkpoint(&mut self) -> Result<(), StoreError>;
+
+    /// Returns the first `limit` live cells in `range` above `after`, in key order. Fewer than
+    /// `limit` means that the scan is complete.
+    fn list_cell_keys(
+        &mut self,
+        range: MailboxRange,
+        after: Option<CellKey>,
+        limit: usize,
+    ) -> Result<Vec<CellKey>, StoreError> {
+        let resumed = after.filter(|key| range.contains(&key.mailbox_id));
+        let later_mailboxes = self.list_mailboxes(range, after.map(|key| key.mailbox_id), limit);
+        let scans = resumed
+            .map(|key| (key.mailbox_id, Some(key.cell_id)))
+            .into_iter()
+            .chain(
+                later_mailboxes
+                    .into_iter()
+                    .map(|(mailbox_id, _)| (mailbox_id, None)),
+            );
+        let mut keys = Vec::new();
+        for (mailbox_id, after_cell) in scans {
+            if keys.len() == limit {
+                break;
+            }
+            let cell_ids = self.list_cell_ids(&mailbox_id, after_cell, limit - keys.len())?;
+            keys.extend(cell_ids.into_iter().map(|cell_id| CellKey {
+                mailbox_id,
+                cell_id,
+            }));
+        }
+        Ok(keys)
+    }
+}
+
+/// Parameters that are fixed when a store is created.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreConfig {
+    /// The cluster's shards.
+    pub layout: ShardLayout,
+    /// The cluster's digest key.
+    pub digest_key: DigestKey,
+}
+
+/// Called from a background thread when [`Store::poll_durable_position`] has a new result.
+pub type Notifier = Arc<dyn Fn() + Send + Sync>;
+
+/// The number of mutations that a store has applied since it was created.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition(pub u64);
+
+/// The key of a cell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CellKey {
+    /// The mailbox.
+    pub mailbox_id: MailboxId,
+    /// The cell within it.
+    pub cell_id: CellId,
+}
+
+/// What one replica knows about a cell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryState {
+    /// Stored.
+    Live,
+    /// Removed, and the tombstone has not expired.
+    Tombstone,
+    /// Neither.
+    Absent,
+}
+
+/// The result of [`Store::read_cells`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct CellPage {
+    /// The intact cells.
+    pub cells: Vec<Cell>,
+    /// Live cells whose body failed its checksum. Fetch them from another replica and call
+    /// [`Store::replace_cell`].
+    pub corrupt_cell_ids: Vec<CellId>,
+}
+
+/// The result of [`Store::scrub_cells`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ScrubReport {
+    /// Number of cells verified by this call.
+    pub checked_count: u64,
+    /// Live cells whose body failed its checksum.
+    pub corrupt_cells: Vec<CellKey>,
+    /// This call finished a pass over the store; the next one starts another.
+    pub is_pass_complete: bool,
+}
+
+/// Aggregate sizes of a store.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Live cells.
+    pub cell_count: u64,
+    /// Mailboxes with live cells.
+    pub mailbox_count: u64,
+    /// Tombstones that have not expired.
+    pub tombstone_count: u64,
+    /// Bytes in the store's files.
+    pub disk_bytes: u64,
+    /// Bytes that the file system can still allocate, less the reserve for the log and merges.
+    pub available_bytes: u64,
+}
+
+/// Implements [`Store::list_metadata`].
+pub(crate) fn select_by_prefix<'a>(
+    metadata: &'a BTreeMap<Vec<u8>, Vec<u8>>,
+    prefix: &[u8],
+) -> Vec<(&'a [u8], &'a [u8])> {
+    metadata
+        .range(prefix.to_vec()..)
+        .take_while(|(key, _)| key.starts_with(prefix))
+        .map(|(key, value)| (key.as_slice(), value.as_slice()))
+        .collect()
+}
+
+/// Implements [`Store::scrub_cells`] by reading the live cells above `cursor`. Returns the next
+/// cursor too.
+pub(crate) fn scrub_by_reading(
+    store: &mut impl Store,
+    cursor: Option<CellKey>,
+    cell_budget: usize,
+) -> Result<(ScrubReport, Option<CellKey>), StoreError> {
+    let keys = store.list_cell_keys(MailboxRange::ALL, cursor, cell_budget)?;
+    let mut report = ScrubReport {
+        checked_count: keys.len() as u64,
+        corrupt_cells: Vec::new(),
+        is_pass_complete: keys.len() < cell_budget,
+    };
+    for mailbox_keys in keys.chunk_by(|left, right| left.mailbox_id == right.mailbox_id) {
+        let mailbox_id = mailbox_keys[0].mailbox_id;
+        let cell_ids: Vec<_> = mailbox_keys.iter().map(|key| key.cell_id).collect();
+        let corrupt_ids = store.read_cells(&mailbox_id, &cell_ids)?.corrupt_cell_ids;
+        let corrupt_keys = corrupt_ids.into_iter().map(|cell_id| CellKey {
+            mailbox_id,
+            cell_id,
+        });
+        report.corrupt_cells.extend(corrupt_keys);
+    }
+    let next_cursor = keys
+        .last()
+        .copied()
+        .or(cursor)
+        .filter(|_| !report.is_pass_complete);
+    Ok((report, next_cursor))
+}
