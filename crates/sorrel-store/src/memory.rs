@@ -54,6 +54,7 @@ enum Mutation {
         cells: Vec<Cell>,
         tombstones: Vec<CellId>,
     },
+    Discard(CellKey),
     RotateTombstones(ShardId),
     DeleteShard(ShardId),
     SetMetadata(Vec<u8>, Option<Vec<u8>>),
@@ -154,6 +155,7 @@ impl State {
             } => {
                 self.update_mailbox(config, *mailbox_id, cells, tombstones);
             }
+            Mutation::Discard(key) => self.remove_cell(config, key),
             Mutation::RotateTombstones(shard) => {
                 let [current, previous] = self.tombstones.entry(*shard).or_default();
                 *previous = std::mem::take(current);
@@ -184,30 +186,35 @@ impl State {
         cells: &[Cell],
         tombstones: &[CellId],
     ) {
-        let mailbox = self.mailboxes.entry(mailbox_id).or_default();
         for cell in cells {
-            if mailbox
-                .cells
-                .insert(cell.id, Some(cell.body.clone()))
-                .is_none()
-            {
-                mailbox.summary += config.digest_key.summarize_cell(&mailbox_id, &cell.id);
-                self.cell_count += 1;
-            }
+            let mailbox = self.mailboxes.entry(mailbox_id).or_default();
+            mailbox.cells.insert(cell.id, Some(cell.body.clone()));
+            mailbox.summary += config.digest_key.summarize_cell(&mailbox_id, &cell.id);
+            self.cell_count += 1;
         }
         for &cell_id in tombstones {
-            if mailbox.cells.remove(&cell_id).is_some() {
-                mailbox.summary -= config.digest_key.summarize_cell(&mailbox_id, &cell_id);
-                self.cell_count -= 1;
-            }
-            let shard = config.layout.get_shard(&mailbox_id);
-            self.tombstones.entry(shard).or_default()[0].insert(CellKey {
+            let key = CellKey {
                 mailbox_id,
                 cell_id,
-            });
+            };
+            self.remove_cell(config, &key);
+            let shard = config.layout.get_shard(&mailbox_id);
+            self.tombstones.entry(shard).or_default()[0].insert(key);
+        }
+    }
+
+    fn remove_cell(&mut self, config: &StoreConfig, key: &CellKey) {
+        let Some(mailbox) = self.mailboxes.get_mut(&key.mailbox_id) else {
+            return;
+        };
+        if mailbox.cells.remove(&key.cell_id).is_some() {
+            mailbox.summary -= config
+                .digest_key
+                .summarize_cell(&key.mailbox_id, &key.cell_id);
+            self.cell_count -= 1;
         }
         if mailbox.cells.is_empty() {
-            self.mailboxes.remove(&mailbox_id);
+            self.mailboxes.remove(&key.mailbox_id);
         }
     }
 
@@ -251,17 +258,9 @@ impl Store for MemoryStore {
         Ok(plan.to_applied(self.current.position))
     }
 
-    fn replace_cell(
-        &mut self,
-        mailbox_id: &MailboxId,
-        cell: &Cell,
-    ) -> Result<LogPosition, StoreError> {
-        if self.find_body(mailbox_id, &cell.id).is_some() {
-            self.append_mutation(Mutation::Update {
-                mailbox_id: *mailbox_id,
-                cells: vec![cell.clone()],
-                tombstones: Vec::new(),
-            });
+    fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError> {
+        if self.find_body(&key.mailbox_id, &key.cell_id).is_some() {
+            self.append_mutation(Mutation::Discard(*key));
         }
         Ok(self.current.position)
     }

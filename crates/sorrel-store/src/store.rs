@@ -22,13 +22,9 @@ pub trait Store: Send {
     /// Applies `update` atomically.
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError>;
 
-    /// Overwrites the body of a live cell that failed its checksum. Does nothing to any other
-    /// state.
-    fn replace_cell(
-        &mut self,
-        mailbox_id: &MailboxId,
-        cell: &Cell,
-    ) -> Result<LogPosition, StoreError>;
+    /// Makes a live cell absent, without a tombstone, so that an append or anti-entropy can store
+    /// it again. For a cell whose body failed its checksum. Does nothing in any other state.
+    fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError>;
 
     /// Starts a new tombstone generation in `shard` and expires the one before the current one, so
     /// a tombstone lasts until the second call after it was written.
@@ -187,8 +183,8 @@ pub enum EntryState {
 pub struct CellPage {
     /// The intact cells.
     pub cells: Vec<Cell>,
-    /// Live cells whose body failed its checksum. Fetch them from another replica and call
-    /// [`Store::replace_cell`].
+    /// Live cells whose body failed its checksum. They stay live until
+    /// [`Store::discard_cell`].
     pub corrupt_cell_ids: Vec<CellId>,
 }
 
