@@ -1,13 +1,18 @@
 //! One relay node's durable set of cells and tombstones. `docs/storage.md` describes the formats.
 
+mod baseline;
 mod digest;
+mod directory;
 mod error;
 mod memory;
 mod shard;
 mod store;
+mod summary_index;
 mod update;
 
+pub use baseline::FjallStore;
 pub use digest::{Digest, DigestKey, Summary};
+pub use directory::erase_directory;
 pub use error::StoreError;
 pub use memory::MemoryStore;
 pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};
