@@ -1,1 +1,4 @@
 //! Load generator, history checker and deterministic simulator.
+
+pub mod history;
+pub mod workload;

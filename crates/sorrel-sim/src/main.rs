@@ -1,0 +1,47 @@
+//! The `sorrel-sim` command line.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use clap::{Parser, Subcommand};
+use sorrel_sim::workload::{Population, Workload};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Load generator, storage audit and deterministic simulator for the Sorrel relay.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Validate a workload file and print the size of its population.
+    Check {
+        /// The workload file.
+        workload: PathBuf,
+    },
+}
+
+fn main() -> ExitCode {
+    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Check { workload } => {
+            let population = Population::generate(&Workload::load(&workload)?);
+            println!(
+                "{} devices in {} groups",
+                population.devices.len(),
+                population.groups.len()
+            );
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
