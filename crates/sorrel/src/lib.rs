@@ -1,1 +1,3 @@
-//! The sorrel command line.
+//! The `sorrel` command line, as a library so that other executables can embed its commands.
+
+pub mod cli;

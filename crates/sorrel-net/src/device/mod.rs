@@ -1,0 +1,36 @@
+//! Connections between a device and a gateway: WebSocket over TLS 1.3.
+//!
+//! The upgrade request is `GET /v1` with `Authorization: Bearer ACCESS_TOKEN`. A gateway that
+//! admits no connection answers the TLS ClientHello with a plaintext HTTP 503 and `Retry-After`
+//! instead, which costs it no public-key operation.
+
+mod acceptor;
+mod connector;
+mod socket;
+
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
+use data_encoding::BASE64;
+use sorrel_wire::PROTOCOL_VERSION;
+
+pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
+pub use connector::{ConnectError, ConnectOptions, GatewayConnector};
+pub use socket::{CloseReason, MessageSocket, SocketError};
+
+fn get_upgrade_path() -> String {
+    format!("/v{PROTOCOL_VERSION}")
+}
+
+/// Returns `Sec-WebSocket-Accept` for a `Sec-WebSocket-Key` (RFC 6455, section 4.2.2).
+fn compute_accept_key(key: &str) -> String {
+    let input = format!("{key}258EAFA5-E914-47DA-95CA-C5AB0DC85B11");
+    BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, input.as_bytes()).as_ref())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn computes_accept_key_of_rfc_example() {
+        let accept_key = super::compute_accept_key("dGhlIHNhbXBsZSBub25jZQ==");
+        assert_eq!(accept_key, "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=");
+    }
+}

@@ -1,0 +1,50 @@
+//! The parts of HTTP/1.1 that the WebSocket upgrade and the metrics endpoint share.
+
+use std::io;
+
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+pub(crate) const MAX_HEADER_COUNT: usize = 32;
+const MAX_HEAD_BYTES: u64 = 8 << 10;
+
+/// Reads the start line and headers of a request or response, and no byte beyond them.
+pub(crate) async fn read_head(stream: impl AsyncBufRead + Unpin) -> io::Result<Vec<u8>> {
+    let mut stream = stream.take(MAX_HEAD_BYTES);
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        if stream.read_until(b'\n', &mut head).await? == 0 {
+            return Err(io::Error::new(
+                io::ErrorKind::UnexpectedEof,
+                format!("HTTP head is truncated or exceeds max_bytes={MAX_HEAD_BYTES}"),
+            ));
+        }
+    }
+    Ok(head)
+}
+
+/// Returns the value of the first header called `name`.
+pub(crate) fn find_header<'head>(
+    headers: &[httparse::Header<'head>],
+    name: &str,
+) -> Option<&'head str> {
+    let header = headers
+        .iter()
+        .find(|header| header.name.eq_ignore_ascii_case(name))?;
+    std::str::from_utf8(header.value).ok()
+}
+
+/// Writes a response and closes the stream. Each line of `headers` ends with CRLF.
+pub(crate) async fn write_response(
+    mut stream: impl AsyncWrite + Unpin,
+    status: &str,
+    headers: &str,
+    body: &str,
+) -> io::Result<()> {
+    let body_bytes = body.len();
+    let response = format!(
+        "HTTP/1.1 {status}\r\n{headers}Content-Length: {body_bytes}\r\n\
+         Connection: close\r\n\r\n{body}"
+    );
+    stream.write_all(response.as_bytes()).await?;
+    stream.shutdown().await
+}

@@ -1,0 +1,221 @@
+//! Links between servers: length-prefixed messages over mutually authenticated TLS.
+//!
+//! A message is a 32-bit little-endian length and a concatenation of frames, which
+//! [`decode_frames`](sorrel_wire::frame::decode_frames) separates. The peer's [`Role`] decides
+//! which frame type it may send. ALPN carries the protocol version.
+
+mod sender;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use sorrel_wire::PROTOCOL_VERSION;
+use sorrel_wire::frame::NodeId;
+use tokio::io::{AsyncReadExt, BufReader, ReadHalf};
+use tokio::net::{TcpStream, ToSocketAddrs};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+pub use sender::{LinkSender, SendError};
+
+use crate::credentials::{Credentials, CredentialsError, Role};
+use crate::tls;
+
+/// Largest message, and so the largest frame, on a link.
+pub const MAX_LINK_MESSAGE_BYTES: usize = 16 << 20;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const PREFIX_BYTES: usize = size_of::<u32>();
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// The TLS library reads 4 KiB at a time, so a buffer below it saves system calls.
+type LinkStream = TlsStream<BufReader<TcpStream>>;
+
+/// Why a link could not be opened, or ended. Safe to log. Reconnecting may help.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    /// A socket or TLS error, including an untrusted certificate.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+
+    /// The TCP and TLS handshakes took too long.
+    #[error("link handshake exceeded timeout={HANDSHAKE_TIMEOUT:?}")]
+    HandshakeTimeout,
+
+    /// The peer negotiated no protocol version.
+    #[error("the peer does not support protocol_version={PROTOCOL_VERSION}")]
+    UnsupportedVersion,
+
+    /// The peer's certificate states no role.
+    #[error("the peer's certificate states no role")]
+    MissingRole,
+
+    /// The peer announced an oversize message.
+    #[error("message_bytes={message_bytes} exceeds max_bytes={MAX_LINK_MESSAGE_BYTES}")]
+    MessageTooLarge {
+        /// The announced length.
+        message_bytes: usize,
+    },
+
+    /// The peer closed the link, or [`LinkSender::close`] was called.
+    #[error("the link is closed")]
+    Closed,
+}
+
+/// Opens links to relay nodes. Cloning shares the TLS configuration.
+#[derive(Clone)]
+pub struct LinkConnector(TlsConnector);
+
+/// Accepts links on a relay node. Cloning shares the TLS configuration.
+#[derive(Clone)]
+pub struct LinkAcceptor(TlsAcceptor);
+
+/// An authenticated connection to another server.
+pub struct Link {
+    stream: LinkStream,
+    peer_role: Role,
+}
+
+/// The receiving half of a link. Dropping it closes the link at once.
+pub struct LinkReader {
+    stream: ReadHalf<LinkStream>,
+    buffer: BytesMut,
+    queue: Arc<sender::Queue>,
+}
+
+impl LinkConnector {
+    /// Creates a connector that presents `credentials` and trusts their CA.
+    pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
+        let mut config =
+            tls::build_client_config(credentials.get_trust_anchor(), Some(credentials))?;
+        config.alpn_protocols = vec![get_alpn_protocol()];
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Connects to `address`, and fails unless the certificate there states `node_id`.
+    pub async fn connect(
+        &self,
+        address: impl ToSocketAddrs,
+        node_id: NodeId,
+    ) -> Result<Link, LinkError> {
+        Link::from_handshake(async {
+            let stream = prepare_stream(TcpStream::connect(address).await?)?;
+            let server_name = Role::Node(node_id).to_server_name();
+            Ok(self.0.connect(server_name, stream).await?.into())
+        })
+        .await
+    }
+}
+
+impl LinkAcceptor {
+    /// Creates an acceptor that presents `credentials` and requires a certificate from their CA.
+    pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
+        let mut config = tls::build_mutual_server_config(credentials)?;
+        config.alpn_protocols = vec![get_alpn_protocol()];
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Runs the handshake. The caller must authorize frames by [`Link::get_peer_role`].
+    pub async fn accept(&self, stream: TcpStream) -> Result<Link, LinkError> {
+        Link::from_handshake(async { Ok(self.0.accept(prepare_stream(stream)?).await?.into()) })
+            .await
+    }
+}
+
+impl Link {
+    /// Returns the role that the peer's certificate states.
+    pub fn get_peer_role(&self) -> Role {
+        self.peer_role
+    }
+
+    /// Spawns the task that writes to the link, with a send queue of `capacity_bytes`.
+    pub fn split(self, capacity_bytes: usize) -> (LinkReader, LinkSender) {
+        let (read_half, write_half) = tokio::io::split(self.stream);
+        let (sender, queue) = sender::spawn_writer(write_half, capacity_bytes);
+        let reader = LinkReader {
+            stream: read_half,
+            buffer: BytesMut::new(),
+            queue,
+        };
+        (reader, sender)
+    }
+
+    async fn from_handshake(
+        handshake: impl Future<Output = io::Result<LinkStream>>,
+    ) -> Result<Self, LinkError> {
+        let stream = timeout(HANDSHAKE_TIMEOUT, handshake)
+            .await
+            .map_err(|_| LinkError::HandshakeTimeout)??;
+        let session = stream.get_ref().1;
+        if session.alpn_protocol().is_none() {
+            return Err(LinkError::UnsupportedVersion);
+        }
+        let peer_role = session
+            .peer_certificates()
+            .and_then(|chain| Role::from_certificate(chain.first()?))
+            .ok_or(LinkError::MissingRole)?;
+        Ok(Self { stream, peer_role })
+    }
+}
+
+impl LinkReader {
+    /// Returns the next message. Cancel safe. After an error the link is unusable.
+    ///
+    /// The message shares the read buffer: copy a part that outlives the request.
+    pub async fn read_message(&mut self) -> Result<Bytes, LinkError> {
+        loop {
+            if let Some(message) = self.take_buffered_message()? {
+                return Ok(message);
+            }
+            self.buffer.reserve(READ_BUFFER_BYTES / 4);
+            let result = tokio::select! {
+                biased;
+                () = self.queue.wait_for_close() => return Err(LinkError::Closed),
+                result = self.stream.read_buf(&mut self.buffer) => result,
+            };
+            match result {
+                Ok(0) => return Err(LinkError::Closed),
+                Ok(_) => {}
+                // Messages are length-prefixed, so a missing TLS close_notify hides no truncation.
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                    return Err(LinkError::Closed);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    fn take_buffered_message(&mut self) -> Result<Option<Bytes>, LinkError> {
+        let Some(prefix) = self.buffer.first_chunk() else {
+            return Ok(None);
+        };
+        let message_bytes = u32::from_le_bytes(*prefix) as usize;
+        if message_bytes > MAX_LINK_MESSAGE_BYTES {
+            return Err(LinkError::MessageTooLarge { message_bytes });
+        }
+        let missing_bytes = (PREFIX_BYTES + message_bytes).saturating_sub(self.buffer.len());
+        if missing_bytes > 0 {
+            self.buffer.reserve(missing_bytes);
+            return Ok(None);
+        }
+        self.buffer.advance(PREFIX_BYTES);
+        Ok(Some(self.buffer.split_to(message_bytes).freeze()))
+    }
+}
+
+impl Drop for LinkReader {
+    fn drop(&mut self) {
+        self.queue.close();
+    }
+}
+
+fn prepare_stream(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    stream.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+}
+
+fn get_alpn_protocol() -> Vec<u8> {
+    format!("sorrel-link/{PROTOCOL_VERSION}").into_bytes()
+}

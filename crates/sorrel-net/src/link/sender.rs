@@ -1,0 +1,177 @@
+//! The send queue of a link and the task that drains it.
+//!
+//! Frames are encoded straight into one shared buffer. The writer task takes the whole buffer at
+//! once, so every frame queued during a write shares the next TLS records and system call.
+
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use serde::Serialize;
+use sorrel_wire::codec;
+use tokio::io::{AsyncWriteExt, WriteHalf};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use super::{LinkStream, MAX_LINK_MESSAGE_BYTES, PREFIX_BYTES};
+
+/// A message that has reached this length takes no further frame, so that the peer can start on it.
+const TARGET_MESSAGE_BYTES: usize = 64 << 10;
+
+/// Capacity that a buffer keeps after a burst.
+const RETAINED_BUFFER_BYTES: usize = 256 << 10;
+
+/// The sending half of a link. Clones share one queue.
+///
+/// The queue takes frames while it holds less than its capacity, besides the batch being written.
+#[derive(Clone)]
+pub struct LinkSender(Arc<Queue>);
+
+/// Why a frame was not queued.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// The queue is at its capacity because the peer reads too slowly.
+    #[error("the link's send queue is full")]
+    Full,
+
+    /// The link has ended.
+    #[error("the link is closed")]
+    Closed,
+
+    /// The frame can never be sent.
+    #[error("frame_bytes={frame_bytes} exceeds max_bytes={MAX_LINK_MESSAGE_BYTES}")]
+    TooLarge {
+        /// The length of the encoded frame.
+        frame_bytes: usize,
+    },
+}
+
+pub(super) struct Queue {
+    batch: Mutex<Batch>,
+    capacity_bytes: usize,
+    not_empty: Notify,
+    not_full: Notify,
+    closed: CancellationToken,
+}
+
+/// Complete length-prefixed messages.
+#[derive(Default)]
+struct Batch {
+    bytes: Vec<u8>,
+    last_message_offset: usize,
+}
+
+impl LinkSender {
+    /// Queues `frame` without waiting.
+    pub fn try_send_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
+        let frame_bytes = codec::get_encoded_size(frame);
+        if frame_bytes > MAX_LINK_MESSAGE_BYTES {
+            return Err(SendError::TooLarge { frame_bytes });
+        }
+        if self.is_closed() {
+            return Err(SendError::Closed);
+        }
+        let mut batch = self.0.lock_batch();
+        let was_empty = batch.bytes.is_empty();
+        if !was_empty && batch.bytes.len() >= self.0.capacity_bytes {
+            return Err(SendError::Full);
+        }
+        batch.push_frame(frame, frame_bytes);
+        drop(batch);
+        if was_empty {
+            self.0.not_empty.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Queues `frame`, waiting while the queue is full. Cancel safe.
+    pub async fn send_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
+        loop {
+            let not_full = pin!(self.0.not_full.notified());
+            match self.try_send_frame(frame) {
+                Err(SendError::Full) => not_full.await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the number of bytes that the writer task has not taken yet.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.0.lock_batch().bytes.len()
+    }
+
+    /// Ends the link at once and discards queued frames. The reader then returns an error.
+    pub fn close(&self) {
+        self.0.close();
+    }
+
+    /// Returns whether the link was closed, a write failed or the reader was dropped.
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_cancelled()
+    }
+}
+
+pub(super) fn spawn_writer(
+    stream: WriteHalf<LinkStream>,
+    capacity_bytes: usize,
+) -> (LinkSender, Arc<Queue>) {
+    let queue = Arc::new(Queue {
+        batch: Mutex::default(),
+        capacity_bytes,
+        not_empty: Notify::new(),
+        not_full: Notify::new(),
+        closed: CancellationToken::new(),
+    });
+    let writer_queue = Arc::clone(&queue);
+    tokio::spawn(async move {
+        let writer = writer_queue.write_batches(stream);
+        // The reader reports the end of the link, so the write error adds nothing.
+        writer_queue.closed.run_until_cancelled(writer).await;
+        writer_queue.close();
+    });
+    (LinkSender(Arc::clone(&queue)), queue)
+}
+
+impl Queue {
+    pub(super) fn close(&self) {
+        self.closed.cancel();
+        self.not_full.notify_waiters();
+    }
+
+    pub(super) async fn wait_for_close(&self) {
+        self.closed.cancelled().await;
+    }
+
+    async fn write_batches(&self, mut stream: WriteHalf<LinkStream>) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        loop {
+            self.not_empty.notified().await;
+            // Lets the other runnable tasks add their frames to this batch.
+            tokio::task::yield_now().await;
+            std::mem::swap(&mut self.lock_batch().bytes, &mut bytes);
+            self.not_full.notify_waiters();
+            stream.write_all(&bytes).await?;
+            stream.flush().await?;
+            bytes.clear();
+            bytes.shrink_to(RETAINED_BUFFER_BYTES);
+        }
+    }
+
+    fn lock_batch(&self) -> MutexGuard<'_, Batch> {
+        self.batch.lock().expect("encoding a frame does not panic")
+    }
+}
+
+impl Batch {
+    fn push_frame<T: Serialize>(&mut self, frame: &T, frame_bytes: usize) {
+        let offset = self.bytes.len();
+        if offset == 0 || offset - self.last_message_offset + frame_bytes > TARGET_MESSAGE_BYTES {
+            self.last_message_offset = offset;
+            self.bytes.extend([0; PREFIX_BYTES]);
+        }
+        self.bytes.reserve(frame_bytes);
+        codec::encode_into(frame, &mut self.bytes);
+        let (prefix, message) = self.bytes[self.last_message_offset..].split_at_mut(PREFIX_BYTES);
+        prefix.copy_from_slice(&(message.len() as u32).to_le_bytes());
+    }
+}

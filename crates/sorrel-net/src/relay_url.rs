@@ -1,0 +1,199 @@
+//! Everything a device needs to reach a relay, as one word that needs no shell quoting:
+//!
+//! `sorrel1://HOST:PORT,HOST:PORT/TRUST_ANCHOR/VERIFYING_KEY/ACCESS_TOKEN`
+//!
+//! The last three parts are unpadded base64url. An IPv6 address is written without brackets.
+
+use std::fmt;
+use std::str::FromStr;
+
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sorrel_wire::signature::VerifyingKey;
+
+use crate::credentials::TrustAnchor;
+
+const SCHEME: &str = "sorrel1://";
+
+/// The gateways of a relay, what to trust there, and the access token. `Debug` omits the token.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RelayUrl {
+    /// At least one.
+    pub gateways: Vec<GatewayAddress>,
+    /// Authenticates the gateways.
+    pub trust_anchor: TrustAnchor,
+    /// Verifies the [`SignedRelayKey`](sorrel_wire::relay_key::SignedRelayKey).
+    pub verifying_key: VerifyingKey,
+    /// Admits the device.
+    pub access_token: AccessToken,
+}
+
+/// A host name or IP address, and a port.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GatewayAddress {
+    /// Without brackets, also for IPv6.
+    pub host: String,
+    /// The TCP port.
+    pub port: u16,
+}
+
+/// A secret that all devices of a deployment share, so it identifies none of them.
+///
+/// Comparison takes constant time, and `Debug` is redacted.
+#[derive(Clone, Eq)]
+pub struct AccessToken([u8; 16]);
+
+/// A malformed [`RelayUrl`] or part of one. It never contains the input.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum UrlError {
+    /// The scheme or the number of parts is wrong.
+    #[error("expected {SCHEME}HOST:PORT/TRUST_ANCHOR/VERIFYING_KEY/ACCESS_TOKEN")]
+    Structure,
+
+    /// A gateway address is malformed.
+    #[error("expected a gateway address of the form HOST:PORT")]
+    Address,
+
+    /// A key or token is malformed.
+    #[error("{name} is not the base64url encoding of {expected_bytes} bytes")]
+    Encoding {
+        /// The part of the URL.
+        name: &'static str,
+        /// Its decoded length.
+        expected_bytes: usize,
+    },
+}
+
+impl AccessToken {
+    /// Generates a random token.
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl FromStr for RelayUrl {
+    type Err = UrlError;
+
+    /// Ignores white space, so a URL that was pasted with line breaks parses.
+    fn from_str(text: &str) -> Result<Self, UrlError> {
+        let text: String = text.split_whitespace().collect();
+        let (_, remainder) = text
+            .split_at_checked(SCHEME.len())
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
+            .ok_or(UrlError::Structure)?;
+        let parts: Vec<_> = remainder.split('/').collect();
+        let [gateways, trust_anchor, verifying_key, access_token] = parts[..] else {
+            return Err(UrlError::Structure);
+        };
+        Ok(Self {
+            gateways: gateways
+                .split(',')
+                .map(str::parse)
+                .collect::<Result<_, _>>()?,
+            trust_anchor: TrustAnchor(decode_part("TRUST_ANCHOR", trust_anchor)?),
+            verifying_key: VerifyingKey(decode_part("VERIFYING_KEY", verifying_key)?),
+            access_token: access_token.parse()?,
+        })
+    }
+}
+
+impl fmt::Display for RelayUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let gateways: Vec<_> = self.gateways.iter().map(ToString::to_string).collect();
+        write!(
+            formatter,
+            "{SCHEME}{}/{}/{}/{}",
+            gateways.join(","),
+            BASE64URL_NOPAD.encode_display(&self.trust_anchor.0),
+            BASE64URL_NOPAD.encode_display(&self.verifying_key.0),
+            self.access_token,
+        )
+    }
+}
+
+impl FromStr for GatewayAddress {
+    type Err = UrlError;
+
+    fn from_str(text: &str) -> Result<Self, UrlError> {
+        let (host, port) = text.rsplit_once(':').ok_or(UrlError::Address)?;
+        let host = host.trim_matches(['[', ']']);
+        let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:".contains(&byte);
+        if host.is_empty() || !host.bytes().all(is_host_byte) {
+            return Err(UrlError::Address);
+        }
+        Ok(Self {
+            host: host.to_owned(),
+            port: port.parse().map_err(|_| UrlError::Address)?,
+        })
+    }
+}
+
+impl From<std::net::SocketAddr> for GatewayAddress {
+    fn from(address: std::net::SocketAddr) -> Self {
+        Self {
+            host: address.ip().to_string(),
+            port: address.port(),
+        }
+    }
+}
+
+impl fmt::Display for GatewayAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+impl FromStr for AccessToken {
+    type Err = UrlError;
+
+    fn from_str(text: &str) -> Result<Self, UrlError> {
+        decode_part("ACCESS_TOKEN", text).map(Self)
+    }
+}
+
+impl PartialEq for AccessToken {
+    fn eq(&self, other: &Self) -> bool {
+        aws_lc_rs::constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
+    }
+}
+
+impl fmt::Display for AccessToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        BASE64URL_NOPAD.encode_write(&self.0, formatter)
+    }
+}
+
+impl fmt::Debug for AccessToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AccessToken(..)")
+    }
+}
+
+macro_rules! serialize_as_string {
+    ($($name:ident),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    )*};
+}
+
+serialize_as_string!(RelayUrl, AccessToken);
+
+pub(crate) fn decode_part<const LENGTH: usize>(
+    name: &'static str,
+    text: &str,
+) -> Result<[u8; LENGTH], UrlError> {
+    let bytes = BASE64URL_NOPAD.decode(text.as_bytes()).unwrap_or_default();
+    bytes.try_into().map_err(|_| UrlError::Encoding {
+        name,
+        expected_bytes: LENGTH,
+    })
+}

@@ -1,0 +1,20 @@
+//! The `sorrel` executable.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match sorrel::cli::Arguments::try_parse()
+        .map_or_else(|error| error.exit(), |arguments| arguments.command.run())
+    {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
