@@ -1,0 +1,136 @@
+//! The TOML configuration of a node.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use sorrel_store::ShardLayout;
+use sorrel_wire::frame::NodeId;
+
+const DEFAULT_SHARD_COUNT: u32 = 64;
+
+/// The configuration of one node process.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Must match the certificate in `credentials_file`.
+    pub node_id: NodeId,
+    /// Accepts links from gateways, nodes and operators.
+    pub listen_address: SocketAddr,
+    /// Serves `/metrics` and `/health`.
+    pub metrics_address: SocketAddr,
+    /// Holds the store and nothing else. Created if it is missing.
+    pub data_directory: PathBuf,
+    /// The node's TLS credentials.
+    pub credentials_file: PathBuf,
+    /// The node's [`NodeSecrets`](crate::NodeSecrets). Keep it outside `data_directory`.
+    pub secrets_file: PathBuf,
+    /// Most that one mailbox holds, at 1 KiB per cell.
+    #[serde(default = "get_default_mailbox_quota")]
+    pub mailbox_quota: ByteSize,
+    /// Most that this node holds, at 1 KiB per cell. Free disk space limits it in any case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<ByteSize>,
+    /// Bytes per second that anti-entropy may fetch, and that shard transfers may fetch.
+    #[serde(default = "get_default_repair_rate")]
+    pub repair_rate: ByteSize,
+    /// Bytes per second that the background scrub verifies.
+    #[serde(default = "get_default_scrub_rate")]
+    pub scrub_rate: ByteSize,
+    /// Least lifetime of a tombstone, in seconds.
+    #[serde(default = "get_default_tombstone_retention_s")]
+    pub tombstone_retention_s: u32,
+    /// Threads for replication, TLS and sealed channels. The default is one per CPU, up to 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker_threads: Option<NonZeroUsize>,
+    /// Identical on every node of the cluster.
+    pub cluster: ClusterConfig,
+}
+
+/// The cluster as it was created. It determines the first version of the cluster map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// Replicas per shard: 3 or 5, or 1 for development.
+    pub replication_factor: usize,
+    /// A power of two. It cannot change later, so allow several shards per future node.
+    pub shard_count: ShardLayout,
+    /// The founding nodes. A node that is added later is not listed.
+    pub nodes: Vec<MemberConfig>,
+}
+
+/// A node as the others see it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberConfig {
+    /// Unique, and never reused.
+    pub node_id: NodeId,
+    /// `HOST:PORT` at which others reach its `listen_address`.
+    pub address: String,
+    /// Its failure domain. The replicas of a shard are spread over as many zones as possible.
+    #[serde(default)]
+    pub zone: String,
+}
+
+impl NodeConfig {
+    /// Returns a configuration with default limits whose files are `data`, `credentials.pem` and
+    /// `secrets.toml` in `node_directory`.
+    pub fn new(
+        node_id: NodeId,
+        listen_address: SocketAddr,
+        metrics_address: SocketAddr,
+        node_directory: &std::path::Path,
+        cluster: ClusterConfig,
+    ) -> Self {
+        Self {
+            node_id,
+            listen_address,
+            metrics_address,
+            data_directory: node_directory.join("data"),
+            credentials_file: node_directory.join("credentials.pem"),
+            secrets_file: node_directory.join("secrets.toml"),
+            mailbox_quota: get_default_mailbox_quota(),
+            capacity: None,
+            repair_rate: get_default_repair_rate(),
+            scrub_rate: get_default_scrub_rate(),
+            tombstone_retention_s: get_default_tombstone_retention_s(),
+            worker_threads: None,
+            cluster,
+        }
+    }
+}
+
+impl ClusterConfig {
+    /// Returns a cluster of `nodes` with 3 replicas per shard, or 1 if there are fewer than 3
+    /// nodes, and at least 64 shards and 4 per node.
+    pub fn new(nodes: Vec<MemberConfig>) -> Self {
+        let shard_count = (nodes.len() as u32 * 4)
+            .next_power_of_two()
+            .clamp(DEFAULT_SHARD_COUNT, 1 << 16);
+        Self {
+            replication_factor: if nodes.len() < 3 { 1 } else { 3 },
+            shard_count: shard_count
+                .try_into()
+                .expect("shard_count is a power of two within the limit"),
+            nodes,
+        }
+    }
+}
+
+fn get_default_mailbox_quota() -> ByteSize {
+    ByteSize::mib(64)
+}
+
+fn get_default_repair_rate() -> ByteSize {
+    ByteSize::mib(32)
+}
+
+fn get_default_scrub_rate() -> ByteSize {
+    ByteSize::kib(640)
+}
+
+fn get_default_tombstone_retention_s() -> u32 {
+    600
+}
