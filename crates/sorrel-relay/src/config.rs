@@ -15,7 +15,7 @@ const DEFAULT_SHARD_COUNT: u32 = 64;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
-    /// Must match the certificate in `credentials_file`.
+    /// Must match the certificate in `credentials_directory`.
     pub node_id: NodeId,
     /// Accepts links from gateways, nodes and operators.
     pub listen_address: SocketAddr,
@@ -23,10 +23,8 @@ pub struct NodeConfig {
     pub metrics_address: SocketAddr,
     /// Holds the store and nothing else. Created if it is missing.
     pub data_directory: PathBuf,
-    /// The node's TLS credentials.
-    pub credentials_file: PathBuf,
-    /// The node's [`NodeSecrets`](crate::NodeSecrets). Keep it outside `data_directory`.
-    pub secrets_file: PathBuf,
+    /// Holds the node's TLS credentials and secrets. Keep it outside `data_directory`.
+    pub credentials_directory: PathBuf,
     /// Most that one mailbox holds, at 1 KiB per cell.
     #[serde(default = "get_default_mailbox_quota")]
     pub mailbox_quota: ByteSize,
@@ -75,8 +73,8 @@ pub struct MemberConfig {
 }
 
 impl NodeConfig {
-    /// Returns a configuration with default limits whose files are `data`, `credentials.pem` and
-    /// `secrets.toml` in `node_directory`.
+    /// Returns a configuration with default limits whose directories are `data` and
+    /// `credentials` in `node_directory`.
     pub fn new(
         node_id: NodeId,
         listen_address: SocketAddr,
@@ -89,8 +87,7 @@ impl NodeConfig {
             listen_address,
             metrics_address,
             data_directory: node_directory.join("data"),
-            credentials_file: node_directory.join("credentials.pem"),
-            secrets_file: node_directory.join("secrets.toml"),
+            credentials_directory: node_directory.join("credentials"),
             mailbox_quota: get_default_mailbox_quota(),
             capacity: None,
             repair_rate: get_default_repair_rate(),
