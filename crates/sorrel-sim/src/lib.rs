@@ -1,4 +1,6 @@
 //! Load generator, history checker and deterministic simulator.
 
+pub mod ground_truth;
 pub mod history;
+pub mod report;
 pub mod workload;

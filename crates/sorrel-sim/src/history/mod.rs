@@ -14,10 +14,12 @@ use std::{
     hash::{DefaultHasher, Hasher},
 };
 
+use serde::{Deserialize, Serialize};
+
 pub use violations::{Verdict, ViolationKind, Violations};
 
 /// The identity of a payload. It detects accidental corruption, not forgery.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayloadDigest(u64);
 
 impl PayloadDigest {
@@ -30,7 +32,8 @@ impl PayloadDigest {
 }
 
 /// One fact seen by an app. `D` identifies a device; `seq` counts a sender's blobs from 1.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum Observation<D> {
     /// `device` is a member and is owed every later blob. Earlier blobs are owed if

@@ -1,11 +1,13 @@
-//! Workload files (`docs/workloads.md`) and the seeded population that they describe.
+//! Workload files (`docs/workloads.md`) and the seeded population and schedule that they describe.
 
 mod blob;
 mod event;
+mod partition;
 mod population;
+mod schedule;
 mod validation;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Context;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -13,7 +15,9 @@ use serde::Deserialize;
 
 pub use blob::{BlobSizes, generate_payload};
 pub use event::{Event, EventKind, Selector};
+pub use partition::Partition;
 pub use population::{DeviceProfile, Group, Population};
+pub use schedule::{Action, DeviceAction, DeviceAddress, NodeAction, Schedule};
 pub use validation::InvalidValue;
 
 /// One run. `docs/workloads.md` defines every key.
@@ -71,12 +75,9 @@ pub struct Phase {
 impl Workload {
     /// Reads and validates a workload file. Errors name the file, the key and the cause.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let load = |path: PathBuf| -> anyhow::Result<Self> {
-            let workload: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
-            workload.validate()?;
-            Ok(workload)
-        };
-        load(path.to_owned()).with_context(|| format!("invalid workload {}", path.display()))
+        let workload: Self = sorrel_net::config::load_toml(path)?;
+        workload.validate().with_context(|| format!("{path:?}"))?;
+        Ok(workload)
     }
 
     /// Returns the total length of the phases in seconds.

@@ -8,7 +8,7 @@ use rand::{
     seq::SliceRandom,
 };
 
-use super::{SeededRng, Workload, derive_rng, validation::MAX_GROUP_SIZE};
+use super::{DeviceAddress, SeededRng, Workload, derive_rng, validation::MAX_GROUP_SIZE};
 
 /// A pure function of the workload, so that every generator process computes the same one.
 #[derive(Debug, Clone, PartialEq)]
@@ -73,6 +73,13 @@ impl Population {
     /// Returns the profiles of the initial devices of `group`.
     pub fn get_profiles(&self, group: &Group) -> &[DeviceProfile] {
         &self.devices[group.devices.start as usize..group.devices.end as usize]
+    }
+
+    /// Returns the profile of `device`, or `None` if an event added it.
+    pub fn get_profile(&self, device: DeviceAddress) -> Option<DeviceProfile> {
+        self.get_profiles(&self.groups[device.group as usize])
+            .get(usize::from(device.member))
+            .copied()
     }
 
     fn add_group(
