@@ -1,1 +1,20 @@
-//! Gateway: device connections, admission and forwarding.
+//! The gateway: it terminates device connections and forwards sealed requests to relay nodes.
+//!
+//! It sees client addresses but no mailbox ID, has no key that opens a request, and stores
+//! nothing. One task admits connections and hands each to a worker thread. Workers share no
+//! request state: each has its own connections, node links and router. `docs/gateway.md` describes
+//! the behavior and the configuration.
+
+mod admission;
+mod config;
+mod failure_detector;
+mod listener;
+mod metrics;
+mod proxy_protocol;
+mod router;
+mod server;
+mod token_bucket;
+mod worker;
+
+pub use config::{GatewayConfig, Limits, NodeAddress, Timeouts};
+pub use server::{Gateway, GatewayError, run_gateway};

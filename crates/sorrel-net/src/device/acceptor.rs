@@ -44,24 +44,25 @@ impl DeviceAcceptor {
         Ok(Self(Arc::new(config).into()))
     }
 
-    /// Runs the TLS and WebSocket handshakes. The caller applies a timeout.
+    /// Runs the TLS and WebSocket handshakes, and returns the token that the device used. The
+    /// caller applies a timeout.
     pub async fn accept(
         &self,
         stream: TcpStream,
         access_tokens: &[AccessToken],
-    ) -> Result<MessageSocket, AcceptError> {
+    ) -> Result<(MessageSocket, AccessToken), AcceptError> {
         stream.set_nodelay(true)?;
         let mut stream = self.0.accept(stream).await?;
         let head = http::read_head(&mut stream).await?;
         match check_request(&head, access_tokens) {
-            Ok(accept_key) => {
+            Ok((accept_key, access_token)) => {
                 let response = format!(
                     "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\
                      Connection: Upgrade\r\nSec-WebSocket-Accept: {accept_key}\r\n\r\n"
                 );
                 stream.write_all(response.as_bytes()).await?;
                 stream.flush().await?;
-                Ok(MessageSocket::new(stream.into()))
+                Ok((MessageSocket::new(stream.into()), access_token))
             }
             Err(error) => {
                 let (status, headers) = match error {
@@ -88,8 +89,11 @@ pub async fn reject_connection(mut stream: TcpStream, retry_after: Duration) -> 
     Ok(())
 }
 
-/// Returns the value of `Sec-WebSocket-Accept`.
-fn check_request(head: &[u8], access_tokens: &[AccessToken]) -> Result<String, AcceptError> {
+/// Returns the value of `Sec-WebSocket-Accept` and the device's token.
+fn check_request(
+    head: &[u8],
+    access_tokens: &[AccessToken],
+) -> Result<(String, AccessToken), AcceptError> {
     let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
     let mut request = httparse::Request::new(&mut headers);
     request.parse(head).map_err(|_| AcceptError::Malformed)?;
@@ -103,9 +107,9 @@ fn check_request(head: &[u8], access_tokens: &[AccessToken]) -> Result<String, A
     if request.path != Some(&get_upgrade_path()) {
         return Err(AcceptError::UnsupportedVersion);
     }
-    find_header("Authorization")
+    let access_token = find_header("Authorization")
         .and_then(|value| value.strip_prefix("Bearer ")?.parse().ok())
         .filter(|token| access_tokens.contains(token))
         .ok_or(AcceptError::Unauthorized)?;
-    Ok(compute_accept_key(key))
+    Ok((compute_accept_key(key), access_token))
 }

@@ -1,0 +1,167 @@
+//! The gateway's configuration file.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use sorrel_net::AccessToken;
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::relay_key::SignedRelayKey;
+
+/// Everything a gateway needs. A reload applies `access_tokens`, `relay_key` and `nodes`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// For devices.
+    pub listen_address: SocketAddr,
+    /// For `/metrics` and `/health`.
+    pub metrics_address: SocketAddr,
+    /// PEM credentials of the gateway role.
+    pub credentials_file: PathBuf,
+    /// A device needs one of them. List two during a rotation.
+    pub access_tokens: Vec<AccessToken>,
+    /// Sent to every device.
+    #[serde(with = "relay_key_text")]
+    pub relay_key: SignedRelayKey,
+    /// By default the number of CPUs, up to 4. Fewer threads form larger batches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker_threads: Option<NonZeroUsize>,
+    /// Whether every connection starts with a PROXY protocol header, version 1 or 2. Off by
+    /// default, because a client that can connect directly could forge its address. Turn it on
+    /// behind a load balancer, or all clients share one per-address limit.
+    #[serde(default)]
+    pub proxy_protocol: bool,
+    /// Bounds on rates and memory.
+    #[serde(default)]
+    pub limits: Limits,
+    /// Delays and deadlines.
+    #[serde(default)]
+    pub timeouts: Timeouts,
+    /// The relay nodes.
+    pub nodes: Vec<NodeAddress>,
+}
+
+/// Where a relay node listens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddress {
+    /// Must match the node's certificate.
+    pub id: NodeId,
+    /// `HOST:PORT`.
+    pub address: String,
+}
+
+/// Bounds on rates and memory.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Open connections. The open-file limit lowers it.
+    pub connections: usize,
+    /// New connections per second and worker thread while the nodes keep up.
+    pub worker_connections_per_s: NonZeroU32,
+    /// Open connections from one IPv4 address or IPv6 /64. Loopback is exempt.
+    pub address_connections: usize,
+    /// New connections per second from one such address.
+    pub address_connections_per_s: NonZeroU32,
+    /// Frames per second from one connection. Above it, reading pauses.
+    pub connection_frames_per_s: NonZeroU32,
+    /// Bytes per second from one connection. Above it, reading pauses.
+    pub connection_bytes_per_s: ByteSize,
+    /// Unanswered writes of one connection. Above it, reading pauses.
+    pub connection_request_bytes: ByteSize,
+    /// Unsent output of one connection. Above it, the connection is closed.
+    pub connection_output_bytes: ByteSize,
+    /// Unanswered writes of one worker thread. Above it, writes fail as overloaded.
+    pub worker_request_bytes: ByteSize,
+    /// Unsent output of one worker thread. Above it, the connections with the most are closed.
+    pub worker_output_bytes: ByteSize,
+}
+
+/// Delays and deadlines, written like `"50ms"` or `"90s"`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timeouts {
+    /// Least time between two wake-ups of a worker thread, during which input accumulates.
+    #[serde(with = "humantime_serde")]
+    pub batch: Duration,
+    /// A node that leaves a ping unanswered this long gets no new writes, and its open writes are
+    /// hedged. False alarms raise it up to fourfold.
+    #[serde(with = "humantime_serde")]
+    pub suspect: Duration,
+    /// A node that leaves a ping unanswered this long, while others answer, loses its subscriptions.
+    #[serde(with = "humantime_serde")]
+    pub unresponsive: Duration,
+    /// A node that leaves a ping unanswered this long is disconnected.
+    #[serde(with = "humantime_serde")]
+    pub link: Duration,
+    /// A write that a responsive node has not answered in this time also goes to the next node.
+    #[serde(with = "humantime_serde")]
+    pub hedge: Duration,
+    /// A write that no node has answered in this time fails.
+    #[serde(with = "humantime_serde")]
+    pub write: Duration,
+    /// For the PROXY header, and for the TLS and WebSocket handshakes.
+    #[serde(with = "humantime_serde")]
+    pub handshake: Duration,
+    /// A device that sends nothing, or reads nothing of its output, for this long is disconnected.
+    #[serde(with = "humantime_serde")]
+    pub idle: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 1_000_000,
+            worker_connections_per_s: const { NonZeroU32::new(2_000).unwrap() },
+            // Carrier-grade NAT puts thousands of phones behind one address.
+            address_connections: 4_096,
+            address_connections_per_s: const { NonZeroU32::new(200).unwrap() },
+            connection_frames_per_s: const { NonZeroU32::new(20_000).unwrap() },
+            connection_bytes_per_s: ByteSize::mib(256),
+            connection_request_bytes: ByteSize::mib(4),
+            // Above the full credit of the most subscriptions that a connection may have.
+            connection_output_bytes: ByteSize::mib(20),
+            worker_request_bytes: ByteSize::mib(128),
+            worker_output_bytes: ByteSize::mib(256),
+        }
+    }
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            batch: Duration::from_millis(1),
+            suspect: Duration::from_millis(50),
+            unresponsive: Duration::from_millis(400),
+            link: Duration::from_secs(5),
+            hedge: Duration::from_millis(250),
+            write: Duration::from_secs(5),
+            handshake: Duration::from_secs(10),
+            idle: Duration::from_secs(90),
+        }
+    }
+}
+
+/// A signed relay key as the base64url form of its wire encoding.
+mod relay_key_text {
+    use data_encoding::BASE64URL_NOPAD;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use sorrel_wire::codec;
+    use sorrel_wire::relay_key::SignedRelayKey;
+
+    pub fn serialize<S: Serializer>(key: &SignedRelayKey, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_str(&BASE64URL_NOPAD.encode(&codec::encode(key)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<SignedRelayKey, D::Error> {
+        let text = String::deserialize(input)?;
+        let bytes = BASE64URL_NOPAD
+            .decode(text.as_bytes())
+            .map_err(Error::custom)?;
+        codec::decode(&bytes).map_err(Error::custom)
+    }
+}

@@ -1,0 +1,174 @@
+//! Decides from pings whether a node is paused or unreachable.
+//!
+//! A reaction is the later the more a false alarm costs: rerouting writes is cheap, ending
+//! subscriptions makes every device resubscribe.
+
+use std::time::Duration;
+
+use crate::config::Timeouts;
+
+/// How often a worker calls [`FailureDetector::advance`].
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The most time that one tick counts for. A worker that was itself stalled has not read its links,
+/// so the stall says nothing about the nodes.
+const MAX_TICK_STEP: Duration = TICK_INTERVAL.saturating_mul(2);
+
+const MAX_SUSPECT_FACTOR: u32 = 4;
+
+/// Time without a false alarm after which the suspect timeout is halved again.
+const SUSPECT_FACTOR_DECAY: Duration = Duration::from_secs(5);
+
+/// What the gateway knows about a node, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Liveness {
+    Responsive,
+    /// Silent for `timeouts.suspect`.
+    Suspect,
+    /// Silent for `timeouts.unresponsive`.
+    Unresponsive,
+    /// Silent for `timeouts.link`, or without a link.
+    Disconnected,
+}
+
+/// What depends on a link, which decides how soon a quiet one is pinged.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum LinkUsage {
+    Writes,
+    Subscriptions,
+    Unused,
+}
+
+/// The state of one link.
+#[derive(Debug)]
+pub(crate) struct FailureDetector {
+    liveness: Liveness,
+    /// Time since the last message, or since the ping if there is one.
+    silence: Duration,
+    is_ping_unanswered: bool,
+    suspect_factor: u32,
+    suspect_factor_age: Duration,
+}
+
+impl FailureDetector {
+    pub fn new() -> Self {
+        Self {
+            liveness: Liveness::Responsive,
+            silence: Duration::ZERO,
+            is_ping_unanswered: false,
+            suspect_factor: 1,
+            suspect_factor_age: Duration::ZERO,
+        }
+    }
+
+    pub fn get_liveness(&self) -> Liveness {
+        self.liveness
+    }
+
+    /// Any message counts as the answer to a ping, which may be queued behind much data.
+    pub fn record_message(&mut self) {
+        if self.liveness == Liveness::Suspect {
+            self.suspect_factor = (self.suspect_factor * 2).min(MAX_SUSPECT_FACTOR);
+            self.suspect_factor_age = Duration::ZERO;
+        }
+        self.liveness = Liveness::Responsive;
+        self.silence = Duration::ZERO;
+        self.is_ping_unanswered = false;
+    }
+
+    /// Accounts for `elapsed` time, and returns whether to send a ping now.
+    pub fn advance(&mut self, elapsed: Duration, usage: LinkUsage, timeouts: &Timeouts) -> bool {
+        let step = elapsed.min(MAX_TICK_STEP);
+        self.silence += step;
+        self.suspect_factor_age += step;
+        if self.suspect_factor_age >= SUSPECT_FACTOR_DECAY {
+            self.suspect_factor = self.suspect_factor.div_ceil(2);
+            self.suspect_factor_age = Duration::ZERO;
+        }
+        if self.is_ping_unanswered {
+            self.liveness = self.classify_silence(timeouts);
+        } else if self.silence >= usage.get_ping_delay() {
+            self.is_ping_unanswered = true;
+            self.silence = Duration::ZERO;
+            return true;
+        }
+        false
+    }
+
+    fn classify_silence(&self, timeouts: &Timeouts) -> Liveness {
+        if self.silence >= timeouts.link {
+            Liveness::Disconnected
+        } else if self.silence >= timeouts.unresponsive {
+            Liveness::Unresponsive
+        } else if self.silence >= timeouts.suspect.saturating_mul(self.suspect_factor) {
+            Liveness::Suspect
+        } else {
+            Liveness::Responsive
+        }
+    }
+}
+
+impl LinkUsage {
+    fn get_ping_delay(self) -> Duration {
+        match self {
+            // More than one tick, so that a link with steady traffic is never pinged.
+            Self::Writes => TICK_INTERVAL * 3 / 2,
+            Self::Subscriptions => Duration::from_millis(100),
+            Self::Unused => Duration::from_secs(1),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn advance(detector: &mut FailureDetector, elapsed: Duration) -> bool {
+        detector.advance(elapsed, LinkUsage::Writes, &Timeouts::default())
+    }
+
+    fn count_ticks_until(detector: &mut FailureDetector, expected: Liveness) -> u32 {
+        let mut tick_count = 0;
+        while detector.get_liveness() != expected {
+            advance(detector, TICK_INTERVAL);
+            tick_count += 1;
+        }
+        tick_count
+    }
+
+    #[test]
+    fn escalates_with_silence_and_recovers_on_a_message() {
+        let mut detector = FailureDetector::new();
+        assert_eq!(count_ticks_until(&mut detector, Liveness::Suspect), 7);
+        assert_eq!(count_ticks_until(&mut detector, Liveness::Unresponsive), 35);
+        assert_eq!(
+            count_ticks_until(&mut detector, Liveness::Disconnected),
+            460
+        );
+        detector.record_message();
+        assert_eq!(detector.get_liveness(), Liveness::Responsive);
+    }
+
+    #[test]
+    fn does_not_attribute_a_worker_stall_to_the_node() {
+        let mut detector = FailureDetector::new();
+        assert!(advance(&mut detector, Duration::from_secs(60)));
+        assert!(!advance(&mut detector, Duration::from_secs(60)));
+        assert_eq!(detector.get_liveness(), Liveness::Responsive);
+    }
+
+    #[test]
+    fn false_alarms_raise_the_suspect_timeout_until_they_stop() {
+        let mut detector = FailureDetector::new();
+        for expected_tick_count in [7, 12, 22, 22] {
+            let tick_count = count_ticks_until(&mut detector, Liveness::Suspect);
+            assert_eq!(tick_count, expected_tick_count);
+            detector.record_message();
+        }
+        for _ in 0..1_000 {
+            assert!(!advance(&mut detector, TICK_INTERVAL));
+            detector.record_message();
+        }
+        assert_eq!(count_ticks_until(&mut detector, Liveness::Suspect), 7);
+    }
+}

@@ -1,0 +1,117 @@
+//! Accepts TCP connections, applies admission control and hands the admitted ones to workers.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use sorrel_net::device::reject_connection;
+use sorrel_net::listener::accept_connection;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until, timeout};
+
+use crate::admission::{ADJUSTMENT_INTERVAL, Admission, Rejection};
+use crate::metrics::Metrics;
+use crate::proxy_protocol::read_source_address;
+use crate::worker::Admitted;
+
+/// Most connections that wait for a PROXY header, a handshake slot or the end of a rejection.
+/// Further ones stay in the listen backlog.
+const MAX_PENDING_COUNT: usize = 32_768;
+
+const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const ADDRESS_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Listener {
+    pub admission: Admission,
+    /// Dropping these tells the workers to drain.
+    pub workers: Vec<mpsc::Sender<Admitted>>,
+    pub next_worker_index: AtomicUsize,
+    /// The timeout of the PROXY header, if connections have one.
+    pub proxy_header_timeout: Option<Duration>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Listener {
+    /// Runs until it is dropped.
+    pub async fn run(self, socket: TcpListener) {
+        let listener = Arc::new(self);
+        tokio::join!(
+            listener.accept_connections(socket),
+            listener.adjust_admission_rate(),
+            listener.expire_addresses(),
+        );
+    }
+
+    async fn accept_connections(self: &Arc<Self>, socket: TcpListener) {
+        let mut tasks = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(_) = tasks.join_next() => {}
+                (stream, address) = accept_connection(&socket), if tasks.len() < MAX_PENDING_COUNT => {
+                    tasks.spawn(Arc::clone(self).admit_connection(stream, address.ip()));
+                }
+            }
+        }
+    }
+
+    async fn admit_connection(self: Arc<Self>, mut stream: TcpStream, mut address: IpAddr) {
+        if let Some(header_timeout) = self.proxy_header_timeout {
+            match timeout(header_timeout, read_source_address(&mut stream)).await {
+                Ok(Ok(source_address)) => address = source_address.unwrap_or(address),
+                _ => return self.metrics.rejected_connections.increment("proxy_header"),
+            }
+        }
+        let decision = match self.metrics.node_links.get() {
+            0 => Err(Rejection::NO_NODES),
+            _ => self.admission.admit(address, Instant::now()),
+        };
+        match decision {
+            Ok((permit, slot_at)) => {
+                if slot_at > Instant::now() {
+                    sleep_until(slot_at.into()).await;
+                }
+                let index = self.next_worker_index.fetch_add(1, Ordering::Relaxed);
+                if let Ok(stream) = stream.into_std() {
+                    // It fails only when the worker has stopped, which stops the gateway.
+                    let worker = &self.workers[index % self.workers.len()];
+                    let _ = worker.send(Admitted { stream, permit }).await;
+                }
+            }
+            Err(rejection) => {
+                self.metrics
+                    .rejected_connections
+                    .increment(rejection.reason);
+                // A device that misses the answer backs off by itself.
+                let answer = reject_connection(stream, rejection.retry_after);
+                let _ = timeout(REJECTION_TIMEOUT, answer).await;
+            }
+        }
+    }
+
+    async fn adjust_admission_rate(&self) {
+        let mut previous_counts = (0, 0);
+        loop {
+            let metrics = &self.metrics;
+            let counts = (
+                metrics.answered_requests.get(),
+                metrics.congested_requests.get(),
+            );
+            let (answered_count, congested_count) =
+                (counts.0 - previous_counts.0, counts.1 - previous_counts.1);
+            let rate_per_s = self.admission.adjust_rate(answered_count, congested_count);
+            metrics.admission_rate.set(rate_per_s as i64);
+            previous_counts = counts;
+            sleep(ADJUSTMENT_INTERVAL).await;
+        }
+    }
+
+    async fn expire_addresses(&self) {
+        loop {
+            sleep(ADDRESS_EXPIRY_INTERVAL).await;
+            self.admission.expire_addresses(Instant::now());
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The router's state for each device connection: open requests, output queue and rate limits.
+
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use slab::Slab;
+use sorrel_net::AccessToken;
+use sorrel_net::device::CloseReason;
+use sorrel_wire::codec;
+use sorrel_wire::frame::{GatewayFrame, MessageQueue, Tag};
+
+use crate::config::Limits;
+use crate::token_bucket::TokenBucket;
+
+/// Names a connection within its worker. It never leaves the process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ConnectionId(usize);
+
+/// What a connection's task does next.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Directive {
+    Read,
+    /// Write output, but read nothing until woken.
+    Pause,
+    Close(CloseReason),
+}
+
+/// A request as its device knows it.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Origin {
+    pub connection_id: ConnectionId,
+    pub device_tag: Tag,
+}
+
+/// Maps a device's tags to link tags. It has at most 128 entries, and usually one.
+#[derive(Default)]
+pub(super) struct TagMap(Vec<(Tag, Tag)>);
+
+pub(super) struct Connection {
+    pub access_token: AccessToken,
+    pub writes: TagMap,
+    pub subscriptions: TagMap,
+    /// Memory held by `writes`.
+    pub request_bytes: usize,
+    close_reason: Option<CloseReason>,
+    output: MessageQueue,
+    output_bytes: usize,
+    /// When the socket last took a message, or `output` stopped being empty.
+    output_progress_at: Instant,
+    input_at: Instant,
+    frame_bucket: TokenBucket,
+    byte_bucket: TokenBucket,
+    is_throttled: bool,
+    waker: Option<Waker>,
+}
+
+pub(super) struct ConnectionTable {
+    connections: Slab<Connection>,
+    /// Connections that wait for their rate limit. Each tick wakes them.
+    throttled_ids: Vec<ConnectionId>,
+    output_bytes: usize,
+    limits: Limits,
+    is_draining: bool,
+}
+
+impl ConnectionTable {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            connections: Slab::new(),
+            throttled_ids: Vec::new(),
+            output_bytes: 0,
+            limits,
+            is_draining: false,
+        }
+    }
+
+    pub fn insert(&mut self, access_token: AccessToken, now: Instant) -> ConnectionId {
+        let create_bucket = |rate_per_s| TokenBucket::new(rate_per_s, rate_per_s, now);
+        ConnectionId(self.connections.insert(Connection {
+            access_token,
+            writes: TagMap::default(),
+            subscriptions: TagMap::default(),
+            request_bytes: 0,
+            close_reason: None,
+            output: MessageQueue::default(),
+            output_bytes: 0,
+            output_progress_at: now,
+            input_at: now,
+            frame_bucket: create_bucket(self.limits.connection_frames_per_s.get().into()),
+            byte_bucket: create_bucket(self.limits.connection_bytes_per_s.as_u64() as f64),
+            is_throttled: false,
+            waker: None,
+        }))
+    }
+
+    /// Removes a connection that has no open request.
+    pub fn remove(&mut self, id: ConnectionId) {
+        self.output_bytes -= self.connections.remove(id.0).output_bytes;
+    }
+
+    pub fn get_mut(&mut self, id: ConnectionId) -> &mut Connection {
+        &mut self.connections[id.0]
+    }
+
+    pub fn list_ids(&self) -> Vec<ConnectionId> {
+        let entries = self.connections.iter();
+        entries.map(|(index, _)| ConnectionId(index)).collect()
+    }
+
+    pub fn get_output_bytes(&self) -> usize {
+        self.output_bytes
+    }
+
+    /// Queues `frame`. It never waits: a connection whose queue is full is closed.
+    pub fn send(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
+        let connection = &mut self.connections[id.0];
+        let frame_bytes = codec::get_encoded_size(frame);
+        let max_bytes = self.limits.connection_output_bytes.as_u64();
+        if (connection.output_bytes + frame_bytes) as u64 > max_bytes {
+            self.close(id, CloseReason::SlowReader);
+        } else if connection.close_reason.is_none() {
+            if connection.output_bytes == 0 {
+                connection.output_progress_at = now;
+            }
+            connection.output.push_frame(frame);
+            connection.output_bytes += frame_bytes;
+            self.output_bytes += frame_bytes;
+            connection.wake();
+        }
+    }
+
+    pub fn pop_message(&mut self, id: ConnectionId, now: Instant) -> Option<Bytes> {
+        let connection = &mut self.connections[id.0];
+        let message = connection.output.pop_message()?;
+        connection.output_bytes -= message.len();
+        connection.output_progress_at = now;
+        self.output_bytes -= message.len();
+        if connection.output_bytes == 0 {
+            // Frees the capacity that a backlog drain left behind.
+            connection.output = MessageQueue::default();
+        }
+        Some(message)
+    }
+
+    /// Discards the output and tells the connection's task to close.
+    pub fn close(&mut self, id: ConnectionId, reason: CloseReason) {
+        let connection = &mut self.connections[id.0];
+        connection.close_reason.get_or_insert(reason);
+        connection.output = MessageQueue::default();
+        self.output_bytes -= std::mem::take(&mut connection.output_bytes);
+        connection.wake();
+    }
+
+    /// Returns what the task does next, and wakes `waker` when that changes or output arrives.
+    pub fn poll_directive(&mut self, id: ConnectionId, waker: &Waker, now: Instant) -> Directive {
+        let connection = &mut self.connections[id.0];
+        connection.waker.get_or_insert_with(|| waker.clone());
+        if let Some(reason) = connection.close_reason {
+            Directive::Close(reason)
+        } else if self.is_draining {
+            if connection.writes.is_empty() && connection.output_bytes == 0 {
+                Directive::Close(CloseReason::Shutdown)
+            } else {
+                Directive::Pause
+            }
+        } else if connection.request_bytes as u64 > self.limits.connection_request_bytes.as_u64() {
+            Directive::Pause
+        } else if connection.frame_bucket.get_tokens(now) < 0.0
+            || connection.byte_bucket.get_tokens(now) < 0.0
+        {
+            if !std::mem::replace(&mut connection.is_throttled, true) {
+                self.throttled_ids.push(id);
+            }
+            Directive::Pause
+        } else {
+            Directive::Read
+        }
+    }
+
+    /// Stops reading, and closes each connection once its writes are answered.
+    pub fn start_draining(&mut self) {
+        self.is_draining = true;
+        for (_, connection) in &mut self.connections {
+            connection.wake();
+        }
+    }
+
+    pub fn wake_throttled(&mut self) {
+        for id in self.throttled_ids.drain(..) {
+            if let Some(connection) = self.connections.get_mut(id.0) {
+                connection.is_throttled = false;
+                connection.wake();
+            }
+        }
+    }
+
+    /// Closes the connections with the most output until a quarter of the worker's limit is free.
+    pub fn enforce_output_limit(&mut self) {
+        let max_bytes = self.limits.worker_output_bytes.as_u64();
+        if self.output_bytes as u64 <= max_bytes {
+            return;
+        }
+        let mut ids = self.list_ids();
+        ids.sort_unstable_by_key(|id| self.connections[id.0].output_bytes);
+        while self.output_bytes as u64 > max_bytes / 4 * 3
+            && let Some(id) = ids.pop()
+        {
+            self.close(id, CloseReason::SlowReader);
+        }
+    }
+
+    pub fn close_idle(&mut self, now: Instant, idle_timeout: Duration) {
+        let is_expired = |time| now.saturating_duration_since(time) >= idle_timeout;
+        for id in self.list_ids() {
+            let connection = &self.connections[id.0];
+            if connection.output_bytes > 0 && is_expired(connection.output_progress_at) {
+                self.close(id, CloseReason::SlowReader);
+            } else if is_expired(connection.input_at) {
+                self.close(id, CloseReason::Idle);
+            }
+        }
+    }
+}
+
+impl Connection {
+    /// Charges a message against the rate limits. One without frames counts as one frame.
+    pub fn record_input(&mut self, frame_count: usize, message_bytes: usize, now: Instant) {
+        self.input_at = now;
+        self.frame_bucket.take(frame_count.max(1) as f64, now);
+        self.byte_bucket.take(message_bytes as f64, now);
+    }
+
+    fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl TagMap {
+    pub fn get(&self, device_tag: Tag) -> Option<Tag> {
+        let entry = self.0.iter().find(|entry| entry.0 == device_tag)?;
+        Some(entry.1)
+    }
+
+    pub fn insert(&mut self, device_tag: Tag, link_tag: Tag) {
+        self.0.push((device_tag, link_tag));
+    }
+
+    pub fn remove(&mut self, device_tag: Tag) {
+        self.0.retain(|entry| entry.0 != device_tag);
+        if self.0.is_empty() {
+            self.0.shrink_to(4);
+        }
+    }
+
+    pub fn list_link_tags(&self) -> Vec<Tag> {
+        self.0.iter().map(|entry| entry.1).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

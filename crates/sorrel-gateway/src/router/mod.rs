@@ -1,0 +1,314 @@
+//! One worker's forwarding state. No method waits or reads the clock: the worker's tasks pass in
+//! messages and the time, and output goes to bounded queues.
+
+mod connections;
+mod nodes;
+mod subscriptions;
+mod writes;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::RngExt;
+use rand::rngs::ThreadRng;
+use sorrel_net::AccessToken;
+use sorrel_net::device::CloseReason;
+use sorrel_net::link::LinkSender;
+use sorrel_wire::codec::DecodeError;
+use sorrel_wire::frame::{
+    DeviceFrame, DownstreamBody, DownstreamFrame, Failure, GatewayFrame, NodeId, NodeLinkFrame,
+    Tag, UpstreamBody, UpstreamFrame, decode_frames,
+};
+use sorrel_wire::relay_key::SignedRelayKey;
+
+pub(crate) use connections::{ConnectionId, Directive};
+pub(crate) use nodes::LINK_QUEUE_BYTES;
+
+use self::connections::{ConnectionTable, Origin};
+use self::nodes::NodeTable;
+use self::subscriptions::Subscription;
+use self::writes::Write;
+use crate::config::{GatewayConfig, Limits, Timeouts};
+use crate::metrics::Metrics;
+use crate::token_bucket::TokenBucket;
+
+/// The failure for a request above one of the gateway's own limits.
+const OVERLOADED: Failure = Failure::Overloaded {
+    retry_after_ms: 200,
+};
+
+/// An answer that takes longer tells admission control that the nodes are not keeping up.
+const CONGESTED_LATENCY: Duration = Duration::from_millis(200);
+
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Router {
+    connections: ConnectionTable,
+    nodes: NodeTable,
+    /// Keyed by link tag. Those are random, so a fast hash function is safe.
+    writes: HashMap<Tag, Write, foldhash::fast::RandomState>,
+    subscriptions: HashMap<Tag, Subscription, foldhash::fast::RandomState>,
+    /// Memory held by `writes`.
+    request_bytes: usize,
+    retry_budget: TokenBucket,
+    access_tokens: Vec<AccessToken>,
+    relay_key: SignedRelayKey,
+    limits: Limits,
+    timeouts: Timeouts,
+    metrics: Arc<Metrics>,
+    /// This worker's contributions to the `request_bytes` and `output_bytes` gauges.
+    reported_bytes: [i64; 2],
+    rng: ThreadRng,
+    ticked_at: Instant,
+    idle_checked_at: Instant,
+}
+
+impl Router {
+    /// Creates a router without nodes.
+    pub fn new(config: &GatewayConfig, metrics: Arc<Metrics>, now: Instant) -> Self {
+        Self {
+            connections: ConnectionTable::new(config.limits),
+            nodes: NodeTable::new(Arc::clone(&metrics)),
+            writes: HashMap::default(),
+            subscriptions: HashMap::default(),
+            request_bytes: 0,
+            retry_budget: writes::create_retry_budget(now),
+            access_tokens: config.access_tokens.clone(),
+            relay_key: config.relay_key,
+            limits: config.limits,
+            timeouts: config.timeouts,
+            metrics,
+            reported_bytes: [0; 2],
+            rng: rand::rng(),
+            ticked_at: now,
+            idle_checked_at: now,
+        }
+    }
+
+    /// Registers a connection and queues the relay key as its first frame.
+    pub fn add_connection(&mut self, access_token: AccessToken, now: Instant) -> ConnectionId {
+        // A reload may have revoked the token during the handshake.
+        let is_revoked = !self.access_tokens.contains(&access_token);
+        let id = self.connections.insert(access_token, now);
+        self.connections
+            .send(id, &GatewayFrame::RelayKey(self.relay_key), now);
+        if is_revoked {
+            self.connections.close(id, CloseReason::Unauthorized);
+        }
+        self.metrics.connections.inc();
+        id
+    }
+
+    /// Forgets a connection and its requests, so nothing refers to `id` when it is reused.
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        for tag in self.connections.get_mut(id).writes.list_link_tags() {
+            self.remove_write(tag);
+        }
+        for tag in self.connections.get_mut(id).subscriptions.list_link_tags() {
+            self.cancel_subscription(tag);
+        }
+        self.connections.remove(id);
+        self.metrics.connections.dec();
+    }
+
+    /// Returns the next message for the device.
+    pub fn pop_message(&mut self, id: ConnectionId, now: Instant) -> Option<Bytes> {
+        self.connections.pop_message(id, now)
+    }
+
+    /// Returns what the connection's task does next, and wakes `waker` when it has more to do.
+    pub fn poll_directive(&mut self, id: ConnectionId, waker: &Waker, now: Instant) -> Directive {
+        self.connections.poll_directive(id, waker, now)
+    }
+
+    /// Handles a message from a device. A protocol violation closes only that connection.
+    pub fn handle_device_message(&mut self, id: ConnectionId, message: &[u8], now: Instant) {
+        let mut frame_count = 0;
+        let result = decode_frames(message).try_for_each(|frame| {
+            frame_count += 1;
+            match frame.map_err(|_| CloseReason::Malformed)? {
+                DeviceFrame::Ping => self.connections.send(id, &GatewayFrame::Pong, now),
+                DeviceFrame::Forward(frame) => self.handle_upstream_frame(id, frame, now)?,
+            }
+            Ok(())
+        });
+        let connection = self.connections.get_mut(id);
+        connection.record_input(frame_count, message.len(), now);
+        if let Err(reason) = result {
+            self.connections.close(id, reason);
+        }
+    }
+
+    /// Lists a node, so that channels hash to it once it has a link.
+    pub fn add_node(&mut self, node_id: NodeId) {
+        self.nodes.insert(node_id);
+    }
+
+    /// Moves a node's requests to others and stops listing it.
+    pub fn remove_node(&mut self, node_id: NodeId, now: Instant) {
+        self.handle_link_closed(node_id, now);
+        self.nodes.remove(node_id);
+    }
+
+    pub fn handle_link_opened(&mut self, node_id: NodeId, sender: LinkSender) {
+        self.nodes.set_link(node_id, Some(sender));
+    }
+
+    pub fn handle_link_closed(&mut self, node_id: NodeId, now: Instant) {
+        self.nodes.set_link(node_id, None);
+        self.fail_over_writes(node_id, now);
+        self.fail_over_subscriptions(node_id, now);
+    }
+
+    /// Handles a message from a node. After an error the caller closes the link.
+    pub fn handle_node_message(
+        &mut self,
+        node_id: NodeId,
+        message: &[u8],
+        now: Instant,
+    ) -> Result<(), DecodeError> {
+        self.nodes.get_mut(node_id).record_message();
+        for frame in decode_frames(message) {
+            match frame? {
+                NodeLinkFrame::Forward(DownstreamFrame { tag, body }) => {
+                    if self.subscriptions.contains_key(&tag) {
+                        self.handle_subscription_frame(tag, body, now);
+                    } else {
+                        self.handle_write_answer(node_id, tag, body, now);
+                    }
+                }
+                NodeLinkFrame::Redirect { tag, node_ids } => {
+                    if self.subscriptions.contains_key(&tag) {
+                        self.follow_redirect(tag, &node_ids, now);
+                    }
+                }
+                NodeLinkFrame::Pong => {}
+            }
+        }
+        self.connections.enforce_output_limit();
+        Ok(())
+    }
+
+    /// Runs every timer. Call it each [`TICK_INTERVAL`](crate::failure_detector::TICK_INTERVAL).
+    pub fn handle_tick(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        for node_id in self.nodes.advance(now, elapsed, &self.timeouts) {
+            self.fail_over_subscriptions(node_id, now);
+        }
+        self.advance_writes(now);
+        self.connections.wake_throttled();
+        self.connections.enforce_output_limit();
+        if now - self.idle_checked_at >= IDLE_CHECK_INTERVAL {
+            self.idle_checked_at = now;
+            self.connections.close_idle(now, self.timeouts.idle);
+        }
+        let bytes = [self.request_bytes, self.connections.get_output_bytes()].map(|b| b as i64);
+        let reported_bytes = std::mem::replace(&mut self.reported_bytes, bytes);
+        self.metrics
+            .request_bytes
+            .inc_by(bytes[0] - reported_bytes[0]);
+        self.metrics
+            .output_bytes
+            .inc_by(bytes[1] - reported_bytes[1]);
+    }
+
+    /// Closes connections whose token `config` omits, and sends a changed relay key to the others.
+    pub fn apply_credentials(&mut self, config: &GatewayConfig, now: Instant) {
+        let is_key_changed = self.relay_key != config.relay_key;
+        self.relay_key = config.relay_key;
+        self.access_tokens.clone_from(&config.access_tokens);
+        for id in self.connections.list_ids() {
+            if !self
+                .access_tokens
+                .contains(&self.connections.get_mut(id).access_token)
+            {
+                self.connections.close(id, CloseReason::Unauthorized);
+            } else if is_key_changed {
+                self.connections
+                    .send(id, &GatewayFrame::RelayKey(self.relay_key), now);
+            }
+        }
+    }
+
+    /// Stops reading from devices, and closes each connection once its writes are answered.
+    pub fn start_draining(&mut self) {
+        self.connections.start_draining();
+    }
+
+    fn handle_upstream_frame(
+        &mut self,
+        connection_id: ConnectionId,
+        frame: UpstreamFrame,
+        now: Instant,
+    ) -> Result<(), CloseReason> {
+        let origin = Origin {
+            connection_id,
+            device_tag: frame.tag,
+        };
+        let connection = self.connections.get_mut(connection_id);
+        let subscription_tag = connection.subscriptions.get(frame.tag);
+        match (frame.body, subscription_tag) {
+            (UpstreamBody::Ack(sealed), Some(tag)) => self.forward_ack(tag, sealed, now),
+            (UpstreamBody::Unsubscribe, Some(tag)) => drop(self.cancel_subscription(tag)),
+            // The subscription ended while the frame was in transit.
+            (UpstreamBody::Ack(_) | UpstreamBody::Unsubscribe, None) => {}
+            _ if subscription_tag
+                .or(connection.writes.get(frame.tag))
+                .is_some() =>
+            {
+                return Err(CloseReason::Malformed);
+            }
+            (UpstreamBody::Write(channel, sealed), _) => {
+                self.start_write(origin, channel, sealed, now);
+            }
+            (UpstreamBody::Subscribe(channel, sealed), _) => {
+                self.start_subscription(origin, channel, sealed, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an unused random tag. A counter would show nodes which requests arrived together.
+    fn generate_link_tag(&mut self) -> Tag {
+        loop {
+            // 56 bits fill eight bytes of the variable-length encoding.
+            let tag = Tag(self.rng.random::<u64>() >> 8);
+            if !self.writes.contains_key(&tag) && !self.subscriptions.contains_key(&tag) {
+                return tag;
+            }
+        }
+    }
+
+    /// Feeds admission control with the first answer to a request.
+    fn record_answer(&self, started_at: Instant, is_overload: bool, now: Instant) {
+        self.metrics.answered_requests.inc();
+        if is_overload || now - started_at >= CONGESTED_LATENCY {
+            self.metrics.congested_requests.inc();
+        }
+    }
+
+    fn send_failure(&mut self, origin: Origin, failure: Failure, now: Instant) {
+        self.send_downstream(origin, DownstreamBody::Failure(failure), now);
+    }
+
+    fn send_downstream(&mut self, origin: Origin, body: DownstreamBody, now: Instant) {
+        if let DownstreamBody::Failure(failure) = body {
+            self.metrics.failures.increment(match failure {
+                Failure::Unavailable => "unavailable",
+                Failure::Overloaded { .. } => "overloaded",
+                Failure::UnknownKeyEpoch => "unknown_key_epoch",
+                Failure::Malformed => "malformed",
+            });
+        }
+        let tag = origin.device_tag;
+        let frame = GatewayFrame::Forward(DownstreamFrame { tag, body });
+        self.connections.send(origin.connection_id, &frame, now);
+    }
+}
+
+fn is_overload(body: &DownstreamBody) -> bool {
+    matches!(body, DownstreamBody::Failure(Failure::Overloaded { .. }))
+}

@@ -1,0 +1,256 @@
+//! A worker's links to the relay nodes, and the choice of a node for a request.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sorrel_net::link::LinkSender;
+use sorrel_wire::channel::ChannelHeader;
+use sorrel_wire::frame::{Failure, GatewayLinkFrame, NodeId, Tag, UpstreamBody, UpstreamFrame};
+
+use super::OVERLOADED;
+use crate::config::Timeouts;
+use crate::failure_detector::{FailureDetector, LinkUsage, Liveness};
+use crate::metrics::Metrics;
+
+/// Capacity of a link's send queue. Writes may fill half of it and acks three quarters, so that
+/// acks, which free space, and `Unsubscribe` frames, which must not be lost, still fit.
+pub(crate) const LINK_QUEUE_BYTES: usize = 32 << 20;
+
+/// How long a node gets no new requests after it failed a write that another node completed.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) struct NodeTable {
+    /// Sorted by ID, so that all gateways choose the same node for a channel and hit its cache.
+    nodes: Vec<Node>,
+    metrics: Arc<Metrics>,
+}
+
+pub(super) struct Node {
+    id: NodeId,
+    link: Option<(LinkSender, FailureDetector)>,
+    avoided_until: Option<Instant>,
+    pub write_count: usize,
+    pub subscription_count: usize,
+}
+
+impl NodeTable {
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self {
+            nodes: Vec::new(),
+            metrics,
+        }
+    }
+
+    /// Adds a node without a link, unless it is listed.
+    pub fn insert(&mut self, id: NodeId) {
+        if let Err(index) = self.find_index(id) {
+            let node = Node {
+                id,
+                link: None,
+                avoided_until: None,
+                write_count: 0,
+                subscription_count: 0,
+            };
+            self.nodes.insert(index, node);
+        }
+    }
+
+    /// Removes a node that has no link and no request.
+    pub fn remove(&mut self, id: NodeId) {
+        self.nodes.retain(|node| node.id != id);
+    }
+
+    /// Returns a node that has a link or an open request, and so is listed.
+    pub fn get_mut(&mut self, id: NodeId) -> &mut Node {
+        let index = self.find_index(id).expect("a node in use is listed");
+        &mut self.nodes[index]
+    }
+
+    pub fn set_link(&mut self, id: NodeId, sender: Option<LinkSender>) {
+        let change = i64::from(sender.is_some()) - i64::from(self.get_mut(id).link.is_some());
+        self.metrics.node_links.inc_by(change);
+        self.get_mut(id).link = sender.map(|sender| (sender, FailureDetector::new()));
+    }
+
+    pub fn get_liveness(&self, id: NodeId) -> Liveness {
+        self.find_index(id).map_or(Liveness::Disconnected, |index| {
+            self.nodes[index].get_liveness()
+        })
+    }
+
+    /// Returns the best node for `channel` that is not `excluded` and no worse than `worst`.
+    pub fn choose_for_channel(
+        &self,
+        channel: &ChannelHeader,
+        excluded: &[NodeId],
+        worst: Liveness,
+    ) -> Option<NodeId> {
+        let indexes = rank_indexes(channel, self.nodes.len());
+        choose_node(indexes.map(|index| &self.nodes[index]), excluded, worst)
+    }
+
+    /// Returns the best connected node of `candidates` that is not `excluded`.
+    pub fn choose_from(&self, candidates: &[NodeId], excluded: &[NodeId]) -> Option<NodeId> {
+        let indexes = candidates.iter().filter_map(|id| self.find_index(*id).ok());
+        let nodes = indexes.map(|index| &self.nodes[index]);
+        choose_node(nodes, excluded, Liveness::Unresponsive)
+    }
+
+    /// Sends pings and closes dead links. Returns the nodes that should lose their subscriptions.
+    pub fn advance(&mut self, now: Instant, elapsed: Duration, timeouts: &Timeouts) -> Vec<NodeId> {
+        for node in &mut self.nodes {
+            let was_responsive = node.get_liveness() == Liveness::Responsive;
+            node.advance(now, elapsed, timeouts);
+            if was_responsive && node.get_liveness() != Liveness::Responsive {
+                self.metrics.node_suspicions.inc();
+            }
+        }
+        // If half of the nodes are silent, the cause is shared, and moving devices adds only load.
+        let count_nodes = |liveness| {
+            let nodes = self.nodes.iter();
+            nodes.filter(|node| node.get_liveness() == liveness).count()
+        };
+        let linked_count = self.nodes.len() - count_nodes(Liveness::Disconnected);
+        if 2 * count_nodes(Liveness::Responsive) <= linked_count {
+            return Vec::new();
+        }
+        let nodes = self.nodes.iter();
+        nodes
+            .filter(|node| node.get_liveness() == Liveness::Unresponsive)
+            .filter(|node| node.subscription_count > 0)
+            .map(|node| node.id)
+            .collect()
+    }
+
+    fn find_index(&self, id: NodeId) -> Result<usize, usize> {
+        self.nodes.binary_search_by_key(&id, |node| node.id)
+    }
+}
+
+impl Node {
+    /// Queues a frame. An `Unsubscribe` that does not fit closes the link, which has the same effect.
+    pub fn send(&self, tag: Tag, body: UpstreamBody) -> Result<(), Failure> {
+        let (sender, _) = self.link.as_ref().ok_or(Failure::Unavailable)?;
+        let max_queued_bytes = match body {
+            UpstreamBody::Write(..) | UpstreamBody::Subscribe(..) => LINK_QUEUE_BYTES / 2,
+            UpstreamBody::Ack(_) => LINK_QUEUE_BYTES / 4 * 3,
+            UpstreamBody::Unsubscribe => usize::MAX,
+        };
+        if sender.get_queued_bytes() > max_queued_bytes {
+            return Err(OVERLOADED);
+        }
+        let frame = GatewayLinkFrame::Forward(UpstreamFrame { tag, body });
+        sender.try_send_frame(&frame).map_err(|_| {
+            sender.close();
+            Failure::Unavailable
+        })
+    }
+
+    pub fn record_message(&mut self) {
+        if let Some((_, detector)) = &mut self.link {
+            detector.record_message();
+        }
+    }
+
+    /// Prefers other nodes for a while: this one answers pings but is cut off from its peers.
+    pub fn avoid(&mut self, now: Instant) {
+        self.avoided_until = Some(now + AVOIDANCE_PERIOD);
+    }
+
+    fn get_liveness(&self) -> Liveness {
+        let link = self.link.as_ref();
+        link.map_or(Liveness::Disconnected, |link| link.1.get_liveness())
+    }
+
+    fn advance(&mut self, now: Instant, elapsed: Duration, timeouts: &Timeouts) {
+        self.avoided_until.take_if(|deadline| *deadline <= now);
+        let Some((sender, detector)) = &mut self.link else {
+            return;
+        };
+        let usage = match (self.write_count, self.subscription_count) {
+            (1.., _) => LinkUsage::Writes,
+            (0, 1..) => LinkUsage::Subscriptions,
+            (0, 0) => LinkUsage::Unused,
+        };
+        let is_ping_lost = detector.advance(elapsed, usage, timeouts)
+            && sender.try_send_frame(&GatewayLinkFrame::Ping).is_err();
+        if is_ping_lost || detector.get_liveness() == Liveness::Disconnected {
+            sender.close();
+        }
+    }
+}
+
+/// Returns the first of the nodes in the best state.
+fn choose_node<'table>(
+    nodes: impl Iterator<Item = &'table Node>,
+    excluded: &[NodeId],
+    worst: Liveness,
+) -> Option<NodeId> {
+    let mut best = None;
+    for node in nodes.filter(|node| node.get_liveness() <= worst && !excluded.contains(&node.id)) {
+        let state = (node.get_liveness(), node.avoided_until.is_some());
+        if state == (Liveness::Responsive, false) {
+            return Some(node.id);
+        }
+        if best.is_none_or(|(best_state, _)| state < best_state) {
+            best = Some((state, node.id));
+        }
+    }
+    best.map(|(_, id)| id)
+}
+
+/// Returns a permutation of `0..node_count`. The second index is independent of the first, so the
+/// channels of a failed node spread over all others.
+fn rank_indexes(channel: &ChannelHeader, node_count: usize) -> impl Iterator<Item = usize> {
+    // The encapsulated key is a fresh public key, so its bytes serve as the hash.
+    let words = channel.encapsulated_key.as_chunks().0;
+    let [first, offset] = [words[0], words[1]].map(|word| u32::from_le_bytes(word) as usize);
+    (0..node_count).map(move |rank| match rank {
+        0 => first % node_count,
+        _ => (first + 1 + (offset + rank) % (node_count - 1)) % node_count,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::ChaCha8Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn generate_channel(rng: &mut ChaCha8Rng) -> ChannelHeader {
+        ChannelHeader {
+            key_epoch: 0,
+            encapsulated_key: rng.random(),
+        }
+    }
+
+    #[test]
+    fn ranks_every_node_once() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for node_count in 0..40 {
+            let mut indexes: Vec<_> =
+                rank_indexes(&generate_channel(&mut rng), node_count).collect();
+            indexes.sort();
+            assert_eq!(indexes, Vec::from_iter(0..node_count));
+        }
+    }
+
+    #[test]
+    fn spreads_first_and_second_choices_evenly() {
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        let mut pair_counts = std::collections::BTreeMap::new();
+        for _ in 0..20_000 {
+            let pair: Vec<_> = rank_indexes(&generate_channel(&mut rng), 5)
+                .take(2)
+                .collect();
+            *pair_counts.entry(pair).or_insert(0) += 1;
+        }
+        assert_eq!(pair_counts.len(), 5 * 4);
+        assert!(
+            pair_counts
+                .values()
+                .all(|count| (850..1_150).contains(count))
+        );
+    }
+}

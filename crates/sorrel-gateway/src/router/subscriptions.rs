@@ -1,0 +1,192 @@
+//! Subscriptions: redirects, pushes, acks and the loss of the serving node.
+//!
+//! Pushes are numbered inside the sealed channel, so a subscription can move to another node only
+//! before its first push. Later it fails, and the device subscribes again.
+
+use std::time::Instant;
+
+use arrayvec::ArrayVec;
+use sorrel_wire::channel::{ChannelHeader, Sealed};
+use sorrel_wire::frame::{
+    DownstreamBody, Failure, MAX_OPEN_SUBSCRIPTIONS, NodeId, Tag, UpstreamBody,
+};
+
+use super::connections::Origin;
+use super::{OVERLOADED, Router};
+use crate::failure_detector::Liveness;
+
+/// Most nodes that one subscription is sent to, which also ends redirect loops.
+const MAX_ATTEMPT_COUNT: usize = 6;
+
+/// A valid subscribe request has about 50 bytes.
+const MAX_REQUEST_BYTES: usize = 1024;
+
+pub(super) struct Subscription {
+    origin: Origin,
+    node_id: NodeId,
+    /// Kept until the first push or ack, which another node would not know about.
+    request: Option<Box<Request>>,
+}
+
+struct Request {
+    channel: ChannelHeader,
+    sealed: Sealed,
+    started_at: Instant,
+    attempted_nodes: ArrayVec<NodeId, MAX_ATTEMPT_COUNT>,
+}
+
+impl Router {
+    pub(super) fn start_subscription(
+        &mut self,
+        origin: Origin,
+        channel: ChannelHeader,
+        sealed: Sealed,
+        now: Instant,
+    ) {
+        let connection = self.connections.get_mut(origin.connection_id);
+        if connection.subscriptions.len() >= MAX_OPEN_SUBSCRIPTIONS {
+            return self.send_failure(origin, OVERLOADED, now);
+        }
+        if sealed.ciphertext.len() > MAX_REQUEST_BYTES {
+            return self.send_failure(origin, Failure::Malformed, now);
+        }
+        let request = Box::new(Request {
+            channel,
+            sealed,
+            started_at: now,
+            attempted_nodes: ArrayVec::new(),
+        });
+        self.attempt_subscription(origin, Some(request), &[], now);
+    }
+
+    pub(super) fn forward_ack(&mut self, tag: Tag, sealed: Sealed, now: Instant) {
+        let subscription = self.subscriptions.get_mut(&tag);
+        let subscription = subscription.expect("the subscription is open");
+        subscription.request = None;
+        let node = self.nodes.get_mut(subscription.node_id);
+        // An ack carries credit, so dropping it silently would stall the subscription.
+        if let Err(failure) = node.send(tag, UpstreamBody::Ack(sealed)) {
+            let origin = self.cancel_subscription(tag).origin;
+            self.send_failure(origin, failure, now);
+        }
+    }
+
+    /// Handles a node's frame for an open subscription.
+    pub(super) fn handle_subscription_frame(
+        &mut self,
+        tag: Tag,
+        body: DownstreamBody,
+        now: Instant,
+    ) {
+        let subscription = self.subscriptions.get_mut(&tag);
+        let subscription = subscription.expect("the subscription is open");
+        if body == DownstreamBody::Failure(Failure::Unavailable) {
+            let Subscription {
+                origin, request, ..
+            } = self.remove_subscription(tag);
+            return self.attempt_subscription(origin, request, &[], now);
+        }
+        let origin = subscription.origin;
+        if let Some(request) = subscription.request.take() {
+            self.record_answer(request.started_at, super::is_overload(&body), now);
+        }
+        if let DownstreamBody::Push(_) = body {
+            self.metrics.pushes.inc();
+        } else {
+            self.remove_subscription(tag);
+        }
+        self.send_downstream(origin, body, now);
+    }
+
+    pub(super) fn follow_redirect(&mut self, tag: Tag, node_ids: &[NodeId], now: Instant) {
+        self.metrics.redirects.inc();
+        let Subscription {
+            origin, request, ..
+        } = self.remove_subscription(tag);
+        self.attempt_subscription(origin, request, node_ids, now);
+    }
+
+    /// Moves or fails every subscription that `node_id` serves.
+    pub(super) fn fail_over_subscriptions(&mut self, node_id: NodeId, now: Instant) {
+        let entries = self.subscriptions.iter();
+        let entries = entries.filter(|(_, subscription)| subscription.node_id == node_id);
+        for tag in entries.map(|(tag, _)| *tag).collect::<Vec<_>>() {
+            let Subscription {
+                origin, request, ..
+            } = self.cancel_subscription(tag);
+            self.attempt_subscription(origin, request, &[], now);
+        }
+    }
+
+    /// Ends a subscription that its node still has.
+    pub(super) fn cancel_subscription(&mut self, tag: Tag) -> Subscription {
+        let subscription = self.remove_subscription(tag);
+        let node = self.nodes.get_mut(subscription.node_id);
+        // It fails only if the link is closed, which ends the subscription too.
+        let _ = node.send(tag, UpstreamBody::Unsubscribe);
+        subscription
+    }
+
+    fn remove_subscription(&mut self, tag: Tag) -> Subscription {
+        let subscription = self.subscriptions.remove(&tag);
+        let subscription = subscription.expect("the subscription is open");
+        let origin = subscription.origin;
+        let connection = self.connections.get_mut(origin.connection_id);
+        connection.subscriptions.remove(origin.device_tag);
+        self.nodes.get_mut(subscription.node_id).subscription_count -= 1;
+        self.metrics.subscriptions.dec();
+        subscription
+    }
+
+    /// Sends `request` to one of `replicas`, or to any node if there is none. Otherwise it fails.
+    fn attempt_subscription(
+        &mut self,
+        origin: Origin,
+        request: Option<Box<Request>>,
+        replicas: &[NodeId],
+        now: Instant,
+    ) {
+        let result = request
+            .ok_or(Failure::Unavailable)
+            .and_then(|request| self.send_subscribe(origin, request, replicas));
+        if let Err(failure) = result {
+            self.send_failure(origin, failure, now);
+        }
+    }
+
+    fn send_subscribe(
+        &mut self,
+        origin: Origin,
+        mut request: Box<Request>,
+        replicas: &[NodeId],
+    ) -> Result<(), Failure> {
+        let excluded = &request.attempted_nodes;
+        let node_id = match replicas {
+            [] => self
+                .nodes
+                .choose_for_channel(&request.channel, excluded, Liveness::Unresponsive),
+            _ => self.nodes.choose_from(replicas, excluded),
+        };
+        let node_id = node_id.ok_or(Failure::Unavailable)?;
+        let attempt = request.attempted_nodes.try_push(node_id);
+        attempt.map_err(|_| Failure::Unavailable)?;
+        // Each attempt has a new tag, so late frames of the previous node match nothing.
+        let tag = self.generate_link_tag();
+        let node = self.nodes.get_mut(node_id);
+        node.send(
+            tag,
+            UpstreamBody::Subscribe(request.channel, request.sealed.clone()),
+        )?;
+        node.subscription_count += 1;
+        let connection = self.connections.get_mut(origin.connection_id);
+        connection.subscriptions.insert(origin.device_tag, tag);
+        let subscription = Subscription {
+            origin,
+            node_id,
+            request: Some(request),
+        };
+        self.subscriptions.insert(tag, subscription);
+        self.metrics.subscriptions.inc();
+        Ok(())
+    }
+}

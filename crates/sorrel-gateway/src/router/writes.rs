@@ -1,0 +1,256 @@
+//! Write requests: choice of the coordinator, hedging, failover and the deadline.
+//!
+//! Writes are idempotent, so sending one to several nodes is safe. Each ends with exactly one
+//! answer, because only [`Router::remove_write`] yields the origin to send it to.
+
+use std::time::Instant;
+
+use arrayvec::ArrayVec;
+use sorrel_wire::channel::{ChannelHeader, Sealed};
+use sorrel_wire::frame::{DownstreamBody, Failure, MAX_OPEN_REQUESTS, NodeId, Tag, UpstreamBody};
+
+use super::connections::Origin;
+use super::{OVERLOADED, Router};
+use crate::failure_detector::Liveness;
+use crate::token_bucket::TokenBucket;
+
+/// Most nodes that one write is sent to.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+/// Memory of an open write besides its ciphertext.
+const WRITE_OVERHEAD_BYTES: usize = 256;
+
+/// Larger writes may use only three quarters of `worker_request_bytes`, so that uploads cannot
+/// starve short blobs, acknowledgments and releases.
+const SMALL_WRITE_BYTES: usize = 8 << 10;
+
+/// Retries may add this share to the bytes that nodes receive.
+const RETRY_RATIO: f64 = 0.1;
+
+/// The part of the retry budget that hedges of slow writes leave for the moment when a node fails.
+/// It covers the writes that a saturated worker sends to a paused node before it notices.
+const RETRY_RESERVE_BYTES: f64 = (6 << 20) as f64;
+
+pub(super) struct Write {
+    origin: Origin,
+    channel: ChannelHeader,
+    sealed: Sealed,
+    started_at: Instant,
+    attempted_at: Instant,
+    attempted_nodes: ArrayVec<NodeId, MAX_ATTEMPT_COUNT>,
+    /// The attempted nodes that may still answer. Empty only during an update.
+    pending_nodes: ArrayVec<NodeId, MAX_ATTEMPT_COUNT>,
+    /// The first node that answered `Unavailable`.
+    unavailable_node: Option<NodeId>,
+    /// The answer if no node responds.
+    failure: Failure,
+}
+
+/// Returns the budget for hedges and retries, in bytes.
+pub(super) fn create_retry_budget(now: Instant) -> TokenBucket {
+    TokenBucket::new(
+        f64::from(256 << 10),
+        RETRY_RESERVE_BYTES + f64::from(1 << 20),
+        now,
+    )
+}
+
+impl Router {
+    pub(super) fn start_write(
+        &mut self,
+        origin: Origin,
+        channel: ChannelHeader,
+        sealed: Sealed,
+        now: Instant,
+    ) {
+        self.metrics.writes.inc();
+        let write = Write {
+            origin,
+            channel,
+            sealed,
+            started_at: now,
+            attempted_at: now,
+            attempted_nodes: ArrayVec::new(),
+            pending_nodes: ArrayVec::new(),
+            unavailable_node: None,
+            failure: Failure::Unavailable,
+        };
+        let write_bytes = write.get_bytes();
+        let max_bytes = match write_bytes {
+            ..=SMALL_WRITE_BYTES => self.limits.worker_request_bytes.as_u64(),
+            _ => self.limits.worker_request_bytes.as_u64() / 4 * 3,
+        };
+        let tag = self.generate_link_tag();
+        let connection = self.connections.get_mut(origin.connection_id);
+        if connection.writes.len() >= MAX_OPEN_REQUESTS {
+            return self.send_failure(origin, OVERLOADED, now);
+        }
+        if (self.request_bytes + write_bytes) as u64 > max_bytes {
+            self.record_answer(now, true, now);
+            return self.send_failure(origin, OVERLOADED, now);
+        }
+        connection.writes.insert(origin.device_tag, tag);
+        connection.request_bytes += write_bytes;
+        self.request_bytes += write_bytes;
+        self.retry_budget.deposit(write_bytes as f64 * RETRY_RATIO);
+        self.writes.insert(tag, write);
+        self.attempt_write(tag, Liveness::Unresponsive, now);
+        self.fail_write_if_exhausted(tag, now);
+    }
+
+    /// Handles a node's answer. A late answer to a finished write is ignored.
+    pub(super) fn handle_write_answer(
+        &mut self,
+        node_id: NodeId,
+        tag: Tag,
+        body: DownstreamBody,
+        now: Instant,
+    ) {
+        let Some(write) = self.writes.get_mut(&tag) else {
+            return;
+        };
+        match body {
+            DownstreamBody::Response(_) => {
+                if let Some(failed_id) = write.unavailable_node
+                    && self.nodes.get_liveness(failed_id) != Liveness::Disconnected
+                {
+                    self.nodes.get_mut(failed_id).avoid(now);
+                }
+                self.finish_write(tag, body, now);
+            }
+            DownstreamBody::Push(_) => {}
+            DownstreamBody::Failure(Failure::Malformed) => self.finish_write(tag, body, now),
+            DownstreamBody::Failure(failure) => {
+                if failure == Failure::Unavailable {
+                    write.unavailable_node.get_or_insert(node_id);
+                } else {
+                    write.failure = failure;
+                }
+                // Another coordinator would reach the same overloaded replicas.
+                let is_retryable = write.failure == Failure::Unavailable;
+                if self.end_attempt(tag, node_id) && is_retryable {
+                    self.retry_write(tag, "unavailable", 0.0, now);
+                }
+                self.fail_write_if_exhausted(tag, now);
+            }
+        }
+    }
+
+    /// Moves the writes of a lost link. It needs no budget, since each attempt replaces a lost one.
+    pub(super) fn fail_over_writes(&mut self, node_id: NodeId, now: Instant) {
+        for tag in self.list_writes(|write| write.pending_nodes.contains(&node_id)) {
+            if self.end_attempt(tag, node_id)
+                && self.attempt_write(tag, Liveness::Unresponsive, now)
+            {
+                self.metrics.write_retries.increment("link_lost");
+            }
+            self.fail_write_if_exhausted(tag, now);
+        }
+    }
+
+    /// Fails writes past their deadline, and hedges those whose nodes are silent or slow.
+    pub(super) fn advance_writes(&mut self, now: Instant) {
+        for tag in self.list_writes(|write| now - write.started_at >= self.timeouts.write) {
+            let failure = self.writes[&tag].failure;
+            self.finish_write(tag, DownstreamBody::Failure(failure), now);
+        }
+        let is_silent =
+            |node_id: &NodeId| self.nodes.get_liveness(*node_id) != Liveness::Responsive;
+        let silent_tags = self.list_writes(|write| write.pending_nodes.iter().all(is_silent));
+        for tag in silent_tags {
+            self.retry_write(tag, "silent", 0.0, now);
+        }
+        for tag in self.list_writes(|write| now - write.attempted_at >= self.timeouts.hedge) {
+            self.retry_write(tag, "slow", RETRY_RESERVE_BYTES, now);
+        }
+        // Scans take time in proportion to the capacity.
+        self.writes.shrink_to((4 * self.writes.len()).max(1024));
+    }
+
+    /// Forgets a write and returns it.
+    pub(super) fn remove_write(&mut self, tag: Tag) -> Write {
+        let write = self.writes.remove(&tag).expect("the write is open");
+        for node_id in &write.pending_nodes {
+            self.nodes.get_mut(*node_id).write_count -= 1;
+        }
+        let connection = self.connections.get_mut(write.origin.connection_id);
+        connection.writes.remove(write.origin.device_tag);
+        connection.request_bytes -= write.get_bytes();
+        self.request_bytes -= write.get_bytes();
+        write
+    }
+
+    /// Sends the write to a further responsive node if that leaves `reserve_bytes` of the budget.
+    fn retry_write(&mut self, tag: Tag, reason: &'static str, reserve_bytes: f64, now: Instant) {
+        let cost = self.writes[&tag].get_bytes() as f64;
+        let is_allowed = self.retry_budget.get_tokens(now) >= cost + reserve_bytes;
+        if is_allowed && self.attempt_write(tag, Liveness::Responsive, now) {
+            self.retry_budget.take(cost, now);
+            self.metrics.write_retries.increment(reason);
+        }
+    }
+
+    /// Sends the write to the next node that is no worse than `worst`. Returns whether it did.
+    fn attempt_write(&mut self, tag: Tag, worst: Liveness, now: Instant) -> bool {
+        let write = self.writes.get_mut(&tag).expect("the write is open");
+        while !write.attempted_nodes.is_full()
+            && let Some(node_id) =
+                self.nodes
+                    .choose_for_channel(&write.channel, &write.attempted_nodes, worst)
+        {
+            write.attempted_nodes.push(node_id);
+            let node = self.nodes.get_mut(node_id);
+            match node.send(
+                tag,
+                UpstreamBody::Write(write.channel, write.sealed.clone()),
+            ) {
+                Ok(()) => {
+                    node.write_count += 1;
+                    write.pending_nodes.push(node_id);
+                    write.attempted_at = now;
+                    return true;
+                }
+                Err(Failure::Unavailable) => {}
+                Err(failure) => write.failure = failure,
+            }
+        }
+        false
+    }
+
+    /// Stops waiting for `node_id`. Returns whether no pending node remains.
+    fn end_attempt(&mut self, tag: Tag, node_id: NodeId) -> bool {
+        let write = self.writes.get_mut(&tag).expect("the write is open");
+        if let Some(index) = write.pending_nodes.iter().position(|id| *id == node_id) {
+            write.pending_nodes.remove(index);
+            self.nodes.get_mut(node_id).write_count -= 1;
+        }
+        write.pending_nodes.is_empty()
+    }
+
+    /// A failure is final only when no other node can still confirm the write.
+    fn fail_write_if_exhausted(&mut self, tag: Tag, now: Instant) {
+        let write = &self.writes[&tag];
+        if write.pending_nodes.is_empty() {
+            self.finish_write(tag, DownstreamBody::Failure(write.failure), now);
+        }
+    }
+
+    fn finish_write(&mut self, tag: Tag, body: DownstreamBody, now: Instant) {
+        let write = self.remove_write(tag);
+        let duration = now - write.started_at;
+        self.metrics.write_duration.observe(duration.as_secs_f64());
+        self.record_answer(write.started_at, super::is_overload(&body), now);
+        self.send_downstream(write.origin, body, now);
+    }
+
+    fn list_writes(&self, predicate: impl Fn(&Write) -> bool) -> Vec<Tag> {
+        let matches = self.writes.iter().filter(|(_, write)| predicate(write));
+        matches.map(|(tag, _)| *tag).collect()
+    }
+}
+
+impl Write {
+    fn get_bytes(&self) -> usize {
+        self.sealed.ciphertext.len() + WRITE_OVERHEAD_BYTES
+    }
+}

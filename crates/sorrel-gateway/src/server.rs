@@ -1,0 +1,254 @@
+//! Starting, reloading and stopping a gateway.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use sorrel_net::config::{ConfigError, load_toml};
+use sorrel_net::credentials::CredentialsError;
+use sorrel_net::device::DeviceAcceptor;
+use sorrel_net::link::LinkConnector;
+use sorrel_net::listener::{BindError, bind_listener};
+use sorrel_net::metrics::serve_metrics;
+use sorrel_net::{Credentials, Role};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use crate::admission::Admission;
+use crate::config::{GatewayConfig, NodeAddress};
+use crate::listener::Listener;
+use crate::metrics::Metrics;
+use crate::worker::{Admitted, WorkerContext, run_worker};
+
+const DEFAULT_MAX_WORKER_COUNT: usize = 4;
+
+/// Admitted connections that wait for one worker. When it is full, the listener waits.
+const WORKER_QUEUE_LENGTH: usize = 1024;
+
+/// File descriptors kept for rejections and metrics, besides one per node link.
+const RESERVED_FILE_COUNT: usize = 256;
+
+/// A running gateway. Dropping it closes all connections at once.
+pub struct Gateway {
+    listen_address: SocketAddr,
+    metrics_address: SocketAddr,
+    config: watch::Sender<Arc<GatewayConfig>>,
+    /// The listener and the metrics endpoint.
+    services: JoinSet<()>,
+    /// Each task ends with one worker thread.
+    workers: JoinSet<Result<(), GatewayError>>,
+}
+
+/// Why a gateway could not start, reload or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    /// The configuration file is unusable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+
+    /// A configured value is unusable.
+    #[error("configuration key {key:?} {cause}")]
+    InvalidValue {
+        /// The dotted path of the key.
+        key: &'static str,
+        /// What is wrong.
+        cause: &'static str,
+    },
+
+    /// The credentials file is unusable.
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+
+    /// The credentials belong to another kind of process.
+    #[error("credentials_file states role={0}, expected role=gateway")]
+    WrongRole(Role),
+
+    /// An address is in use or not local.
+    #[error(transparent)]
+    Bind(#[from] BindError),
+
+    /// A thread, runtime or signal handler could not be created.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+
+    /// A worker thread panicked.
+    #[error("a worker thread stopped unexpectedly")]
+    WorkerStopped,
+}
+
+/// Runs the gateway that `config_file` describes until `shutdown` completes, then drains it.
+///
+/// SIGHUP reloads the file. An invalid file is logged and changes nothing.
+pub async fn run_gateway(
+    config_file: &Path,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), GatewayError> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    let mut gateway = Gateway::start(load_config(config_file)?)?;
+    tracing::info!(listen_address = %gateway.listen_address, "gateway is listening");
+    let mut shutdown = pin!(shutdown);
+    loop {
+        tokio::select! {
+            () = &mut shutdown => return gateway.shut_down().await,
+            error = gateway.wait_for_failure() => return Err(error),
+            _ = hangup.recv() => {
+                match load_config(config_file).and_then(|config| gateway.reload(config)) {
+                    Ok(()) => tracing::info!("reloaded access_tokens, relay_key and nodes"),
+                    Err(error) => tracing::error!(%error, "kept the previous configuration"),
+                }
+            }
+        }
+    }
+}
+
+impl Gateway {
+    /// Binds the addresses and starts the worker threads. Call it within a Tokio runtime.
+    pub fn start(mut config: GatewayConfig) -> Result<Self, GatewayError> {
+        validate_config(&config)?;
+        let credentials = Credentials::load(&config.credentials_file)?;
+        if credentials.get_role() != Role::Gateway {
+            return Err(GatewayError::WrongRole(credentials.get_role()));
+        }
+        let socket = bind_listener(config.listen_address)?;
+        let metrics_socket = bind_listener(config.metrics_address)?;
+        let worker_count = get_worker_count(&config);
+        let file_limit = sorrel_net::process::raise_open_file_limit()? as usize;
+        let reserved_count = RESERVED_FILE_COUNT + worker_count * config.nodes.len();
+        let file_count = file_limit
+            .saturating_sub(reserved_count)
+            .max(file_limit / 2);
+        config.limits.connections = config.limits.connections.min(file_count);
+
+        let config = Arc::new(config);
+        let metrics = Arc::new(Metrics::new());
+        let mut gateway = Self {
+            listen_address: socket.local_addr()?,
+            metrics_address: metrics_socket.local_addr()?,
+            config: watch::Sender::new(Arc::clone(&config)),
+            services: JoinSet::new(),
+            workers: JoinSet::new(),
+        };
+        let context = WorkerContext {
+            config: gateway.config.subscribe(),
+            acceptor: DeviceAcceptor::new(&credentials)?,
+            connector: LinkConnector::new(&credentials)?,
+            metrics: Arc::clone(&metrics),
+        };
+        let workers = (0..worker_count).map(|_| gateway.spawn_worker(context.clone()));
+        let listener = Listener {
+            workers: workers.collect::<io::Result<_>>()?,
+            admission: Admission::new(config.limits, worker_count, Instant::now()),
+            next_worker_index: 0.into(),
+            proxy_header_timeout: config.proxy_protocol.then_some(config.timeouts.handshake),
+            metrics: Arc::clone(&metrics),
+        };
+        gateway.services.spawn(listener.run(socket));
+        let registry = metrics.build_registry();
+        let current_config = context.config;
+        let is_healthy = move || {
+            let link_count = worker_count * current_config.borrow().nodes.len();
+            2 * metrics.node_links.get() > link_count as i64
+        };
+        gateway
+            .services
+            .spawn(serve_metrics(metrics_socket, registry, is_healthy));
+        Ok(gateway)
+    }
+
+    /// Returns the address for devices, with the port that was bound.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    /// Returns the address of `/metrics` and `/health`, with the port that was bound.
+    pub fn get_metrics_address(&self) -> SocketAddr {
+        self.metrics_address
+    }
+
+    /// Applies `access_tokens`, `relay_key` and `nodes`. The other keys need a restart.
+    pub fn reload(&self, config: GatewayConfig) -> Result<(), GatewayError> {
+        validate_config(&config)?;
+        self.config.send_modify(|current| {
+            let current = Arc::make_mut(current);
+            current.access_tokens = config.access_tokens;
+            current.relay_key = config.relay_key;
+            current.nodes = config.nodes;
+        });
+        Ok(())
+    }
+
+    /// Replaces the node list. Requests on a removed node move to the others.
+    pub fn set_nodes(&self, nodes: Vec<NodeAddress>) -> Result<(), GatewayError> {
+        let config = GatewayConfig::clone(&self.config.borrow());
+        self.reload(GatewayConfig { nodes, ..config })
+    }
+
+    /// Completes if a worker thread stops by itself. Cancel safe.
+    pub async fn wait_for_failure(&mut self) -> GatewayError {
+        match self.workers.join_next().await {
+            Some(Ok(Err(error))) => error,
+            _ => GatewayError::WorkerStopped,
+        }
+    }
+
+    /// Stops accepting, answers the open writes, and closes each connection with a reason.
+    pub async fn shut_down(mut self) -> Result<(), GatewayError> {
+        self.services.shutdown().await;
+        std::mem::take(&mut self.workers)
+            .join_all()
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    fn spawn_worker(&mut self, context: WorkerContext) -> io::Result<mpsc::Sender<Admitted>> {
+        let (sender, receiver) = mpsc::channel(WORKER_QUEUE_LENGTH);
+        let (result_sender, result_receiver) = oneshot::channel();
+        std::thread::Builder::new()
+            .name("gateway-worker".to_owned())
+            .spawn(move || result_sender.send(run_worker(context, receiver)))?;
+        self.workers.spawn(async {
+            Ok(result_receiver
+                .await
+                .map_err(|_| GatewayError::WorkerStopped)??)
+        });
+        Ok(sender)
+    }
+}
+
+/// A relative `credentials_file` is relative to the configuration file.
+fn load_config(config_file: &Path) -> Result<GatewayConfig, GatewayError> {
+    let mut config: GatewayConfig = load_toml(config_file)?;
+    config.credentials_file = config_file.with_file_name(&config.credentials_file);
+    Ok(config)
+}
+
+fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError> {
+    let node_ids: BTreeSet<_> = config.nodes.iter().map(|node| node.id).collect();
+    let (key, cause) = if config.access_tokens.is_empty() {
+        ("access_tokens", "is empty")
+    } else if config.nodes.is_empty() {
+        ("nodes", "is empty")
+    } else if node_ids.len() < config.nodes.len() {
+        ("nodes", "lists an id twice")
+    } else if config.limits.connection_bytes_per_s.as_u64() == 0 {
+        ("limits.connection_bytes_per_s", "is zero")
+    } else {
+        return Ok(());
+    };
+    Err(GatewayError::InvalidValue { key, cause })
+}
+
+fn get_worker_count(config: &GatewayConfig) -> usize {
+    let cpu_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let default_count = cpu_count.min(DEFAULT_MAX_WORKER_COUNT);
+    config
+        .worker_threads
+        .map_or(default_count, NonZeroUsize::get)
+}

@@ -1,0 +1,73 @@
+//! The rate limiter behind connection limits and the retry budget.
+
+use std::time::Instant;
+
+/// Holds up to `capacity` tokens and gains `rate_per_s` of them each second.
+#[derive(Debug, Clone)]
+pub(crate) struct TokenBucket {
+    tokens: f64,
+    capacity: f64,
+    rate_per_s: f64,
+    updated_at: Instant,
+}
+
+impl TokenBucket {
+    /// Creates a full bucket.
+    pub fn new(rate_per_s: f64, capacity: f64, now: Instant) -> Self {
+        Self {
+            tokens: capacity,
+            capacity,
+            rate_per_s,
+            updated_at: now,
+        }
+    }
+
+    /// Takes `cost` tokens if the bucket has them.
+    pub fn try_take(&mut self, cost: f64, now: Instant) -> bool {
+        let has_tokens = self.get_tokens(now) >= cost;
+        if has_tokens {
+            self.tokens -= cost;
+        }
+        has_tokens
+    }
+
+    /// Takes `cost` tokens, even if that leaves a negative balance.
+    pub fn take(&mut self, cost: f64, now: Instant) {
+        self.tokens = self.get_tokens(now) - cost;
+    }
+
+    /// Adds `amount` tokens, up to the capacity.
+    pub fn deposit(&mut self, amount: f64) {
+        self.tokens = (self.tokens + amount).min(self.capacity);
+    }
+
+    pub fn is_full(&mut self, now: Instant) -> bool {
+        self.get_tokens(now) >= self.capacity
+    }
+
+    /// Returns the balance, which is negative after an overdraft.
+    pub fn get_tokens(&mut self, now: Instant) -> f64 {
+        let elapsed = now.saturating_duration_since(self.updated_at);
+        self.updated_at += elapsed;
+        self.deposit(elapsed.as_secs_f64() * self.rate_per_s);
+        self.tokens
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn refills_at_rate_up_to_capacity() {
+        let start = Instant::now();
+        let mut bucket = TokenBucket::new(10.0, 20.0, start);
+        assert!(bucket.try_take(20.0, start));
+        assert!(!bucket.try_take(1.0, start));
+        bucket.take(5.0, start);
+        assert_eq!(bucket.get_tokens(start + Duration::from_secs(1)), 5.0);
+        assert_eq!(bucket.get_tokens(start + Duration::from_secs(60)), 20.0);
+    }
+}
