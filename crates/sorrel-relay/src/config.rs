@@ -31,7 +31,7 @@ pub struct NodeConfig {
     /// Most that this node holds, at 1 KiB per cell. Free disk space limits it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<ByteSize>,
-    /// Bytes per second that anti-entropy may fetch, and that shard transfers may fetch.
+    /// Bytes per second that repair may fetch, and separately that shard moves may copy.
     #[serde(default = "get_default_repair_rate")]
     pub repair_rate: ByteSize,
     /// Bytes per second that the background scrub verifies.

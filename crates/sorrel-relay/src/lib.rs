@@ -1,5 +1,20 @@
 //! A relay node: coordinator, replica and cluster map. `docs/replication.md` has the protocol.
+//!
+//! [`Node`] and [`GatewaySession`] are state machines without I/O. [`run_node`] drives them with
+//! sockets and a disk.
 
 mod config;
+pub mod map;
+pub mod message;
+mod node;
+mod server;
+mod session;
 
 pub use config::{ClusterConfig, MemberConfig, NodeConfig};
+pub use node::{
+    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeOptions, NodeStatus,
+};
+pub use server::{
+    ClusterStatus, MemberStatus, NodeError, query_cluster_status, run_node, serve_node,
+};
+pub use session::{ChannelCache, GatewaySession, SessionOutput};

@@ -1,0 +1,240 @@
+//! The cluster map: nodes, shard assignment and epochs. It is the only state that needs consensus.
+//!
+//! The control plane orders [`MapChange`]s and applies them with [`ClusterMap::apply_change`],
+//! which is deterministic. Nodes spread the resulting versions to each other as [`MapDelta`]s.
+
+mod change;
+mod placement;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use sorrel_store::{ShardId, ShardLayout};
+use sorrel_wire::frame::NodeId;
+
+pub use change::{ChangeError, MapChange};
+pub use placement::ClusterConfigError;
+
+/// Most replicas of one shard.
+pub const MAX_REPLICA_COUNT: usize = 5;
+
+/// Counts the changes of a [`ClusterMap`]. Two maps of one version are equal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MapVersion(pub u64);
+
+/// Increases whenever a shard's replicas, or the disk of one of them, change. A quorum is counted
+/// within one epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+/// Names one unbroken history of a node's disk. A node draws a random one after it lost data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// One version of the cluster's configuration.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    version: MapVersion,
+    layout: ShardLayout,
+    nodes: BTreeMap<NodeId, NodeEntry>,
+    shards: Vec<ShardEntry>,
+}
+
+/// A node in the map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    /// `HOST:PORT` of its links.
+    pub address: String,
+    /// Its failure domain.
+    pub zone: String,
+    /// The disk history that its votes refer to.
+    pub incarnation: Incarnation,
+    /// Whether it should hold shards.
+    pub state: NodeState,
+    changed_in: MapVersion,
+}
+
+/// Whether a node should hold shards.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It may receive shards.
+    Active,
+    /// Its shards are to be moved away.
+    Draining,
+    /// It has left. The entry stays, so that its ID is not reused.
+    Removed,
+}
+
+/// A shard in the map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardEntry {
+    /// Replicas reject requests of any other epoch.
+    pub epoch: Epoch,
+    /// The nodes that receive writes. The length never changes, and the order only with `epoch`.
+    pub replicas: Vec<NodeId>,
+    /// The replicas that may lack confirmed cells, and therefore do not vote.
+    pub joining: Vec<NodeId>,
+    /// The move in progress.
+    pub shard_move: Option<ShardMove>,
+    changed_in: MapVersion,
+}
+
+/// The replacement of one replica by another node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMove {
+    /// The replica that leaves. It keeps its data until the move ends.
+    pub from: NodeId,
+    /// The node that replaces it.
+    pub to: NodeId,
+    /// The progress.
+    pub phase: MovePhase,
+}
+
+/// The progress of a [`ShardMove`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MovePhase {
+    /// `from` is still a replica, and `to` copies the bulk of the shard.
+    Copying,
+    /// `to` is a joining replica in a new epoch, and copies the remainder.
+    Joining,
+}
+
+/// The entries that changed after `base_version`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapDelta {
+    base_version: MapVersion,
+    version: MapVersion,
+    nodes: Vec<(NodeId, NodeEntry)>,
+    shards: Vec<(ShardId, ShardEntry)>,
+}
+
+impl Incarnation {
+    /// The incarnation of a node that has never lost data.
+    pub const INITIAL: Self = Self(0);
+
+    /// An incarnation that no node has. Setting it declares that a node's data is gone for good.
+    pub const LOST: Self = Self(1);
+}
+
+impl ClusterMap {
+    /// Returns the version.
+    pub fn get_version(&self) -> MapVersion {
+        self.version
+    }
+
+    /// Returns the division of mailboxes into shards.
+    pub fn get_layout(&self) -> ShardLayout {
+        self.layout
+    }
+
+    /// Returns the entry of `node_id`.
+    pub fn find_node(&self, node_id: NodeId) -> Option<&NodeEntry> {
+        self.nodes.get(&node_id)
+    }
+
+    /// Returns the nodes that are not removed, in ID order.
+    pub fn list_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeEntry)> {
+        let nodes = self.nodes.iter().map(|(node_id, node)| (*node_id, node));
+        nodes.filter(|(_, node)| node.state != NodeState::Removed)
+    }
+
+    /// Returns the entry of `shard`.
+    ///
+    /// # Panics
+    /// If `shard` is not part of [`Self::get_layout`].
+    pub fn get_shard(&self, shard: ShardId) -> &ShardEntry {
+        &self.shards[usize::from(shard.0)]
+    }
+
+    /// Returns every shard in ascending order.
+    pub fn list_shards(&self) -> impl Iterator<Item = (ShardId, &ShardEntry)> {
+        self.layout.list_shards().zip(&self.shards)
+    }
+
+    /// Returns what a holder of `base_version` or later needs to reach this version.
+    pub fn compute_delta(&self, base_version: MapVersion) -> MapDelta {
+        let nodes = self.nodes.iter();
+        MapDelta {
+            base_version,
+            version: self.version,
+            nodes: nodes
+                .filter(|(_, node)| node.changed_in > base_version)
+                .map(|(node_id, node)| (*node_id, node.clone()))
+                .collect(),
+            shards: self
+                .list_shards()
+                .filter(|(_, entry)| entry.changed_in > base_version)
+                .map(|(shard, entry)| (shard, entry.clone()))
+                .collect(),
+        }
+    }
+
+    /// Returns the newer map that `delta` leads to, or `None` if it is stale, needs a newer base or
+    /// does not fit this cluster.
+    pub fn merge_delta(&self, delta: MapDelta) -> Option<Self> {
+        if !(delta.base_version..delta.version).contains(&self.version) {
+            return None;
+        }
+        let mut map = self.clone();
+        map.version = delta.version;
+        map.nodes.extend(delta.nodes);
+        for (shard, entry) in delta.shards {
+            let slot = map.shards.get_mut(usize::from(shard.0))?;
+            if entry.replicas.len() != slot.replicas.len() {
+                return None;
+            }
+            *slot = entry;
+        }
+        Some(map)
+    }
+}
+
+impl ShardEntry {
+    /// Returns the size of a majority of the replicas.
+    pub fn get_quorum_size(&self) -> usize {
+        self.replicas.len() / 2 + 1
+    }
+
+    /// Returns the replicas that are not joining.
+    pub fn list_voters(&self) -> impl Iterator<Item = NodeId> {
+        let replicas = self.replicas.iter().copied();
+        replicas.filter(|node_id| !self.joining.contains(node_id))
+    }
+
+    /// Returns every node that keeps data of the shard: the replicas, and both ends of a move.
+    pub fn list_holders(&self) -> impl Iterator<Item = NodeId> {
+        let other_end = self.shard_move.map(|shard_move| match shard_move.phase {
+            MovePhase::Copying => shard_move.to,
+            MovePhase::Joining => shard_move.from,
+        });
+        self.replicas.iter().copied().chain(other_end)
+    }
+
+    /// Returns the nodes that may have voted for a cell and still have their data: the voters, and
+    /// the replica that a move has just replaced.
+    pub fn list_sources(&self) -> impl Iterator<Item = NodeId> {
+        let replaced = self.find_move(MovePhase::Joining);
+        self.list_voters()
+            .chain(replaced.map(|shard_move| shard_move.from))
+    }
+
+    /// Returns the number of [`Self::list_sources`] that a joining replica must copy from.
+    ///
+    /// A majority of the old set intersects every earlier write quorum. If fewer sources survive,
+    /// the union of all of them is the most that can be recovered.
+    pub fn get_required_source_count(&self) -> usize {
+        self.get_quorum_size().min(self.list_sources().count())
+    }
+
+    /// Returns the move if it is in `phase`.
+    pub fn find_move(&self, phase: MovePhase) -> Option<ShardMove> {
+        self.shard_move
+            .filter(|shard_move| shard_move.phase == phase)
+    }
+
+    /// Returns whether no replica is joining and no move is in progress.
+    pub fn is_stable(&self) -> bool {
+        self.joining.is_empty() && self.shard_move.is_none()
+    }
+}

@@ -1,0 +1,230 @@
+//! Messages between relay nodes. The protocol tolerates their loss, duplication and reordering.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sorrel_store::{EntryState, LogPosition, MailboxRange, ShardId, Summary};
+use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS, RefusalReason};
+use sorrel_wire::{Cell, CellId, MailboxId};
+
+use crate::map::{Epoch, Incarnation, MapDelta, MapVersion};
+
+/// One frame on a link between two nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Sent when a link opens, and periodically between neighbors.
+    Heartbeat(Box<Heartbeat>),
+    /// Brings the receiver's cluster map up to date.
+    Map(Box<MapDelta>),
+    /// From a coordinator to a replica.
+    Write {
+        /// Echoed in the vote.
+        request_id: RequestId,
+        /// The epoch of the mailbox's shard at the coordinator.
+        epoch: Epoch,
+        /// The request.
+        write: Arc<MailboxWrite>,
+    },
+    /// Answers a `Write`.
+    Vote {
+        /// From the request.
+        request_id: RequestId,
+        /// From the request.
+        epoch: Epoch,
+        /// The answer.
+        vote: Vote,
+    },
+    /// Replicates an ack. It has no answer, and no epoch because a tombstone is valid in any.
+    Remove {
+        /// The mailbox.
+        mailbox_id: MailboxId,
+        /// The acked cells.
+        cell_ids: Vec<CellId>,
+    },
+    /// One step of a pull from another holder of a shard.
+    SyncRequest(Box<SyncRequest>),
+    /// Answers a `SyncRequest`.
+    SyncResponse {
+        /// From the request.
+        request_id: RequestId,
+        /// The answer.
+        answer: SyncAnswer,
+    },
+}
+
+/// Counts from a random origin, so that an answer to a previous process matches nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// The state of the sender.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The version of its cluster map.
+    pub map_version: MapVersion,
+    /// Its disk history.
+    pub history: DiskHistory,
+    /// Its log position when the process started.
+    pub start_position: LogPosition,
+    /// The furthest history that it has seen from the receiver.
+    pub observed_history: Option<DiskHistory>,
+    /// It has had a recent heartbeat from the receiver, so the link works in both directions.
+    pub is_receiving: bool,
+    /// How full it is.
+    pub space_level: SpaceLevel,
+    /// Its live cells in the shards of which both nodes are replicas.
+    pub shared_summary: Summary,
+}
+
+/// How far a node's disk has advanced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskHistory {
+    /// The incarnation on that disk.
+    pub incarnation: Incarnation,
+    /// Random for each process.
+    pub boot_id: u64,
+    /// A durable log position.
+    pub position: LogPosition,
+}
+
+/// How full a node is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SpaceLevel {
+    /// Only the mailbox quota applies.
+    #[default]
+    Normal,
+    /// Only nearly empty mailboxes grow, and no shard moves here.
+    AboveWatermark,
+    /// Only almost entirely empty mailboxes grow, and repair pauses.
+    Critical,
+    /// No mailbox grows.
+    Full,
+}
+
+/// An authorized write request, without its keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MailboxWrite {
+    /// The mailbox.
+    pub mailbox_id: MailboxId,
+    /// What to do in it.
+    pub operation: Operation,
+}
+
+/// The operation of a [`MailboxWrite`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Stores and removes cells atomically.
+    Update {
+        /// Cells to store.
+        append: Vec<Cell>,
+        /// Cells to remove.
+        remove: Vec<CellId>,
+    },
+    /// Asks for the durable state of cells.
+    Probe(Vec<CellId>),
+}
+
+/// A replica's answer to a [`MailboxWrite`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// The update is durable.
+    Stored {
+        /// The mailbox or a replica is close to its limit.
+        is_under_pressure: bool,
+    },
+    /// The update exceeds a limit, and was not applied.
+    Refused(RefusalReason),
+    /// The durable state of each probed cell.
+    Probed(Vec<EntryState>),
+    /// The replica's disk is behind. Retry shortly.
+    Busy,
+    /// The replica has another epoch, or has not caught up. Retry shortly.
+    Abstained,
+}
+
+/// One step of a pull.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncRequest {
+    /// Echoed in the response.
+    pub request_id: RequestId,
+    /// The shard that the query is in.
+    pub shard: ShardId,
+    /// Its epoch at the requester.
+    pub epoch: Epoch,
+    /// The answer counts toward a quorum, so only a node that has caught up may give it.
+    pub is_quorum_read: bool,
+    /// The question.
+    pub query: SyncQuery,
+}
+
+/// The question of a [`SyncRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncQuery {
+    /// Compares a range of mailboxes with the requester's summary of it.
+    Mailboxes(MailboxRange, Summary),
+    /// Compares a range of one mailbox's cells with the requester's summary of it.
+    Cells(MailboxId, CellRange, Summary),
+    /// Settles the differences that a comparison found.
+    Exchange {
+        /// The mailbox.
+        mailbox_id: MailboxId,
+        /// Live at the responder and absent at the requester.
+        fetch: Vec<CellId>,
+        /// Live at the responder, with a tombstone at the requester.
+        remove: Vec<CellId>,
+        /// Live only at the requester, so the responder may have a tombstone.
+        check: Vec<CellId>,
+    },
+}
+
+/// The cell IDs above `after`, up to and including `through`. `None` is unbounded.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellRange {
+    /// The exclusive lower bound.
+    pub after: Option<CellId>,
+    /// The inclusive upper bound.
+    pub through: Option<CellId>,
+}
+
+/// The answer to a [`SyncQuery`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncAnswer {
+    /// The summaries match.
+    Equal,
+    /// The summaries of the equal parts of the mailbox range.
+    MailboxRanges(Vec<Summary>),
+    /// Every mailbox in the range.
+    Mailboxes(Vec<(MailboxId, Summary)>),
+    /// The summaries of consecutive parts of the cell range, each with its `through` bound.
+    CellRanges(Vec<(Option<CellId>, Summary)>),
+    /// Every live cell in the range, in ID order.
+    CellIds(Vec<CellId>),
+    /// The removals are durable.
+    Exchanged {
+        /// Those of `fetch` that are still live.
+        cells: Vec<Cell>,
+        /// Those of `check` that have a tombstone.
+        removed: Vec<CellId>,
+    },
+    /// The responder has another epoch, has not caught up or is busy.
+    Rejected,
+}
+
+impl MailboxWrite {
+    /// Returns whether the batch sizes are within the limits of the device protocol.
+    pub fn is_within_limits(&self) -> bool {
+        match &self.operation {
+            Operation::Update { append, remove } => {
+                append.len() <= MAX_BATCH_CELLS && remove.len() <= MAX_BATCH_IDS
+            }
+            Operation::Probe(cell_ids) => cell_ids.len() <= MAX_BATCH_IDS,
+        }
+    }
+}
+
+impl CellRange {
+    /// Returns whether `cell_id` is above the range.
+    pub fn ends_before(&self, cell_id: &CellId) -> bool {
+        self.through.is_some_and(|through| through < *cell_id)
+    }
+}

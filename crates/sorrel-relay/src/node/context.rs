@@ -1,0 +1,205 @@
+//! The state that every component of a node uses.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::ChaCha8Rng;
+use sorrel_store::{Applied, CellKey, LogPosition, ShardId, Store, StoreError, Update};
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::{CellId, MailboxId};
+
+use super::identity::Identity;
+use super::interface::{Action, Counters, GatewayEvent, GatewayId, NodeOptions};
+use super::peers::Peers;
+use super::space::Space;
+use crate::map::{ClusterMap, ShardEntry};
+use crate::message::{PeerMessage, RequestId};
+
+/// Most answers that wait for an fsync. Beyond it, requests are answered as busy.
+const MAX_DEFERRED_COUNT: usize = 1 << 17;
+
+/// [`State`] with the store's type erased, so that components need no type parameter.
+pub type Context = State<dyn Store>;
+
+pub struct State<S: ?Sized> {
+    pub options: NodeOptions,
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub map: Arc<ClusterMap>,
+    /// The log position that makes `map`, and so the fence of its epochs, durable.
+    pub map_position: LogPosition,
+    pub durable_position: LogPosition,
+    pub identity: Identity,
+    /// Per shard, whether this node holds everything that it has voted for.
+    pub is_source: Vec<bool>,
+    pub peers: Peers,
+    pub space: Space,
+    pub counters: Counters,
+    pub actions: VecDeque<Action>,
+    /// Messages from this node's coordinator to its own replica, and back.
+    pub loopback: VecDeque<PeerMessage>,
+    /// Answers in request order, each held until its position is durable.
+    pub deferred: VecDeque<(LogPosition, NodeId, PeerMessage)>,
+    pub last_request_id: RequestId,
+    pub store: S,
+}
+
+impl<S: ?Sized> State<S> {
+    pub fn get_node_id(&self) -> NodeId {
+        self.options.node_id
+    }
+
+    pub fn get_shard(&self, mailbox_id: &MailboxId) -> ShardId {
+        self.map.get_layout().get_shard(mailbox_id)
+    }
+
+    /// Returns whether this node's answers count toward quorums of `shard`.
+    pub fn is_voter(&self, shard: ShardId) -> bool {
+        self.is_source[usize::from(shard.0)]
+            && (self.map.get_shard(shard).replicas).contains(&self.get_node_id())
+    }
+
+    /// Returns the shards of which this node is a replica.
+    pub fn list_own_shards(&self) -> impl Iterator<Item = (ShardId, &ShardEntry)> {
+        let shards = self.map.list_shards();
+        shards.filter(|(_, entry)| entry.replicas.contains(&self.get_node_id()))
+    }
+
+    /// Returns the other voters of `shard` that exchange heartbeats with this node.
+    pub fn list_live_voters(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        let voters = self.map.get_shard(shard).list_voters();
+        voters.filter(|node_id| self.peers.is_live(*node_id))
+    }
+
+    /// Returns whether this node may serve subscriptions of `shard`. Every write quorum includes
+    /// this node or one of its live peers, so a confirmed cell arrives at least by anti-entropy.
+    pub fn has_lease(&self, shard: ShardId) -> bool {
+        self.is_voter(shard)
+            && self.list_live_voters(shard).count() + 1
+                >= self.map.get_shard(shard).get_quorum_size()
+    }
+
+    pub fn allocate_request_id(&mut self) -> RequestId {
+        self.last_request_id.0 += 1;
+        self.last_request_id
+    }
+
+    /// Returns a random duration from half of `duration` up to all of it.
+    pub fn add_jitter(&mut self, duration: Duration) -> Duration {
+        duration.mul_f64(self.rng.random_range(0.5..1.0))
+    }
+
+    pub fn send_event(&mut self, gateway_id: GatewayId, event: GatewayEvent) {
+        self.actions.push_back(Action::Gateway(gateway_id, event));
+    }
+
+    /// Sends `message` and returns true, or starts to connect and returns false.
+    ///
+    /// A newer map precedes the message, so the peer rarely meets an epoch that it does not know.
+    pub fn send_message(&mut self, node_id: NodeId, message: PeerMessage) -> bool {
+        if node_id == self.get_node_id() {
+            self.loopback.push_back(message);
+            return true;
+        }
+        if !self.share_map(node_id) {
+            return false;
+        }
+        let is_answer_expected = matches!(
+            message,
+            PeerMessage::Write { .. } | PeerMessage::SyncRequest(_)
+        );
+        if is_answer_expected {
+            self.peers.get_peer(node_id).expect_answer(self.now);
+        }
+        self.actions.push_back(Action::Send(node_id, message));
+        true
+    }
+
+    /// Sends the peer what its map lacks and returns true, or starts to connect and returns false.
+    pub fn share_map(&mut self, node_id: NodeId) -> bool {
+        let peer = self.peers.get_peer(node_id);
+        if !peer.is_connected() {
+            if let Some(node) = self.map.find_node(node_id)
+                && peer.start_connecting(self.now)
+            {
+                let action = Action::Connect(node_id, node.address.clone());
+                self.actions.push_back(action);
+            }
+            return false;
+        }
+        let version = self.map.get_version();
+        if let Some(base_version) = peer.map_version.filter(|known| *known < version) {
+            peer.map_version = Some(version);
+            let message = PeerMessage::Map(Box::new(self.map.compute_delta(base_version)));
+            self.actions.push_back(Action::Send(node_id, message));
+        }
+        true
+    }
+
+    /// Sends `message` once `position` is durable.
+    pub fn send_when_durable(
+        &mut self,
+        position: LogPosition,
+        node_id: NodeId,
+        message: PeerMessage,
+    ) {
+        if position <= self.durable_position {
+            self.send_message(node_id, message);
+        } else {
+            self.deferred.push_back((position, node_id, message));
+        }
+    }
+
+    pub fn is_deferred_queue_full(&self) -> bool {
+        self.deferred.len() >= MAX_DEFERRED_COUNT
+    }
+}
+
+impl Context {
+    /// Starts the fsync that deferred answers need, and sends those that are durable.
+    pub fn release_deferred(&mut self) -> Result<(), StoreError> {
+        if !self.deferred.is_empty() {
+            self.store.request_sync();
+        }
+        let durable_position = self.store.poll_durable_position()?;
+        self.durable_position = durable_position;
+        while let Some((_, node_id, message)) = self
+            .deferred
+            .pop_front_if(|(position, ..)| *position <= durable_position)
+        {
+            self.send_message(node_id, message);
+        }
+        Ok(())
+    }
+
+    /// Applies `update` to the store and accounts for it. Subscribers are not told.
+    pub fn store_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
+        let previous_position = self.store.get_applied_position();
+        let applied = self.store.apply_update(update)?;
+        let inserted_count = u64::from(applied.inserted_mask.count_ones());
+        self.counters.inserted_cells += inserted_count;
+        self.counters.removed_cells += applied.removed_count;
+        self.space
+            .record_update(inserted_count, applied.removed_count);
+        if applied.position > previous_position {
+            self.identity.record_write(applied.position);
+        }
+        Ok(applied)
+    }
+
+    /// Drops a cell that failed its checksum. The digests then differ, so anti-entropy refetches it.
+    pub fn discard_cell(
+        &mut self,
+        mailbox_id: MailboxId,
+        cell_id: CellId,
+    ) -> Result<(), StoreError> {
+        self.counters.corrupt_cells += 1;
+        let key = CellKey {
+            mailbox_id,
+            cell_id,
+        };
+        self.store.discard_cell(&key).map(drop)
+    }
+}

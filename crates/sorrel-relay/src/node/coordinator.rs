@@ -1,0 +1,301 @@
+//! Quorum writes: sends a request to every replica and answers when a majority has voted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_store::{EntryState, ShardId};
+use sorrel_wire::CELL_BYTES;
+use sorrel_wire::frame::{Failure, NodeId, Tag};
+use sorrel_wire::mailbox::{CellState, WriteResponse};
+
+use super::context::Context;
+use super::interface::{GatewayEvent, GatewayId};
+use crate::map::{Epoch, MAX_REPLICA_COUNT};
+use crate::message::{MailboxWrite, Operation, PeerMessage, RequestId, Vote};
+
+/// A write without a quorum fails after this time, and anti-entropy takes over from retries.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a majority with mixed votes waits for the remaining replicas, which may be paused.
+const TIE_BREAK_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Memory for pending writes. Beyond it appends fail as overloaded. Other requests free space or
+/// save uploads, so they may use twice as much.
+const MAX_PENDING_BYTES: usize = 64 << 20;
+
+/// The estimated memory of a pending write without its payload.
+const PENDING_OVERHEAD_BYTES: usize = 512;
+
+pub const OVERLOADED: Failure = Failure::Overloaded {
+    retry_after_ms: 500,
+};
+
+#[derive(Default)]
+pub struct Coordinator {
+    pending: BTreeMap<RequestId, Box<PendingWrite>>,
+    pending_bytes: usize,
+}
+
+struct PendingWrite {
+    /// `None` once answered. The write then stays only to reach replicas that are being dialed.
+    requester: Option<(GatewayId, Tag)>,
+    write: Arc<MailboxWrite>,
+    shard: ShardId,
+    epoch: Epoch,
+    started_at: Duration,
+    /// In the order of the shard's replicas in `epoch`.
+    ballots: [Ballot; MAX_REPLICA_COUNT],
+}
+
+#[derive(Default)]
+enum Ballot {
+    #[default]
+    Unsent,
+    Sent,
+    Cast(Vote),
+}
+
+impl Coordinator {
+    pub fn start_write(
+        &mut self,
+        context: &mut Context,
+        gateway_id: GatewayId,
+        tag: Tag,
+        write: MailboxWrite,
+    ) {
+        let is_append_only =
+            matches!(&write.operation, Operation::Update { remove, .. } if remove.is_empty());
+        if self.pending_bytes >= MAX_PENDING_BYTES * if is_append_only { 1 } else { 2 } {
+            context.counters.failed_writes += 1;
+            return context.send_event(gateway_id, GatewayEvent::Failure(tag, OVERLOADED));
+        }
+        self.pending_bytes += estimate_bytes(&write);
+        let shard = context.get_shard(&write.mailbox_id);
+        let mut pending = Box::new(PendingWrite {
+            requester: Some((gateway_id, tag)),
+            write: Arc::new(write),
+            shard,
+            epoch: context.map.get_shard(shard).epoch,
+            started_at: context.now,
+            ballots: Default::default(),
+        });
+        let request_id = context.allocate_request_id();
+        pending.send_requests(context, request_id);
+        self.pending.insert(request_id, pending);
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        context: &mut Context,
+        node_id: NodeId,
+        request_id: RequestId,
+        epoch: Epoch,
+        vote: Vote,
+    ) {
+        let Some(pending) = self.pending.get_mut(&request_id) else {
+            return;
+        };
+        // A majority of two different replica sets need not intersect a later quorum.
+        if epoch != pending.epoch {
+            return;
+        }
+        if let Some(ballot) = pending.find_ballot(context, node_id) {
+            *ballot = Ballot::Cast(vote);
+        }
+        if pending.settle(context) {
+            self.pending_bytes -= estimate_bytes(&pending.write);
+            self.pending.remove(&request_id);
+        }
+    }
+
+    /// Sends again what a previous link to `node_id` may have lost.
+    pub fn handle_link_change(&mut self, context: &mut Context, node_id: NodeId) {
+        self.update_pending(context, |context, pending| {
+            if let Some(ballot @ Ballot::Sent) = pending.find_ballot(context, node_id) {
+                *ballot = Ballot::Unsent;
+            }
+        });
+    }
+
+    /// Restarts the writes whose shard has a new epoch.
+    pub fn handle_map_change(&mut self, context: &mut Context) {
+        self.update_pending(context, |context, pending| {
+            let epoch = context.map.get_shard(pending.shard).epoch;
+            if std::mem::replace(&mut pending.epoch, epoch) != epoch {
+                pending.ballots = Default::default();
+            }
+        });
+    }
+
+    /// Retries transient rejections and expires writes.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.update_pending(context, |context, pending| {
+            if pending.requester.is_some() && context.now < pending.started_at + WRITE_TIMEOUT {
+                for ballot in &mut pending.ballots {
+                    if matches!(ballot, Ballot::Cast(Vote::Busy | Vote::Abstained)) {
+                        *ballot = Ballot::Unsent;
+                    }
+                }
+            }
+        });
+    }
+
+    fn update_pending(
+        &mut self,
+        context: &mut Context,
+        update: impl Fn(&Context, &mut PendingWrite),
+    ) {
+        self.pending.retain(|request_id, pending| {
+            update(context, pending);
+            pending.send_requests(context, *request_id);
+            let is_finished = pending.settle(context);
+            if is_finished {
+                self.pending_bytes -= estimate_bytes(&pending.write);
+            }
+            !is_finished
+        });
+    }
+}
+
+impl PendingWrite {
+    fn find_ballot(&mut self, context: &Context, node_id: NodeId) -> Option<&mut Ballot> {
+        let replicas = &context.map.get_shard(self.shard).replicas;
+        let index = replicas.iter().position(|replica| *replica == node_id)?;
+        Some(&mut self.ballots[index])
+    }
+
+    fn send_requests(&mut self, context: &mut Context, request_id: RequestId) {
+        for index in 0..context.map.get_shard(self.shard).replicas.len() {
+            if matches!(self.ballots[index], Ballot::Unsent) {
+                let node_id = context.map.get_shard(self.shard).replicas[index];
+                let message = PeerMessage::Write {
+                    request_id,
+                    epoch: self.epoch,
+                    write: Arc::clone(&self.write),
+                };
+                if context.send_message(node_id, message) {
+                    self.ballots[index] = Ballot::Sent;
+                }
+            }
+        }
+    }
+
+    /// Answers the requester if the votes allow it. Returns whether the write can be forgotten.
+    fn settle(&mut self, context: &mut Context) -> bool {
+        let is_expired = context.now >= self.started_at + WRITE_TIMEOUT;
+        if let Some((gateway_id, tag)) = self.requester {
+            let response = self.find_response(context);
+            let counters = &mut context.counters;
+            *match &response {
+                Some(WriteResponse::Confirmed { .. }) => &mut counters.confirmed_updates,
+                Some(WriteResponse::Refused(_)) => &mut counters.refused_updates,
+                Some(WriteResponse::Probed(_)) => &mut counters.answered_probes,
+                None if is_expired => &mut counters.failed_writes,
+                None => return false,
+            } += 1;
+            let event = match response {
+                Some(response) => GatewayEvent::Response(tag, response),
+                None if self.list_votes().any(|vote| *vote == Vote::Busy) => {
+                    GatewayEvent::Failure(tag, OVERLOADED)
+                }
+                None => GatewayEvent::Failure(tag, Failure::Unavailable),
+            };
+            context.send_event(gateway_id, event);
+            self.requester = None;
+        }
+        is_expired || !self.has_reachable(context, |ballot| matches!(ballot, Ballot::Unsent))
+    }
+
+    fn find_response(&self, context: &Context) -> Option<WriteResponse> {
+        let quorum_size = context.map.get_shard(self.shard).get_quorum_size();
+        let is_definite = |vote: &&Vote| !matches!(vote, Vote::Busy | Vote::Abstained);
+        if self.list_votes().filter(is_definite).count() < quorum_size {
+            return None;
+        }
+        let (response, is_final) = match &self.write.operation {
+            Operation::Update { .. } => self.count_update_votes(quorum_size)?,
+            Operation::Probe(cell_ids) => self.count_probe_votes(cell_ids.len(), quorum_size),
+        };
+        (is_final
+            || context.now >= self.started_at + TIE_BREAK_TIMEOUT
+            || !self.has_reachable(context, |ballot| !matches!(ballot, Ballot::Cast(_))))
+        .then_some(response)
+    }
+
+    /// Returns the response so far, and whether further votes cannot change it.
+    fn count_update_votes(&self, quorum_size: usize) -> Option<(WriteResponse, bool)> {
+        let (mut stored_count, mut refused_count) = (0, 0);
+        let mut is_under_pressure = false;
+        let mut refusal = None;
+        for vote in self.list_votes() {
+            match *vote {
+                Vote::Stored {
+                    is_under_pressure: is_replica_under_pressure,
+                } => {
+                    stored_count += 1;
+                    is_under_pressure |= is_replica_under_pressure;
+                }
+                Vote::Refused(reason) => {
+                    refused_count += 1;
+                    is_under_pressure = true;
+                    refusal = Some(reason);
+                }
+                _ => {}
+            }
+        }
+        if stored_count >= quorum_size {
+            return Some((WriteResponse::Confirmed { is_under_pressure }, true));
+        }
+        Some((
+            WriteResponse::Refused(refusal?),
+            refused_count >= quorum_size,
+        ))
+    }
+
+    /// Returns the response so far, and whether further votes cannot make a cell `Stored`.
+    fn count_probe_votes(&self, cell_count: usize, quorum_size: usize) -> (WriteResponse, bool) {
+        let mut is_final = true;
+        let states = (0..cell_count).map(|index| {
+            let count_votes = |state| {
+                let is_match = |vote: &&Vote| {
+                    matches!(vote, Vote::Probed(states) if states.get(index) == Some(&state))
+                };
+                self.list_votes().filter(is_match).count()
+            };
+            if count_votes(EntryState::Tombstone) > 0 {
+                CellState::Removed
+            } else if count_votes(EntryState::Live) >= quorum_size {
+                CellState::Stored
+            } else {
+                is_final &= count_votes(EntryState::Absent) >= quorum_size;
+                CellState::Unknown
+            }
+        });
+        (WriteResponse::Probed(states.collect()), is_final)
+    }
+
+    fn list_votes(&self) -> impl Iterator<Item = &Vote> {
+        self.ballots.iter().filter_map(|ballot| match ballot {
+            Ballot::Cast(vote) => Some(vote),
+            _ => None,
+        })
+    }
+
+    /// Returns whether a replica that is not known to be down has a matching ballot.
+    fn has_reachable(&self, context: &Context, is_match: impl Fn(&Ballot) -> bool) -> bool {
+        let replicas = &context.map.get_shard(self.shard).replicas;
+        std::iter::zip(replicas, &self.ballots)
+            .any(|(node_id, ballot)| is_match(ballot) && !context.peers.is_down(*node_id))
+    }
+}
+
+fn estimate_bytes(write: &MailboxWrite) -> usize {
+    PENDING_OVERHEAD_BYTES
+        + match &write.operation {
+            Operation::Update { append, remove } => {
+                append.len() * CELL_BYTES + size_of_val(remove.as_slice())
+            }
+            Operation::Probe(cell_ids) => size_of_val(cell_ids.as_slice()),
+        }
+}

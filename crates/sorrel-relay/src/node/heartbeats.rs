@@ -1,0 +1,95 @@
+//! Sends heartbeats and reacts to them.
+
+use std::time::Duration;
+
+use sorrel_store::{LogPosition, StoreError};
+use sorrel_wire::frame::NodeId;
+
+use super::anti_entropy::summarize_shared_shards;
+use super::context::Context;
+use crate::message::{Heartbeat, PeerMessage, SpaceLevel};
+
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The interval while this node writes. A rollback of less than this may go unnoticed, and is then
+/// repaired by anti-entropy alone.
+const ACTIVE_INTERVAL: Duration = Duration::from_millis(300);
+
+/// What the last round of heartbeats said.
+#[derive(Default)]
+pub struct Heartbeats {
+    sent_at: Option<Duration>,
+    position: LogPosition,
+    space_level: SpaceLevel,
+}
+
+/// What a heartbeat revealed about this node.
+#[derive(PartialEq, Eq)]
+pub enum Finding {
+    Nothing,
+    NewWitness,
+    LostData,
+}
+
+impl Heartbeats {
+    /// Sends a heartbeat to every neighbor if one is due. A new space level is due at once.
+    pub fn send_due_heartbeats(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        let position = (context.identity.get_history(context.durable_position)).position;
+        let space_level = context.space.get_level();
+        let interval = match position == self.position {
+            true => IDLE_INTERVAL,
+            false => ACTIVE_INTERVAL,
+        };
+        let is_due = (self.sent_at).is_none_or(|sent_at| context.now >= sent_at + interval);
+        if !is_due && space_level == self.space_level {
+            return Ok(());
+        }
+        *self = Self {
+            sent_at: Some(context.now),
+            position,
+            space_level,
+        };
+        for node_id in context.peers.list_neighbors() {
+            if send_heartbeat(context, node_id) {
+                context.peers.get_peer(node_id).expect_answer(context.now);
+            }
+        }
+        context.identity.save_observed(&mut context.store)
+    }
+}
+
+/// Returns whether the link is open.
+pub fn send_heartbeat(context: &mut Context, node_id: NodeId) -> bool {
+    let heartbeat = Heartbeat {
+        map_version: context.map.get_version(),
+        history: context.identity.get_history(context.durable_position),
+        start_position: context.identity.get_start_position(),
+        observed_history: context.identity.find_observed_history(node_id),
+        is_receiving: context.peers.get_peer(node_id).is_heard(),
+        space_level: context.space.get_level(),
+        shared_summary: summarize_shared_shards(context, node_id),
+    };
+    context.send_message(node_id, PeerMessage::Heartbeat(Box::new(heartbeat)))
+}
+
+pub fn handle_heartbeat(context: &mut Context, node_id: NodeId, heartbeat: &Heartbeat) -> Finding {
+    let registered = context.map.find_node(node_id).map(|node| node.incarnation);
+    let is_intact = (context.identity).observe_peer(node_id, heartbeat, registered);
+    let version = context.map.get_version();
+    let peer = context.peers.get_peer(node_id);
+    let needs_answer = !peer.is_heard() || heartbeat.map_version < version;
+    peer.record_heartbeat(context.now, is_intact && heartbeat.is_receiving);
+    peer.map_version = Some(heartbeat.map_version);
+    peer.space_level = heartbeat.space_level;
+    if needs_answer {
+        send_heartbeat(context, node_id);
+    }
+    if context.identity.is_contradicted_by(heartbeat) {
+        return Finding::LostData;
+    }
+    // A newer map may have registered an incarnation that this disk has forgotten.
+    if heartbeat.map_version <= version && context.identity.add_witness(node_id) {
+        return Finding::NewWitness;
+    }
+    Finding::Nothing
+}

@@ -1,0 +1,237 @@
+//! Detection of a disk that is empty or rolled back.
+//!
+//! A disk cannot tell that it has been rolled back, so each node remembers how far its neighbors'
+//! disks had advanced. A restarted node compares their memory with its own disk before it votes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use sorrel_store::{LogPosition, Store, StoreError};
+use sorrel_wire::frame::NodeId;
+
+use super::context::Context;
+use super::metadata::{load_value, save_value};
+use crate::map::{Incarnation, ShardEntry};
+use crate::message::{DiskHistory, Heartbeat};
+
+const RECORD_KEY: &str = "relay/identity";
+const OBSERVED_KEY: &str = "relay/observed";
+
+/// How long a restarted node waits for the witnesses beyond a majority.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Identity {
+    record: Record,
+    /// The log position that makes `record` durable.
+    record_position: LogPosition,
+    boot_id: u64,
+    start_time: Duration,
+    start_position: LogPosition,
+    /// The last mutation of cells or epochs. Saving `observed` does not advance it, or two idle
+    /// nodes would record each other's writes forever.
+    written_position: LogPosition,
+    /// Peers whose memory of this node has been checked since the process started.
+    witnesses: BTreeSet<NodeId>,
+    observed: BTreeMap<NodeId, DiskHistory>,
+    is_observed_saved: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    incarnation: Incarnation,
+    /// False while the disk may be a wiped one that poses as a new one.
+    is_established: bool,
+}
+
+impl Identity {
+    pub fn load(store: &dyn Store, boot_id: u64, now: Duration) -> Result<Self, StoreError> {
+        let record = load_value(store, RECORD_KEY)?.unwrap_or(Record {
+            incarnation: Incarnation::INITIAL,
+            is_established: false,
+        });
+        // What an unverified disk has written since it was emptied must not hide that.
+        let start_position = match record.is_established {
+            true => store.get_applied_position(),
+            false => LogPosition(0),
+        };
+        Ok(Self {
+            record,
+            record_position: store.get_applied_position(),
+            boot_id,
+            start_time: now,
+            start_position,
+            written_position: start_position,
+            witnesses: BTreeSet::new(),
+            observed: load_value(store, OBSERVED_KEY)?.unwrap_or_default(),
+            is_observed_saved: true,
+        })
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.record.incarnation
+    }
+
+    pub fn get_start_position(&self) -> LogPosition {
+        self.start_position
+    }
+
+    pub fn get_history(&self, durable_position: LogPosition) -> DiskHistory {
+        DiskHistory {
+            incarnation: self.record.incarnation,
+            boot_id: self.boot_id,
+            position: self.written_position.min(durable_position),
+        }
+    }
+
+    pub fn find_observed_history(&self, node_id: NodeId) -> Option<DiskHistory> {
+        self.observed.get(&node_id).copied()
+    }
+
+    pub fn record_write(&mut self, position: LogPosition) {
+        self.written_position = position;
+    }
+
+    /// Returns whether `heartbeat` proves that this node's disk has lost durable writes.
+    pub fn is_contradicted_by(&self, heartbeat: &Heartbeat) -> bool {
+        let history = self.get_history(self.start_position);
+        heartbeat
+            .observed_history
+            .is_some_and(|observed| is_rollback(observed, history, self.start_position))
+    }
+
+    /// Returns whether `node_id` is a new witness.
+    pub fn add_witness(&mut self, node_id: NodeId) -> bool {
+        self.witnesses.insert(node_id)
+    }
+
+    /// Remembers the history of a peer. Returns false, and keeps the evidence, if the peer's disk
+    /// was rolled back or is not the one that the map has registered.
+    pub fn observe_peer(
+        &mut self,
+        node_id: NodeId,
+        heartbeat: &Heartbeat,
+        registered: Option<Incarnation>,
+    ) -> bool {
+        let history = heartbeat.history;
+        if registered != Some(history.incarnation) {
+            return false;
+        }
+        if let Some(observed) = self.find_observed_history(node_id) {
+            if is_rollback(observed, history, heartbeat.start_position) {
+                return false;
+            }
+            if observed.incarnation == history.incarnation && observed.position >= history.position
+            {
+                return true;
+            }
+        }
+        self.observed.insert(node_id, history);
+        self.is_observed_saved = false;
+        true
+    }
+
+    pub fn save_observed(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        if !std::mem::replace(&mut self.is_observed_saved, true) {
+            save_value(store, OBSERVED_KEY, &self.observed)?;
+        }
+        Ok(())
+    }
+
+    fn save_record(&mut self, store: &mut dyn Store, record: Record) -> Result<(), StoreError> {
+        self.record_position = save_value(store, RECORD_KEY, &record)?;
+        self.record = record;
+        store.request_sync();
+        Ok(())
+    }
+}
+
+impl Context {
+    /// Draws a new incarnation. The node stops voting until it has rejoined each shard.
+    pub fn start_incarnation(&mut self) -> Result<(), StoreError> {
+        let record = Record {
+            incarnation: Incarnation(self.rng.random_range(Incarnation::LOST.0 + 1..u64::MAX)),
+            is_established: true,
+        };
+        self.identity.save_record(&mut self.store, record)?;
+        self.is_source.fill(false);
+        self.deferred.clear();
+        Ok(())
+    }
+
+    /// Returns whether the map has this disk's incarnation.
+    pub fn is_registered(&self) -> bool {
+        let node = self.map.find_node(self.get_node_id());
+        node.is_some_and(|node| node.incarnation == self.identity.get_incarnation())
+    }
+
+    /// Returns the incarnation to propose, once it is durable, if the map has another.
+    pub fn find_unregistered_incarnation(&self) -> Option<Incarnation> {
+        let is_member = self
+            .map
+            .list_nodes()
+            .any(|(id, _)| id == self.get_node_id());
+        let is_durable = self.identity.record_position <= self.durable_position;
+        (is_member && is_durable && !self.is_registered()).then(|| self.identity.get_incarnation())
+    }
+
+    /// Recomputes `is_source` from the map and the witnesses.
+    pub fn verify_shards(&mut self) -> Result<(), StoreError> {
+        let node_id = self.get_node_id();
+        let incarnation = self.identity.get_incarnation();
+        if incarnation == Incarnation::INITIAL
+            && self.map.find_node(node_id).is_some()
+            && !self.is_registered()
+        {
+            // Every empty disk has the initial incarnation, so it cannot be registered again.
+            return self.start_incarnation();
+        }
+        let is_registered = self.is_registered();
+        for (shard, entry) in self.map.list_shards() {
+            let index = usize::from(shard.0);
+            self.is_source[index] = is_registered
+                && entry.list_sources().any(|source| source == node_id)
+                && (self.is_source[index] || self.has_enough_witnesses(entry));
+        }
+        let is_verified = |(shard, _)| self.is_voter(shard);
+        if !self.identity.record.is_established
+            && self.list_own_shards().any(is_verified)
+            && self.list_own_shards().all(is_verified)
+        {
+            let record = Record {
+                incarnation,
+                is_established: true,
+            };
+            self.identity.save_record(&mut self.store, record)?;
+        }
+        Ok(())
+    }
+
+    /// An empty disk needs every other replica as a witness. A used one needs a majority, which a
+    /// quorum needs anyway, and briefly waits for the replicas that are not known to be down.
+    fn has_enough_witnesses(&self, entry: &ShardEntry) -> bool {
+        let identity = &self.identity;
+        let list_missing = || {
+            let others = entry
+                .replicas
+                .iter()
+                .filter(|id| **id != self.get_node_id());
+            others.filter(|node_id| !identity.witnesses.contains(node_id))
+        };
+        let missing_count = list_missing().count();
+        let is_waiting = self.now < identity.start_time + WITNESS_TIMEOUT
+            && list_missing().any(|node_id| !self.peers.is_down(*node_id));
+        missing_count == 0
+            || (identity.record.is_established
+                && missing_count < entry.get_quorum_size()
+                && !is_waiting)
+    }
+}
+
+/// Returns whether a process started behind a position that an earlier one had made durable.
+fn is_rollback(observed: DiskHistory, current: DiskHistory, start_position: LogPosition) -> bool {
+    observed.incarnation == current.incarnation
+        && observed.boot_id != current.boot_id
+        && observed.position > start_position
+}

@@ -1,0 +1,171 @@
+//! The inputs and outputs of a [`Node`](super::Node).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sorrel_store::DigestKey;
+use sorrel_wire::MailboxId;
+use sorrel_wire::frame::{Failure, NodeId, Tag};
+use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
+
+use crate::map::{ClusterMap, Incarnation, MapChange, MapVersion};
+use crate::message::{MailboxWrite, PeerMessage, SpaceLevel};
+
+/// The parameters of a node.
+#[derive(Debug, Clone, Copy)]
+pub struct NodeOptions {
+    /// This node.
+    pub node_id: NodeId,
+    /// The key of the store's digests.
+    pub digest_key: DigestKey,
+    /// Most live cells in one mailbox.
+    pub mailbox_quota_cells: u64,
+    /// Most live cells on this node, besides the limit of its disk.
+    pub capacity_cells: Option<u64>,
+    /// Cells per second that repair may fetch, and separately that shard moves may copy.
+    pub repair_cells_per_s: u64,
+    /// Cells per second that the scrub verifies.
+    pub scrub_cells_per_s: u64,
+    /// Least lifetime of a tombstone.
+    pub tombstone_retention: Duration,
+}
+
+/// Names a link from a gateway. The driver chooses it and never reuses it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GatewayId(pub u64);
+
+/// An event that a node reacts to.
+#[derive(Debug)]
+pub enum Input {
+    /// A request that a [`GatewaySession`](crate::GatewaySession) has opened.
+    Gateway(GatewayId, GatewayRequest),
+    /// The link has ended, and its subscriptions with it.
+    GatewayClosed(GatewayId),
+    /// A link to the peer is open, whichever side dialed. Earlier messages may be lost.
+    PeerConnected(NodeId),
+    /// The link to the peer has ended, or [`Action::Connect`] has failed.
+    PeerDisconnected(NodeId),
+    /// A message from a peer.
+    Peer(NodeId, PeerMessage),
+    /// A committed map from the control plane. Ignored unless it is newer than the node's.
+    Map(Arc<ClusterMap>),
+}
+
+/// Work for the driver.
+#[derive(Debug)]
+pub enum Action {
+    /// Pass the event to that link's [`GatewaySession`](crate::GatewaySession), in order.
+    Gateway(GatewayId, GatewayEvent),
+    /// Send the message, or drop it if the link is closed or its queue is full.
+    Send(NodeId, PeerMessage),
+    /// Dial the peer at this address, and report `PeerConnected` or `PeerDisconnected`.
+    Connect(NodeId, String),
+    /// Close the link to the peer, which has stopped answering. Report nothing.
+    Disconnect(NodeId),
+    /// Submit the change to the control plane. It may be dropped: the node repeats it every second
+    /// until its map shows the effect.
+    Propose(MapChange),
+}
+
+/// A request from a gateway, opened and authorized.
+#[derive(Debug)]
+pub enum GatewayRequest {
+    /// Answered by one `Response` or `Failure`.
+    Write(Tag, MailboxWrite),
+    /// Opens a subscription.
+    Subscribe {
+        /// Names the subscription.
+        tag: Tag,
+        /// The mailbox.
+        mailbox_id: MailboxId,
+        /// The initial credit.
+        credit_cells: u32,
+    },
+    /// An ack on a subscription.
+    Ack(Tag, Ack),
+    /// Ends a subscription.
+    Unsubscribe(Tag),
+    /// This many pushed cells have left the queue between the node and the link.
+    PushesSent(usize),
+    /// Answered by `Pong`.
+    Ping,
+}
+
+/// An answer for a gateway, not yet sealed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum GatewayEvent {
+    /// Ends a write.
+    Response(Tag, WriteResponse),
+    /// Continues a subscription.
+    Push(Tag, Push),
+    /// Ends a write or a subscription.
+    Failure(Tag, Failure),
+    /// Declines a subscription and names the replicas to try.
+    Redirect(Tag, Vec<NodeId>),
+    /// Answers a `Ping`.
+    Pong,
+}
+
+/// Aggregates that describe a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The version of its map.
+    pub map_version: MapVersion,
+    /// The incarnation on its disk.
+    pub incarnation: Incarnation,
+    /// Shards of which it is a replica.
+    pub shard_count: usize,
+    /// Those in which it votes.
+    pub voting_shard_count: usize,
+    /// Those in which it votes, and has pulled from every other replica since that one became
+    /// reachable.
+    pub synced_shard_count: usize,
+    /// Shards that it is copying or joining.
+    pub incoming_shard_count: usize,
+    /// Neighbors without a recent heartbeat, each with the duration of its silence.
+    pub silent_peers: Vec<(NodeId, Duration)>,
+    /// How full it is.
+    pub space_level: SpaceLevel,
+    /// Live cells.
+    pub cell_count: u64,
+    /// Mailboxes with live cells.
+    pub mailbox_count: u64,
+    /// Tombstones that have not expired.
+    pub tombstone_count: u64,
+    /// Bytes in the store's files.
+    pub disk_bytes: u64,
+    /// Bytes that the store may still allocate.
+    pub available_bytes: u64,
+    /// Open subscriptions.
+    pub subscription_count: usize,
+    /// Totals since the process started.
+    pub counters: Counters,
+}
+
+/// Totals since the process started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Updates that this node coordinated and confirmed.
+    pub confirmed_updates: u64,
+    /// Updates that this node coordinated and refused.
+    pub refused_updates: u64,
+    /// Probes that this node coordinated and answered.
+    pub answered_probes: u64,
+    /// Writes that timed out or were shed.
+    pub failed_writes: u64,
+    /// Cells that became live here.
+    pub inserted_cells: u64,
+    /// Live cells that were acked or released here.
+    pub removed_cells: u64,
+    /// Cells pushed to subscribers.
+    pub pushed_cells: u64,
+    /// Cells fetched by anti-entropy or for a subscription.
+    pub repaired_cells: u64,
+    /// Cells fetched for a move or a join.
+    pub transferred_cells: u64,
+    /// Cells that the scrub has verified.
+    pub scrubbed_cells: u64,
+    /// Cells that failed their checksum.
+    pub corrupt_cells: u64,
+}

@@ -1,0 +1,211 @@
+//! Link state and liveness of other nodes.
+//!
+//! A node exchanges heartbeats only with its neighbors: the holders of its shards, and a few
+//! nodes of a ring that keep map gossip connected. Other links open when a write needs them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use sorrel_store::ShardId;
+use sorrel_wire::frame::NodeId;
+
+use crate::map::{ClusterMap, MapVersion};
+use crate::message::SpaceLevel;
+
+/// A neighbor without a heartbeat for this long is not live. It is also the subscription lease.
+pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A link on which an expected message is this late is replaced, because TCP backs off for minutes.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+
+/// The ring neighbors are at distances 1, 8, 64 and so on, in both directions.
+const RING_DISTANCE_FACTOR: usize = 8;
+
+#[derive(Default)]
+pub struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// Each neighbor, and the shards of which both nodes are replicas.
+    neighbors: BTreeMap<NodeId, Vec<ShardId>>,
+}
+
+#[derive(Default)]
+pub struct Peer {
+    /// The newest version that the peer has reported or was sent on the current link.
+    pub map_version: Option<MapVersion>,
+    pub space_level: SpaceLevel,
+    link: Link,
+    /// The last attempt to connect failed.
+    is_down: bool,
+    unanswered_since: Option<Duration>,
+    /// When the last heartbeat arrived, if it is recent.
+    heard_at: Option<Duration>,
+    /// Since when heartbeats have flowed in both directions, with an intact disk at the peer.
+    live_since: Option<Duration>,
+    /// When the peer last sent a heartbeat or became a neighbor.
+    silent_since: Duration,
+}
+
+enum Link {
+    Closed { retry_at: Duration },
+    Connecting,
+    Open,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        let retry_at = Duration::ZERO;
+        Self::Closed { retry_at }
+    }
+}
+
+impl Peers {
+    pub fn get_peer(&mut self, node_id: NodeId) -> &mut Peer {
+        self.peers.entry(node_id).or_default()
+    }
+
+    pub fn get_live_since(&self, node_id: NodeId) -> Option<Duration> {
+        self.peers.get(&node_id)?.live_since
+    }
+
+    pub fn is_live(&self, node_id: NodeId) -> bool {
+        self.get_live_since(node_id).is_some()
+    }
+
+    pub fn is_down(&self, node_id: NodeId) -> bool {
+        self.peers.get(&node_id).is_some_and(|peer| peer.is_down)
+    }
+
+    /// Returns the space level of a live peer. One that is not live cannot block writes.
+    pub fn find_space_level(&self, node_id: NodeId) -> Option<SpaceLevel> {
+        let peer = self.peers.get(&node_id)?;
+        peer.live_since.map(|_| peer.space_level)
+    }
+
+    pub fn list_neighbors(&self) -> Vec<NodeId> {
+        self.neighbors.keys().copied().collect()
+    }
+
+    pub fn list_shared_shards(&self, node_id: NodeId) -> &[ShardId] {
+        self.neighbors.get(&node_id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn list_silent_neighbors(&self, now: Duration) -> Vec<(NodeId, Duration)> {
+        let peers = self.neighbors.keys().map(|id| (*id, &self.peers[id]));
+        peers
+            .filter(|(_, peer)| !peer.is_heard())
+            .map(|(node_id, peer)| (node_id, now - peer.silent_since))
+            .collect()
+    }
+
+    pub fn select_neighbors(&mut self, map: &ClusterMap, own_id: NodeId, now: Duration) {
+        let ring_neighbors = list_ring_neighbors(map, own_id).into_iter();
+        let mut neighbors: BTreeMap<_, _> = ring_neighbors.map(|id| (id, Vec::new())).collect();
+        let shards = map.list_shards();
+        for (shard, entry) in shards.filter(|(_, entry)| entry.is_holder(own_id)) {
+            for holder in entry.list_holders() {
+                let shared_shards = neighbors.entry(holder).or_default();
+                if entry.replicas.contains(&own_id) && entry.replicas.contains(&holder) {
+                    shared_shards.push(shard);
+                }
+            }
+        }
+        neighbors.remove(&own_id);
+        for node_id in neighbors.keys() {
+            if !self.neighbors.contains_key(node_id) {
+                self.get_peer(*node_id).silent_since = now;
+            }
+        }
+        self.neighbors = neighbors;
+    }
+
+    /// Expires heartbeats, and returns the peers whose links should be closed.
+    pub fn expire_peers(&mut self, now: Duration) -> Vec<NodeId> {
+        let mut unresponsive = Vec::new();
+        for (node_id, peer) in &mut self.peers {
+            let is_expired = |heard_at: &mut Duration| now >= *heard_at + HEARTBEAT_TIMEOUT;
+            if peer.heard_at.take_if(is_expired).is_some() {
+                peer.live_since = None;
+            }
+            if (peer.unanswered_since).is_some_and(|since| now >= since + ANSWER_TIMEOUT) {
+                unresponsive.push(*node_id);
+            }
+        }
+        unresponsive
+    }
+}
+
+impl Peer {
+    pub fn is_connected(&self) -> bool {
+        matches!(self.link, Link::Open)
+    }
+
+    pub fn is_heard(&self) -> bool {
+        self.heard_at.is_some()
+    }
+
+    /// Returns whether the caller should dial now.
+    pub fn start_connecting(&mut self, now: Duration) -> bool {
+        let is_due = matches!(self.link, Link::Closed { retry_at } if now >= retry_at);
+        if is_due {
+            self.link = Link::Connecting;
+        }
+        is_due
+    }
+
+    pub fn record_connection(&mut self) {
+        self.link = Link::Open;
+        self.is_down = false;
+        self.map_version = None;
+        self.unanswered_since = None;
+        self.heard_at = None;
+        self.live_since = None;
+    }
+
+    pub fn record_disconnection(&mut self, now: Duration) {
+        // An open link may have ended because it was idle, so only a failed dial means down.
+        self.is_down = !self.is_connected();
+        let delay = if self.is_down {
+            RECONNECT_DELAY
+        } else {
+            Duration::ZERO
+        };
+        self.link = Link::Closed {
+            retry_at: now + delay,
+        };
+        self.unanswered_since = None;
+        self.heard_at = None;
+        self.live_since = None;
+    }
+
+    pub fn expect_answer(&mut self, now: Duration) {
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    pub fn record_message(&mut self) {
+        self.unanswered_since = None;
+    }
+
+    pub fn record_heartbeat(&mut self, now: Duration, is_live: bool) {
+        self.heard_at = Some(now);
+        self.silent_since = now;
+        self.live_since = is_live.then(|| self.live_since.unwrap_or(now));
+    }
+}
+
+/// The relation is symmetric among members. A node that its map does not list yet contacts the
+/// neighbors of the first member, which send it a newer map.
+fn list_ring_neighbors(map: &ClusterMap, own_id: NodeId) -> BTreeSet<NodeId> {
+    if map.find_node(own_id).is_some() && map.list_nodes().all(|(id, _)| id != own_id) {
+        return BTreeSet::new();
+    }
+    let ring: Vec<_> = map.list_nodes().map(|(node_id, _)| node_id).collect();
+    let index = ring.binary_search(&own_id).unwrap_or(0);
+    std::iter::successors(Some(1), |distance| Some(distance * RING_DISTANCE_FACTOR))
+        .take_while(|distance| *distance < ring.len())
+        .flat_map(|distance| [distance, ring.len() - distance])
+        .chain([0])
+        .map(|distance| ring[(index + distance) % ring.len()])
+        .collect()
+}

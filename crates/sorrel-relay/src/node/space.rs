@@ -1,0 +1,97 @@
+//! The mailbox quota and the node watermark.
+//!
+//! Devices free space by exchanging cells, so a node that refused everything above its watermark
+//! could never empty itself. The space above the watermark is therefore a reserve for nearly empty
+//! mailboxes, which are those whose owners are online.
+
+use sorrel_store::{ShardId, Usage};
+use sorrel_wire::mailbox::MAX_BATCH_CELLS;
+
+use super::context::Context;
+use crate::message::SpaceLevel;
+
+const WATERMARK_PERCENT: u64 = 80;
+const CRITICAL_PERCENT: u64 = 90;
+
+/// Cells up to which a mailbox grows above the watermark: any one request fits an empty mailbox.
+const RESERVE_MAILBOX_CELLS: u64 = MAX_BATCH_CELLS as u64;
+
+/// The same at the critical level. Mailboxes that filled the first part of the reserve are past it.
+const CRITICAL_MAILBOX_CELLS: u64 = 8;
+
+pub struct Space {
+    capacity_cells: Option<u64>,
+    cell_count: u64,
+    disk_level: SpaceLevel,
+    level: SpaceLevel,
+}
+
+impl Space {
+    pub fn new(capacity_cells: Option<u64>, usage: Usage) -> Self {
+        let mut space = Self {
+            capacity_cells,
+            cell_count: 0,
+            disk_level: SpaceLevel::Normal,
+            level: SpaceLevel::Normal,
+        };
+        space.record_usage(usage);
+        space
+    }
+
+    pub fn get_level(&self) -> SpaceLevel {
+        self.level
+    }
+
+    pub fn record_usage(&mut self, usage: Usage) {
+        let total_bytes = usage.disk_bytes.saturating_add(usage.available_bytes);
+        self.disk_level = compute_level(usage.disk_bytes, total_bytes);
+        self.cell_count = usage.cell_count;
+        self.record_update(0, 0);
+    }
+
+    pub fn record_update(&mut self, inserted_count: u64, removed_count: u64) {
+        self.cell_count = (self.cell_count + inserted_count).saturating_sub(removed_count);
+        self.level = self.capacity_cells.map_or(self.disk_level, |capacity| {
+            compute_level(self.cell_count, capacity).max(self.disk_level)
+        });
+    }
+}
+
+impl Context {
+    /// Returns the level of the fullest live replica. If the others kept accepting cells that one
+    /// refuses, repair would fill its disk.
+    pub fn get_shard_space_level(&self, shard: ShardId) -> SpaceLevel {
+        let replicas = self.map.get_shard(shard).replicas.iter();
+        replicas
+            .filter_map(|node_id| self.peers.find_space_level(*node_id))
+            .fold(self.space.get_level(), SpaceLevel::max)
+    }
+}
+
+/// Returns the size up to which a mailbox may grow.
+pub fn get_mailbox_limit(level: SpaceLevel, quota_cells: u64) -> u64 {
+    quota_cells.min(match level {
+        SpaceLevel::Normal => u64::MAX,
+        SpaceLevel::AboveWatermark => RESERVE_MAILBOX_CELLS,
+        SpaceLevel::Critical => CRITICAL_MAILBOX_CELLS,
+        SpaceLevel::Full => 0,
+    })
+}
+
+/// Returns whether the writers of a mailbox with `cell_count` cells should release what they can.
+pub fn is_under_pressure(level: SpaceLevel, cell_count: u64, quota_cells: u64) -> bool {
+    level > SpaceLevel::Normal || u128::from(cell_count) * 4 > u128::from(quota_cells) * 3
+}
+
+fn compute_level(used: u64, total: u64) -> SpaceLevel {
+    let is_at_least = |percent| u128::from(used) * 100 >= u128::from(total) * u128::from(percent);
+    if used >= total {
+        SpaceLevel::Full
+    } else if is_at_least(CRITICAL_PERCENT) {
+        SpaceLevel::Critical
+    } else if is_at_least(WATERMARK_PERCENT) {
+        SpaceLevel::AboveWatermark
+    } else {
+        SpaceLevel::Normal
+    }
+}

@@ -1,0 +1,331 @@
+//! Subscriptions: the majority read before `caught_up`, credit-based push, acks and leases.
+
+mod subscription;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use sorrel_store::{Applied, EntryState, ShardId, StoreError, Update};
+use sorrel_wire::frame::{Failure, NodeId, Tag};
+use sorrel_wire::mailbox::Ack;
+use sorrel_wire::{CellId, MailboxId};
+
+use self::subscription::{ReadProgress, ScanProgress, Subscription};
+use super::context::Context;
+use super::coordinator::OVERLOADED;
+use super::interface::{GatewayEvent, GatewayId};
+use super::sync::{PullResult, Pulls};
+use crate::message::PeerMessage;
+
+/// Beyond these, a new subscription fails as overloaded.
+const MAX_SUBSCRIPTION_COUNT: usize = 1 << 20;
+const MAX_READING_COUNT: usize = 1 << 13;
+
+/// Beyond this, the oldest subscription of the mailbox ends. It is likely of a dead connection.
+const MAX_SUBSCRIPTIONS_PER_MAILBOX: usize = 16;
+
+/// Backlog scans pause while this many pushed cells wait for a gateway link.
+const MAX_QUEUED_BACKLOG_CELLS: usize = 2048;
+
+/// New cells are pushed up to this higher limit, so backlogs do not delay them. Beyond it they are
+/// left to a scan.
+const MAX_QUEUED_LIVE_CELLS: usize = 2 * MAX_QUEUED_BACKLOG_CELLS;
+
+/// A gateway session reports its progress at least this often, in cells.
+pub const PUSH_REPORT_CELLS: usize = MAX_QUEUED_BACKLOG_CELLS / 4;
+
+/// Backlog pages read between two batches of inputs. It bounds how long cold reads delay writes.
+const MAX_PAGES_PER_FLUSH: usize = 8;
+
+pub type SubscriptionId = (GatewayId, Tag);
+
+/// The hash maps are iterated only through [`Self::select_ids`], which sorts.
+#[derive(Default)]
+pub struct Subscriptions {
+    subscriptions: HashMap<SubscriptionId, Box<Subscription>>,
+    by_mailbox: HashMap<MailboxId, Vec<SubscriptionId>>,
+    counts_by_shard: BTreeMap<ShardId, usize>,
+    /// The subscriptions in their majority read.
+    reading: BTreeSet<SubscriptionId>,
+    gateways: BTreeMap<GatewayId, GatewayQueue>,
+}
+
+#[derive(Default)]
+struct GatewayQueue {
+    queued_cell_count: usize,
+    /// Subscriptions whose scan can advance, served round robin.
+    runnable: VecDeque<Tag>,
+}
+
+impl Subscriptions {
+    pub fn count_subscriptions(&self) -> usize {
+        self.subscriptions.len()
+    }
+
+    pub fn open_subscription(
+        &mut self,
+        context: &mut Context,
+        pulls: &mut Pulls,
+        id: SubscriptionId,
+        mailbox_id: MailboxId,
+        credit_cells: u32,
+    ) {
+        let (gateway_id, tag) = id;
+        self.close_subscription(id);
+        let shard = context.get_shard(&mailbox_id);
+        if !context.has_lease(shard) {
+            return context.send_event(gateway_id, build_redirect(context, tag, &mailbox_id));
+        }
+        if self.subscriptions.len() >= MAX_SUBSCRIPTION_COUNT
+            || self.reading.len() >= MAX_READING_COUNT
+        {
+            return context.send_event(gateway_id, GatewayEvent::Failure(tag, OVERLOADED));
+        }
+        let siblings = self.by_mailbox.entry(mailbox_id).or_default();
+        siblings.push(id);
+        if siblings.len() > MAX_SUBSCRIPTIONS_PER_MAILBOX {
+            let oldest_id = siblings[0];
+            self.fail_subscription(context, oldest_id, OVERLOADED);
+        }
+        *self.counts_by_shard.entry(shard).or_default() += 1;
+        let subscription = Subscription::new(id, mailbox_id, shard, credit_cells);
+        self.subscriptions.insert(id, Box::new(subscription));
+        self.start_read(context, pulls, id);
+    }
+
+    pub fn close_subscription(&mut self, id: SubscriptionId) {
+        let Some(subscription) = self.subscriptions.remove(&id) else {
+            return;
+        };
+        self.reading.remove(&id);
+        *self.counts_by_shard.entry(subscription.shard).or_default() -= 1;
+        let siblings = self.by_mailbox.entry(subscription.mailbox_id).or_default();
+        siblings.retain(|sibling| *sibling != id);
+        if siblings.is_empty() {
+            self.by_mailbox.remove(&subscription.mailbox_id);
+        }
+    }
+
+    pub fn close_gateway(&mut self, gateway_id: GatewayId) {
+        for id in self.select_ids(|subscription| subscription.id.0 == gateway_id) {
+            self.close_subscription(id);
+        }
+        self.gateways.remove(&gateway_id);
+    }
+
+    /// Ends the subscriptions of shards without a lease, so their devices look for another replica.
+    pub fn check_leases(&mut self, context: &mut Context) {
+        let mut counts = self.counts_by_shard.iter();
+        if counts.any(|(shard, count)| *count > 0 && !context.has_lease(*shard)) {
+            for id in self.select_ids(|subscription| !context.has_lease(subscription.shard)) {
+                self.fail_subscription(context, id, Failure::Unavailable);
+            }
+        }
+    }
+
+    /// Repeats the majority reads that have failed.
+    pub fn retry_reads(&mut self, context: &mut Context, pulls: &mut Pulls) {
+        let reading = self.reading.iter().copied();
+        let failed = reading.filter(|id| self.subscriptions[id].has_read_failed());
+        for id in failed.collect::<Vec<_>>() {
+            self.start_read(context, pulls, id);
+        }
+    }
+
+    pub fn handle_pull_result(
+        &mut self,
+        context: &mut Context,
+        id: SubscriptionId,
+        read_number: u64,
+        result: PullResult,
+    ) {
+        if let Some(subscription) = self.subscriptions.get_mut(&id) {
+            let progress = subscription.record_pull(read_number, result);
+            self.handle_read_progress(context, id, progress);
+        }
+    }
+
+    /// Removes the acked cells on every replica, without waiting: a lost ack is a redelivery.
+    pub fn handle_ack(
+        &mut self,
+        context: &mut Context,
+        id: SubscriptionId,
+        ack: Ack,
+    ) -> Result<(), StoreError> {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else {
+            return Ok(());
+        };
+        subscription.add_credit(ack.credit_cells);
+        let (mailbox_id, shard) = (subscription.mailbox_id, subscription.shard);
+        let mut cell_ids: Vec<CellId> = Vec::with_capacity(ack.cell_ids.len());
+        for cell_id in ack.cell_ids {
+            // Acking unknown cells must not fill the store with tombstones.
+            if subscription.is_unacked(&cell_id)
+                || context.store.get_state(&mailbox_id, &cell_id)? == EntryState::Live
+            {
+                cell_ids.push(cell_id);
+            }
+        }
+        self.schedule_scan(id);
+        if !cell_ids.is_empty() {
+            for index in 0..context.map.get_shard(shard).replicas.len() {
+                let node_id = context.map.get_shard(shard).replicas[index];
+                let message = PeerMessage::Remove {
+                    mailbox_id,
+                    cell_ids: cell_ids.clone(),
+                };
+                context.send_message(node_id, message);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_pushes_sent(&mut self, gateway_id: GatewayId, cell_count: usize) {
+        if let Some(queue) = self.gateways.get_mut(&gateway_id) {
+            queue.queued_cell_count = queue.queued_cell_count.saturating_sub(cell_count);
+        }
+    }
+
+    /// Applies `update` to the store and pushes its new cells. A push does not wait for the fsync:
+    /// a cell that its recipient has needs no other copy.
+    pub fn apply_update(
+        &mut self,
+        context: &mut Context,
+        update: Update<'_>,
+    ) -> Result<Applied, StoreError> {
+        let applied = context.store_update(update)?;
+        for id in self
+            .by_mailbox
+            .get(&update.mailbox_id)
+            .into_iter()
+            .flatten()
+        {
+            let subscription = self.subscriptions.get_mut(id);
+            let subscription = subscription.expect("by_mailbox lists open subscriptions");
+            subscription.forget_cells(update.remove);
+            if applied.inserted_mask != 0 {
+                let queue = self.gateways.entry(id.0).or_default();
+                let room = MAX_QUEUED_LIVE_CELLS.saturating_sub(queue.queued_cell_count);
+                let cells = applied.select_inserted(update.append);
+                queue.queued_cell_count += subscription.push_new_cells(context, cells, room);
+                queue.schedule_scan(subscription);
+            }
+        }
+        Ok(applied)
+    }
+
+    pub fn has_runnable_scan(&self) -> bool {
+        self.gateways.values().any(GatewayQueue::is_runnable)
+    }
+
+    /// Pushes a few pages of backlog, taking turns among gateways and their subscriptions.
+    pub fn run_scans(
+        &mut self,
+        context: &mut Context,
+        pulls: &mut Pulls,
+    ) -> Result<(), StoreError> {
+        let mut page_count = 0;
+        while page_count < MAX_PAGES_PER_FLUSH && self.has_runnable_scan() {
+            let queues = self.gateways.iter_mut();
+            let ids: Vec<_> = queues
+                .filter(|(_, queue)| queue.is_runnable())
+                .filter_map(|(gateway_id, queue)| Some((*gateway_id, queue.runnable.pop_front()?)))
+                .collect();
+            page_count += ids.len();
+            for id in ids {
+                self.run_scan(context, pulls, id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_scan(
+        &mut self,
+        context: &mut Context,
+        pulls: &mut Pulls,
+        id: SubscriptionId,
+    ) -> Result<(), StoreError> {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else {
+            return Ok(());
+        };
+        match subscription.scan_page(context)? {
+            ScanProgress::Pushed(cell_count) => {
+                let queue = self.gateways.entry(id.0).or_default();
+                queue.queued_cell_count += cell_count;
+                queue.schedule_scan(subscription);
+            }
+            ScanProgress::FoundCorruption => self.start_read(context, pulls, id),
+            ScanProgress::TooManyUnacked => self.fail_subscription(context, id, OVERLOADED),
+        }
+        Ok(())
+    }
+
+    fn start_read(&mut self, context: &mut Context, pulls: &mut Pulls, id: SubscriptionId) {
+        if let Some(subscription) = self.subscriptions.get_mut(&id) {
+            self.reading.insert(id);
+            let progress = subscription.start_read(context, pulls);
+            self.handle_read_progress(context, id, progress);
+        }
+    }
+
+    fn handle_read_progress(
+        &mut self,
+        context: &mut Context,
+        id: SubscriptionId,
+        progress: ReadProgress,
+    ) {
+        match progress {
+            ReadProgress::Unchanged => {}
+            ReadProgress::Finished => {
+                self.reading.remove(&id);
+                self.schedule_scan(id);
+            }
+            ReadProgress::Exhausted => self.fail_subscription(context, id, Failure::Unavailable),
+        }
+    }
+
+    fn schedule_scan(&mut self, id: SubscriptionId) {
+        if let Some(subscription) = self.subscriptions.get_mut(&id) {
+            let queue = self.gateways.entry(id.0).or_default();
+            queue.schedule_scan(subscription);
+        }
+    }
+
+    fn fail_subscription(&mut self, context: &mut Context, id: SubscriptionId, failure: Failure) {
+        self.close_subscription(id);
+        context.send_event(id.0, GatewayEvent::Failure(id.1, failure));
+    }
+
+    fn select_ids(&self, is_selected: impl Fn(&Subscription) -> bool) -> Vec<SubscriptionId> {
+        let subscriptions = self.subscriptions.values();
+        let selected = subscriptions.filter(|subscription| is_selected(subscription));
+        let mut ids: Vec<_> = selected.map(|subscription| subscription.id).collect();
+        ids.sort_unstable();
+        ids
+    }
+}
+
+impl GatewayQueue {
+    fn is_runnable(&self) -> bool {
+        !self.runnable.is_empty() && self.queued_cell_count < MAX_QUEUED_BACKLOG_CELLS
+    }
+
+    fn schedule_scan(&mut self, subscription: &mut Subscription) {
+        if subscription.claim_scan_turn() {
+            self.runnable.push_back(subscription.id.1);
+        }
+    }
+}
+
+/// Names the other voters. The mailbox selects the first, which spreads subscriptions evenly.
+fn build_redirect(context: &Context, tag: Tag, mailbox_id: &MailboxId) -> GatewayEvent {
+    let entry = context.map.get_shard(context.get_shard(mailbox_id));
+    let voters = entry.list_voters();
+    let mut node_ids: Vec<NodeId> = voters.filter(|id| *id != context.get_node_id()).collect();
+    let [.., last_byte] = mailbox_id.0;
+    let Some(first_index) = usize::from(last_byte).checked_rem(node_ids.len()) else {
+        return GatewayEvent::Failure(tag, Failure::Unavailable);
+    };
+    node_ids.rotate_left(first_index);
+    node_ids.sort_by_key(|node_id| context.peers.is_down(*node_id));
+    GatewayEvent::Redirect(tag, node_ids)
+}

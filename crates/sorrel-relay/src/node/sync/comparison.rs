@@ -1,0 +1,100 @@
+//! Turns a peer's summaries into the next queries of a pull.
+
+use sorrel_store::{EntryState, MailboxRange, StoreError, Summary};
+use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS};
+use sorrel_wire::{CellId, MailboxId};
+
+use super::{FAN_OUT_BITS, list_cell_range, summarize_cells};
+use crate::message::{CellRange, SyncQuery};
+use crate::node::context::Context;
+
+/// Returns a query for each part that differs. A part that is empty at the peer offers nothing,
+/// and the peer's own pull covers the other direction.
+pub fn compare_mailbox_ranges(
+    context: &Context,
+    range: MailboxRange,
+    peer_summaries: Vec<Summary>,
+) -> Vec<SyncQuery> {
+    std::iter::zip(range.split(FAN_OUT_BITS), peer_summaries)
+        .filter(|(_, peer_summary)| peer_summary.cell_count > 0)
+        .filter_map(|(part, peer_summary)| {
+            let summary = context.store.summarize_range(part);
+            (summary != peer_summary).then_some(SyncQuery::Mailboxes(part, summary))
+        })
+        .collect()
+}
+
+pub fn compare_mailboxes(
+    context: &Context,
+    range: MailboxRange,
+    peer_mailboxes: Vec<(MailboxId, Summary)>,
+) -> Vec<SyncQuery> {
+    let mailboxes = peer_mailboxes.into_iter();
+    mailboxes
+        .filter(|(mailbox_id, _)| range.contains(mailbox_id))
+        .filter_map(|(mailbox_id, peer_summary)| {
+            let summary = context.store.summarize_mailbox(&mailbox_id);
+            let query = SyncQuery::Cells(mailbox_id, CellRange::default(), summary);
+            (summary != peer_summary).then_some(query)
+        })
+        .collect()
+}
+
+pub fn compare_cell_ranges(
+    context: &mut Context,
+    mailbox_id: MailboxId,
+    range: CellRange,
+    peer_parts: Vec<(Option<CellId>, Summary)>,
+) -> Result<Vec<SyncQuery>, StoreError> {
+    let cell_ids = list_cell_range(context, &mailbox_id, range)?;
+    let mut remainder = cell_ids.as_slice();
+    let mut after = range.after;
+    let mut queries = Vec::new();
+    for (through, peer_summary) in peer_parts {
+        let part = CellRange { after, through };
+        let part_ids;
+        (part_ids, remainder) =
+            remainder.split_at(remainder.partition_point(|cell_id| !part.ends_before(cell_id)));
+        let summary = summarize_cells(context, &mailbox_id, part_ids);
+        if summary != peer_summary {
+            queries.push(SyncQuery::Cells(mailbox_id, part, summary));
+        }
+        after = through;
+    }
+    Ok(queries)
+}
+
+pub fn compare_cell_ids(
+    context: &mut Context,
+    mailbox_id: MailboxId,
+    range: CellRange,
+    peer_ids: Vec<CellId>,
+) -> Result<Vec<SyncQuery>, StoreError> {
+    let mut own_ids = list_cell_range(context, &mailbox_id, range)?;
+    let (mut absent_ids, mut removed_ids) = (Vec::new(), Vec::new());
+    for cell_id in &peer_ids {
+        if own_ids.binary_search(cell_id).is_err() {
+            match context.store.get_state(&mailbox_id, cell_id)? {
+                EntryState::Tombstone => removed_ids.push(*cell_id),
+                EntryState::Absent => absent_ids.push(*cell_id),
+                EntryState::Live => {}
+            }
+        }
+    }
+    own_ids.retain(|cell_id| peer_ids.binary_search(cell_id).is_err());
+
+    let mut fetch_batches = absent_ids.chunks(MAX_BATCH_CELLS);
+    let mut remove_batches = removed_ids.chunks(MAX_BATCH_IDS);
+    let mut check_batches = own_ids.chunks(MAX_BATCH_IDS);
+    let queries = std::iter::from_fn(|| {
+        let batches = [&mut fetch_batches, &mut remove_batches, &mut check_batches];
+        let [fetch, remove, check] = batches.map(|ids| ids.next().unwrap_or_default().to_vec());
+        (fetch.len() + remove.len() + check.len() > 0).then_some(SyncQuery::Exchange {
+            mailbox_id,
+            fetch,
+            remove,
+            check,
+        })
+    });
+    Ok(queries.collect())
+}

@@ -1,0 +1,50 @@
+//! Set reconciliation between two holders of a shard.
+//!
+//! One node pulls from another. It descends through summaries of mailbox ranges and then of cell
+//! ranges, so the bytes exchanged follow the difference. It fetches the cells that it lacks, and a
+//! tombstone travels only toward a node that holds the cell. Absence never removes anything.
+//!
+//! Anti-entropy, shard transfers and the majority read of a subscription are all pulls.
+
+mod comparison;
+mod pulls;
+mod responder;
+
+pub use pulls::{PullOutcome, PullResult, Pulls, Purpose};
+pub use responder::handle_request;
+
+use sorrel_store::{StoreError, Summary};
+use sorrel_wire::{CellId, MailboxId};
+
+use super::context::Context;
+use crate::message::CellRange;
+
+/// A range that differs is divided into `2^FAN_OUT_BITS` parts.
+const FAN_OUT_BITS: u8 = 4;
+
+/// Returns the live cells in `range`. The mailbox quota bounds their number.
+fn list_cell_range(
+    context: &mut Context,
+    mailbox_id: &MailboxId,
+    range: CellRange,
+) -> Result<Vec<CellId>, StoreError> {
+    let mut cell_ids: Vec<CellId> = Vec::new();
+    loop {
+        let limit = cell_ids.len().max(64);
+        let after = cell_ids.last().copied().or(range.after);
+        let page = context.store.list_cell_ids(mailbox_id, after, limit)?;
+        let count_in_range = page.partition_point(|cell_id| !range.ends_before(cell_id));
+        cell_ids.extend(&page[..count_in_range]);
+        if count_in_range < limit {
+            return Ok(cell_ids);
+        }
+    }
+}
+
+fn summarize_cells(context: &Context, mailbox_id: &MailboxId, cell_ids: &[CellId]) -> Summary {
+    let digest_key = &context.options.digest_key;
+    let summaries = cell_ids.iter();
+    summaries
+        .map(|cell_id| digest_key.summarize_cell(mailbox_id, cell_id))
+        .sum()
+}

@@ -1,0 +1,295 @@
+//! The requesting side of pulls: request windows, timeouts and rate limits.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use sorrel_store::{ShardId, StoreError, Update};
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::mailbox::MAX_BATCH_CELLS;
+use sorrel_wire::{Cell, CellId, MailboxId};
+
+use super::{FAN_OUT_BITS, comparison};
+use crate::map::Epoch;
+use crate::message::{PeerMessage, RequestId, SpaceLevel, SyncAnswer, SyncQuery, SyncRequest};
+use crate::node::context::Context;
+use crate::node::rate_limit::RateLimit;
+use crate::node::subscriptions::{SubscriptionId, Subscriptions};
+
+/// Requests that one pull has in flight.
+const WINDOW_SIZE: usize = 16;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a node pulls.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    AntiEntropy,
+    /// The bulk phase of a move.
+    Copy,
+    /// One source of a joining replica.
+    Join,
+    /// One peer of the majority read with this number.
+    Subscription(SubscriptionId, u64),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PullResult {
+    /// This node has, or has a tombstone for, every cell that the peer held throughout the pull.
+    /// The peer has durably removed the cells for which this node had a tombstone.
+    Complete,
+    /// Tombstones were exchanged, but this node had no space for some cells.
+    OutOfSpace,
+    Failed,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct PullOutcome {
+    pub purpose: Purpose,
+    pub peer_id: NodeId,
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub started_at: Duration,
+    pub fetched_count: u64,
+    pub result: PullResult,
+}
+
+pub struct Pulls {
+    /// Keyed by a request ID that is allocated for the purpose.
+    pulls: BTreeMap<RequestId, Pull>,
+    requests: BTreeMap<RequestId, OpenRequest>,
+    finished: VecDeque<PullOutcome>,
+    repair_limit: RateLimit,
+    copy_limit: RateLimit,
+}
+
+struct Pull {
+    /// The outcome if the remaining queries succeed.
+    outcome: PullOutcome,
+    /// A stack, so the descent is depth first and its memory is logarithmic.
+    queries: Vec<SyncQuery>,
+    in_flight_count: usize,
+}
+
+struct OpenRequest {
+    pull_id: RequestId,
+    query: SyncQuery,
+    sent_at: Duration,
+}
+
+impl Pulls {
+    pub fn new(cells_per_s: u64, now: Duration) -> Self {
+        Self {
+            pulls: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            finished: VecDeque::new(),
+            repair_limit: RateLimit::new(cells_per_s, now),
+            copy_limit: RateLimit::new(cells_per_s, now),
+        }
+    }
+
+    /// Starts a pull at `query`. It produces exactly one [`PullOutcome`].
+    pub fn start_pull(
+        &mut self,
+        context: &mut Context,
+        purpose: Purpose,
+        peer_id: NodeId,
+        shard: ShardId,
+        query: SyncQuery,
+    ) {
+        let outcome = PullOutcome {
+            purpose,
+            peer_id,
+            shard,
+            epoch: context.map.get_shard(shard).epoch,
+            started_at: context.now,
+            fetched_count: 0,
+            result: PullResult::Complete,
+        };
+        let pull = Pull {
+            outcome,
+            queries: vec![query],
+            in_flight_count: 0,
+        };
+        let pull_id = context.allocate_request_id();
+        self.advance_pull(context, pull_id, pull);
+    }
+
+    pub fn poll_outcome(&mut self) -> Option<PullOutcome> {
+        self.finished.pop_front()
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        subscriptions: &mut Subscriptions,
+        request_id: RequestId,
+        answer: SyncAnswer,
+    ) -> Result<(), StoreError> {
+        let Some(OpenRequest { pull_id, query, .. }) = self.requests.remove(&request_id) else {
+            return Ok(());
+        };
+        let Some(mut pull) = self.pulls.remove(&pull_id) else {
+            return Ok(());
+        };
+        pull.in_flight_count -= 1;
+        let result = pull.apply_answer(context, subscriptions, query, answer);
+        if result.is_err() {
+            pull.outcome.result = PullResult::Failed;
+        }
+        self.advance_pull(context, pull_id, pull);
+        result
+    }
+
+    /// Fails the pulls that match `is_obsolete`. Their late responses are ignored.
+    pub fn abort_pulls(&mut self, is_obsolete: impl Fn(&PullOutcome) -> bool) {
+        let aborted = (self.pulls).extract_if(.., |_, pull| is_obsolete(&pull.outcome));
+        self.finished.extend(aborted.map(|(_, pull)| PullOutcome {
+            result: PullResult::Failed,
+            ..pull.outcome
+        }));
+    }
+
+    /// Expires requests and resumes the pulls that a rate limit has paused.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        while let Some(entry) = self.requests.first_entry()
+            && context.now >= entry.get().sent_at + REQUEST_TIMEOUT
+        {
+            if let Some(pull) = self.pulls.get_mut(&entry.remove().pull_id) {
+                pull.outcome.result = PullResult::Failed;
+            }
+        }
+        self.repair_limit.refill(context.now);
+        self.copy_limit.refill(context.now);
+        for (pull_id, pull) in std::mem::take(&mut self.pulls) {
+            self.advance_pull(context, pull_id, pull);
+        }
+    }
+
+    /// Fills the window of `pull`, then stores it or reports its outcome.
+    fn advance_pull(&mut self, context: &mut Context, pull_id: RequestId, mut pull: Pull) {
+        while pull.outcome.result != PullResult::Failed
+            && pull.in_flight_count < WINDOW_SIZE
+            && let Some(query) = pull
+                .queries
+                .pop_if(|query| self.admit_query(context, &mut pull.outcome, query))
+        {
+            let outcome = &mut pull.outcome;
+            let request_id = context.allocate_request_id();
+            let request = SyncRequest {
+                request_id,
+                shard: outcome.shard,
+                epoch: outcome.epoch,
+                is_quorum_read: matches!(
+                    outcome.purpose,
+                    Purpose::Join | Purpose::Subscription(..)
+                ),
+                query: query.clone(),
+            };
+            if !context.send_message(outcome.peer_id, PeerMessage::SyncRequest(request.into())) {
+                outcome.result = PullResult::Failed;
+            }
+            let open_request = OpenRequest {
+                pull_id,
+                query,
+                sent_at: context.now,
+            };
+            self.requests.insert(request_id, open_request);
+            pull.in_flight_count += 1;
+        }
+        let is_exhausted = pull.queries.is_empty() && pull.in_flight_count == 0;
+        if is_exhausted || pull.outcome.result == PullResult::Failed {
+            self.finished.push_back(pull.outcome);
+        } else {
+            self.pulls.insert(pull_id, pull);
+        }
+    }
+
+    /// Returns whether the rate limit allows `query` now. Drops the cells that do not fit from it.
+    fn admit_query(
+        &mut self,
+        context: &Context,
+        outcome: &mut PullOutcome,
+        query: &mut SyncQuery,
+    ) -> bool {
+        let SyncQuery::Exchange { fetch, .. } = query else {
+            return true;
+        };
+        let (rate_limit, stop_level) = match outcome.purpose {
+            // The subscriber is about to ack these cells, and a full node must still serve reads.
+            Purpose::Subscription(..) => return true,
+            Purpose::Copy => (&mut self.copy_limit, SpaceLevel::AboveWatermark),
+            Purpose::AntiEntropy | Purpose::Join => (&mut self.repair_limit, SpaceLevel::Critical),
+        };
+        if context.space.get_level() >= stop_level && !fetch.is_empty() {
+            fetch.clear();
+            outcome.result = PullResult::OutOfSpace;
+        }
+        fetch.is_empty() || rate_limit.try_consume(fetch.len() as u64)
+    }
+}
+
+impl Pull {
+    fn apply_answer(
+        &mut self,
+        context: &mut Context,
+        subscriptions: &mut Subscriptions,
+        query: SyncQuery,
+        answer: SyncAnswer,
+    ) -> Result<(), StoreError> {
+        let queries = match (query, answer) {
+            (SyncQuery::Mailboxes(..) | SyncQuery::Cells(..), SyncAnswer::Equal) => return Ok(()),
+            (SyncQuery::Mailboxes(range, _), SyncAnswer::MailboxRanges(summaries))
+                if summaries.len() == range.split(FAN_OUT_BITS).count() =>
+            {
+                comparison::compare_mailbox_ranges(context, range, summaries)
+            }
+            (SyncQuery::Mailboxes(range, _), SyncAnswer::Mailboxes(mailboxes)) => {
+                comparison::compare_mailboxes(context, range, mailboxes)
+            }
+            (SyncQuery::Cells(mailbox_id, range, _), SyncAnswer::CellRanges(parts)) => {
+                comparison::compare_cell_ranges(context, mailbox_id, range, parts)?
+            }
+            (SyncQuery::Cells(mailbox_id, range, _), SyncAnswer::CellIds(cell_ids)) => {
+                comparison::compare_cell_ids(context, mailbox_id, range, cell_ids)?
+            }
+            (SyncQuery::Exchange { mailbox_id, .. }, SyncAnswer::Exchanged { cells, removed })
+                if cells.len() <= MAX_BATCH_CELLS =>
+            {
+                return self.store_cells(context, subscriptions, mailbox_id, &cells, &removed);
+            }
+            _ => {
+                self.outcome.result = PullResult::Failed;
+                return Ok(());
+            }
+        };
+        self.queries.extend(queries);
+        Ok(())
+    }
+
+    /// Stores without the mailbox quota: these cells may have been confirmed.
+    fn store_cells(
+        &mut self,
+        context: &mut Context,
+        subscriptions: &mut Subscriptions,
+        mailbox_id: MailboxId,
+        cells: &[Cell],
+        removed: &[CellId],
+    ) -> Result<(), StoreError> {
+        let update = Update {
+            remove: removed,
+            ..Update::from_appends(mailbox_id, cells)
+        };
+        match subscriptions.apply_update(context, update) {
+            Ok(_) => {}
+            Err(StoreError::DiskFull) => self.outcome.result = PullResult::OutOfSpace,
+            Err(StoreError::Busy) => self.outcome.result = PullResult::Failed,
+            Err(error) => return Err(error),
+        }
+        self.outcome.fetched_count += cells.len() as u64;
+        *match self.outcome.purpose {
+            Purpose::Copy | Purpose::Join => &mut context.counters.transferred_cells,
+            _ => &mut context.counters.repaired_cells,
+        } += cells.len() as u64;
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! The receiving side of shard moves and joins.
+//!
+//! The map says what to transfer, so nothing here is persisted. After a restart the pulls repeat,
+//! and cost only what is still missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use sorrel_store::{LogPosition, ShardId};
+use sorrel_wire::frame::NodeId;
+
+use super::anti_entropy::build_shard_query;
+use super::context::Context;
+use super::interface::Action;
+use super::sync::{PullOutcome, PullResult, Pulls, Purpose};
+use crate::map::{Epoch, MapChange, MovePhase, ShardEntry};
+use crate::message::SpaceLevel;
+
+/// How often a node repeats a proposal whose effect is not in its map yet.
+pub const PROPOSAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Concurrent copies, and separately concurrent joins.
+const MAX_PULL_COUNT: usize = 4;
+
+/// While a replica joins, its shard tolerates one failure less. So the bulk copy repeats, up to
+/// [`MAX_COPY_ROUNDS`] times, until a round fetches no more than this.
+const MAX_REMAINDER_CELLS: u64 = 4096;
+const MAX_COPY_ROUNDS: u32 = 3;
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Transfers {
+    transfers: BTreeMap<ShardId, Transfer>,
+}
+
+struct Transfer {
+    /// `Copy` or `Join`.
+    purpose: Purpose,
+    epoch: Epoch,
+    is_pulling: bool,
+    next_attempt_at: Duration,
+    copy_round_count: u32,
+    /// The sources from which a join has pulled completely in `epoch`.
+    pulled_sources: BTreeSet<NodeId>,
+    /// The log position that makes the finished transfer durable.
+    end_position: Option<LogPosition>,
+}
+
+impl Transfers {
+    pub fn count_transfers(&self) -> usize {
+        self.transfers.len()
+    }
+
+    /// Starts the transfers that the map asks for, and forgets those of other epochs. A node whose
+    /// disk is not registered waits, because registering it changes the epochs.
+    pub fn handle_map_change(&mut self, context: &Context) {
+        let mut previous = std::mem::take(&mut self.transfers);
+        if !context.is_registered() {
+            return;
+        }
+        for (shard, entry) in context.map.list_shards() {
+            let Some(purpose) = find_purpose(entry, context.get_node_id()) else {
+                continue;
+            };
+            let transfer = previous.remove(&shard);
+            let transfer = transfer.filter(|transfer| transfer.is_for(purpose, entry.epoch));
+            let transfer = transfer.unwrap_or(Transfer {
+                purpose,
+                epoch: entry.epoch,
+                is_pulling: false,
+                next_attempt_at: context.now,
+                copy_round_count: 0,
+                pulled_sources: BTreeSet::new(),
+                end_position: None,
+            });
+            self.transfers.insert(shard, transfer);
+        }
+    }
+
+    pub fn handle_outcome(&mut self, context: &Context, outcome: &PullOutcome) {
+        let Some(transfer) = (self.transfers.get_mut(&outcome.shard))
+            .filter(|transfer| transfer.is_for(outcome.purpose, outcome.epoch))
+        else {
+            return;
+        };
+        transfer.is_pulling = false;
+        if outcome.result != PullResult::Complete {
+            transfer.next_attempt_at = context.now + RETRY_DELAY;
+        } else if outcome.purpose == Purpose::Join {
+            transfer.pulled_sources.insert(outcome.peer_id);
+        } else if outcome.fetched_count > MAX_REMAINDER_CELLS {
+            transfer.copy_round_count += 1;
+        } else {
+            transfer.copy_round_count = MAX_COPY_ROUNDS;
+        }
+    }
+
+    /// Starts the pulls that are due, and proposes the end of the transfers that are durable.
+    pub fn advance_transfers(&mut self, context: &mut Context, pulls: &mut Pulls) {
+        for purpose in [Purpose::Join, Purpose::Copy] {
+            let transfers = self.transfers.iter_mut();
+            let (pulling, idle): (Vec<_>, Vec<_>) = transfers
+                .filter(|(_, transfer)| transfer.purpose == purpose)
+                .partition(|(_, transfer)| transfer.is_pulling);
+            let mut pull_count = pulling.len();
+            for (shard, transfer) in idle {
+                if context.now < transfer.next_attempt_at {
+                    continue;
+                }
+                if let Some(change) = transfer.find_proposal(context, *shard) {
+                    context.actions.push_back(Action::Propose(change));
+                    transfer.next_attempt_at = context.now + PROPOSAL_INTERVAL;
+                } else if transfer.end_position.is_none()
+                    && pull_count < MAX_PULL_COUNT
+                    && let Some(source_id) = transfer.select_source(context, *shard)
+                {
+                    pull_count += 1;
+                    transfer.is_pulling = true;
+                    let query = build_shard_query(context, *shard);
+                    pulls.start_pull(context, purpose, source_id, *shard, query);
+                }
+            }
+        }
+    }
+}
+
+impl Transfer {
+    fn is_for(&self, purpose: Purpose, epoch: Epoch) -> bool {
+        self.purpose == purpose && self.epoch == epoch
+    }
+
+    fn is_complete(&self, entry: &ShardEntry) -> bool {
+        if self.purpose == Purpose::Copy {
+            return self.copy_round_count >= MAX_COPY_ROUNDS;
+        }
+        let sources = entry.list_sources();
+        let pulled = sources.filter(|node_id| self.pulled_sources.contains(node_id));
+        pulled.count() >= entry.get_required_source_count()
+    }
+
+    fn find_proposal(&mut self, context: &mut Context, shard: ShardId) -> Option<MapChange> {
+        let node_id = context.get_node_id();
+        if self.purpose == Purpose::Copy && context.space.get_level() > SpaceLevel::Normal {
+            return Some(MapChange::CancelMove { shard, to: node_id });
+        }
+        if self.end_position.is_none() && self.is_complete(context.map.get_shard(shard)) {
+            let position = context.store.get_applied_position();
+            self.end_position = Some(position);
+            context.store.request_sync();
+        }
+        // The replaced replica deletes the shard after the join, so a crash must not undo it.
+        (self.end_position? <= context.durable_position).then_some(match self.purpose {
+            Purpose::Copy => MapChange::FinishCopy { shard, to: node_id },
+            _ => MapChange::FinishJoin {
+                shard,
+                epoch: self.epoch,
+                node_id,
+            },
+        })
+    }
+
+    fn select_source(&self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
+        let sources = context.map.get_shard(shard).list_sources();
+        let candidates: Vec<_> = sources
+            .filter(|id| context.peers.is_live(*id) && !self.pulled_sources.contains(id))
+            .collect();
+        candidates.choose(&mut context.rng).copied()
+    }
+}
+
+/// Returns the transfer that `entry` asks of `node_id`.
+fn find_purpose(entry: &ShardEntry, node_id: NodeId) -> Option<Purpose> {
+    if entry.joining.contains(&node_id) {
+        return Some(Purpose::Join);
+    }
+    let shard_move = entry.find_move(MovePhase::Copying)?;
+    (shard_move.to == node_id).then_some(Purpose::Copy)
+}

@@ -1,0 +1,234 @@
+//! The loop that feeds a [`Node`] and carries out its actions.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_net::link::LinkConnector;
+use sorrel_store::{Store, StoreError};
+use sorrel_wire::frame::NodeId;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+use super::peer_links::{LinkEvent, PeerLinks};
+use crate::map::ClusterMap;
+use crate::message::PeerMessage;
+use crate::{Action, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeStatus};
+
+/// Batches that wait for the node. When it is full, link tasks stop reading their sockets.
+const EVENT_QUEUE_CAPACITY: usize = 256;
+
+/// Batches handled between two flushes.
+const MAX_EVENTS_PER_FLUSH: usize = 32;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long a stopping node keeps answering the writes that it has accepted.
+const DRAIN_PERIOD: Duration = Duration::from_millis(200);
+
+/// What link tasks hand to the driver.
+pub enum Event {
+    /// The queue is unbounded here because the node limits its writes and pushes per link.
+    GatewayOpened(GatewayId, mpsc::UnboundedSender<Vec<GatewayEvent>>),
+    GatewayRequests(GatewayId, Vec<GatewayRequest>),
+    GatewayClosed(GatewayId),
+    PeerLink(NodeId, LinkEvent),
+    PeerMessages(NodeId, Vec<PeerMessage>),
+    QueryStatus(oneshot::Sender<(NodeStatus, Arc<ClusterMap>)>),
+}
+
+/// The link tasks' view of the driver.
+#[derive(Clone)]
+pub struct Handle {
+    pub events: mpsc::Sender<Event>,
+    /// At most [`STATUS_INTERVAL`] old. `None` once the node is stopping.
+    pub status: watch::Receiver<Option<NodeStatus>>,
+}
+
+pub struct Driver<S> {
+    node: Node<S>,
+    origin: Instant,
+    events: mpsc::Receiver<Event>,
+    store_signal: Arc<Notify>,
+    gateways: BTreeMap<GatewayId, GatewayQueue>,
+    peer_links: PeerLinks,
+    status: watch::Sender<Option<NodeStatus>>,
+    next_status_at: Duration,
+    stop_at: Option<Duration>,
+}
+
+struct GatewayQueue {
+    sender: mpsc::UnboundedSender<Vec<GatewayEvent>>,
+    batch: Vec<GatewayEvent>,
+}
+
+impl<S: Store + 'static> Driver<S> {
+    pub fn new(
+        node: Node<S>,
+        node_id: NodeId,
+        connector: LinkConnector,
+        store_signal: Arc<Notify>,
+    ) -> (Self, Handle) {
+        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let (status, status_receiver) = watch::channel(Some(node.get_status()));
+        let handle = Handle {
+            events: event_sender,
+            status: status_receiver,
+        };
+        let driver = Self {
+            node,
+            origin: Instant::now(),
+            events,
+            store_signal,
+            gateways: BTreeMap::new(),
+            peer_links: PeerLinks::new(node_id, connector, handle.clone()),
+            status,
+            next_status_at: Duration::ZERO,
+            stop_at: None,
+        };
+        (driver, handle)
+    }
+
+    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), StoreError> {
+        let mut shutdown = pin!(shutdown);
+        let mut timer = pin!(tokio::time::sleep_until(self.origin));
+        let mut events = Vec::new();
+        loop {
+            let now = self.origin.elapsed();
+            if self.stop_at.is_some_and(|stop_at| now >= stop_at) {
+                tracing::info!("node stopping");
+                return self.node.get_store_mut().write_checkpoint();
+            }
+            for event in events.drain(..) {
+                self.handle_event(now, event)?;
+            }
+            self.node.flush(now)?;
+            self.perform_actions();
+            self.publish_status(now);
+
+            let timeout = self.node.poll_timeout();
+            let has_work = timeout <= now;
+            if has_work {
+                // A timer would round up to a millisecond.
+                tokio::task::yield_now().await;
+            } else if timer.deadline() != self.origin + timeout {
+                timer.as_mut().reset(self.origin + timeout);
+            }
+            tokio::select! {
+                biased;
+                () = &mut shutdown, if self.stop_at.is_none() => {
+                    self.stop_at = Some(self.origin.elapsed() + DRAIN_PERIOD);
+                    self.status.send_replace(None);
+                }
+                _ = self.events.recv_many(&mut events, MAX_EVENTS_PER_FLUSH) => {}
+                () = self.store_signal.notified() => {}
+                () = &mut timer => {}
+                () = std::future::ready(()), if has_work => {}
+            }
+        }
+    }
+
+    fn handle_event(&mut self, now: Duration, event: Event) -> Result<(), StoreError> {
+        match event {
+            Event::GatewayOpened(gateway_id, sender) => {
+                let batch = Vec::new();
+                let queue = GatewayQueue { sender, batch };
+                self.gateways.insert(gateway_id, queue);
+            }
+            Event::GatewayRequests(gateway_id, requests) => {
+                for request in requests {
+                    // The gateway repeats an unanswered write elsewhere when this link closes.
+                    if self.stop_at.is_none() || matches!(request, GatewayRequest::Ack(..)) {
+                        let input = Input::Gateway(gateway_id, request);
+                        self.node.handle_input(now, input)?;
+                    }
+                }
+            }
+            Event::GatewayClosed(gateway_id) => {
+                self.gateways.remove(&gateway_id);
+                (self.node).handle_input(now, Input::GatewayClosed(gateway_id))?;
+            }
+            Event::PeerLink(node_id, event) => {
+                // Actions for the previous state of the link must not apply to the next one.
+                self.perform_actions();
+                if let Some(input) = self.peer_links.handle_event(node_id, event) {
+                    self.node.handle_input(now, input)?;
+                }
+            }
+            Event::PeerMessages(node_id, messages) => {
+                for message in messages {
+                    self.node.handle_input(now, Input::Peer(node_id, message))?;
+                }
+            }
+            Event::QueryStatus(reply) => {
+                // The operator may have given up.
+                let _ = reply.send((self.node.get_status(), Arc::clone(self.node.get_map())));
+            }
+        }
+        Ok(())
+    }
+
+    fn perform_actions(&mut self) {
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Gateway(gateway_id, event) => {
+                    if let Some(queue) = self.gateways.get_mut(&gateway_id) {
+                        queue.batch.push(event);
+                    }
+                }
+                Action::Send(node_id, message) => self.peer_links.send_message(node_id, &message),
+                Action::Connect(node_id, address) => self.peer_links.connect(node_id, address),
+                Action::Disconnect(node_id) => self.peer_links.disconnect(node_id),
+                Action::Propose(change) => {
+                    tracing::warn!(
+                        ?change,
+                        "the cluster map is static, so the change is dropped"
+                    );
+                }
+            }
+        }
+        for queue in self.gateways.values_mut() {
+            if !queue.batch.is_empty() {
+                // If the link task has ended, its `GatewayClosed` follows.
+                let _ = queue.sender.send(std::mem::take(&mut queue.batch));
+            }
+        }
+    }
+
+    fn publish_status(&mut self, now: Duration) {
+        if now >= self.next_status_at && self.stop_at.is_none() {
+            self.next_status_at = now + STATUS_INTERVAL;
+            let status = self.node.get_status();
+            if let Some(previous) = self.status.send_replace(Some(status.clone())) {
+                log_changes(&previous, &status);
+            }
+        }
+    }
+}
+
+fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
+    if status.incarnation != previous.incarnation {
+        tracing::warn!("the disk has lost data; rejoining as a new incarnation");
+    }
+    if status.space_level != previous.space_level {
+        tracing::warn!(space_level = ?status.space_level, "space level changed");
+    }
+    let get_counts = |status: &NodeStatus| {
+        let silent_peer_count = status.silent_peers.len();
+        (
+            status.shard_count,
+            status.voting_shard_count,
+            silent_peer_count,
+        )
+    };
+    if get_counts(status) != get_counts(previous) {
+        let (shard_count, voting_shard_count, silent_peer_count) = get_counts(status);
+        tracing::info!(
+            shard_count,
+            voting_shard_count,
+            silent_peer_count,
+            "state changed"
+        );
+    }
+}

@@ -1,0 +1,68 @@
+//! The task of one link from a gateway.
+
+use std::sync::Arc;
+
+use sorrel_net::link::Link;
+use sorrel_wire::frame::decode_frames;
+use tokio::sync::mpsc;
+
+use super::driver::{Event, Handle};
+use crate::{ChannelCache, GatewayId, GatewaySession, SessionOutput};
+
+/// When the send queue is full, the task waits and reads no further requests.
+const SEND_QUEUE_BYTES: usize = 1 << 20;
+
+pub async fn serve_link(
+    link: Link,
+    gateway_id: GatewayId,
+    cache: Arc<ChannelCache>,
+    handle: Handle,
+) {
+    let session = GatewaySession::new(cache, rand::random());
+    exchange_frames(link, gateway_id, session, &handle).await;
+    // It fails only if the node has stopped.
+    let _ = handle.events.send(Event::GatewayClosed(gateway_id)).await;
+}
+
+/// Returns when the link or the node ends.
+async fn exchange_frames(
+    link: Link,
+    gateway_id: GatewayId,
+    mut session: GatewaySession,
+    handle: &Handle,
+) -> Option<()> {
+    let (mut reader, sender) = link.split(SEND_QUEUE_BYTES);
+    let (event_sender, mut events) = mpsc::unbounded_channel();
+    let opened = Event::GatewayOpened(gateway_id, event_sender);
+    handle.events.send(opened).await.ok()?;
+    let mut output = SessionOutput::default();
+    loop {
+        tokio::select! {
+            batch = events.recv() => {
+                for event in batch? {
+                    session.handle_event(event, &mut output);
+                }
+                // Answers go first, so the requests that are read cannot outnumber them.
+                for event in (0..events.len()).filter_map(|_| events.try_recv().ok()).flatten() {
+                    session.handle_event(event, &mut output);
+                }
+            }
+            message = reader.read_message() => {
+                for frame in decode_frames(&message.ok()?) {
+                    let frame = frame.inspect_err(|error| {
+                        tracing::warn!(%error, "closing a gateway link");
+                    });
+                    session.handle_frame(frame.ok()?, &mut output);
+                }
+            }
+        }
+        for frame in output.frames.drain(..) {
+            sender.send_frame(&frame).await.ok()?;
+        }
+        if !output.requests.is_empty() {
+            let requests = std::mem::take(&mut output.requests);
+            let event = Event::GatewayRequests(gateway_id, requests);
+            handle.events.send(event).await.ok()?;
+        }
+    }
+}

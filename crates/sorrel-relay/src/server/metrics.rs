@@ -1,0 +1,88 @@
+//! Prometheus metrics and the health endpoint. Both expose only a [`NodeStatus`].
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use super::driver::Handle;
+use crate::{Counters, NodeStatus};
+
+#[derive(Debug)]
+struct StatusCollector(watch::Receiver<Option<NodeStatus>>);
+
+/// The node is healthy while it votes in all its shards, so a rolling restart may then go on.
+pub async fn serve_status(listener: TcpListener, handle: Handle) {
+    let mut registry = Registry::with_prefix("sorrel_node");
+    registry.register_collector(Box::new(StatusCollector(handle.status.clone())));
+    let is_healthy = move || {
+        let status = handle.status.borrow();
+        (status.as_ref()).is_some_and(|status| status.voting_shard_count == status.shard_count)
+    };
+    sorrel_net::metrics::serve_metrics(listener, registry, is_healthy).await;
+}
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(status) = self.0.borrow().clone() else {
+            return Ok(());
+        };
+        for (name, help, value) in list_gauges(&status) {
+            let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+        for (name, help, value) in list_counters(&status.counters) {
+            let counter = ConstCounter::new(value);
+            counter.encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                counter.metric_type(),
+            )?)?;
+        }
+        Ok(())
+    }
+}
+
+type Sample = (&'static str, &'static str, u64);
+
+#[rustfmt::skip]
+fn list_gauges(status: &NodeStatus) -> [Sample; 13] {
+    [
+        ("map_version", "Version of the cluster map", status.map_version.0),
+        ("shards", "Shards of which this node is a replica", status.shard_count as u64),
+        ("voting_shards", "Shards in which it votes", status.voting_shard_count as u64),
+        ("synced_shards", "Shards that are caught up", status.synced_shard_count as u64),
+        ("incoming_shards", "Shards being copied or joined", status.incoming_shard_count as u64),
+        ("silent_peers", "Neighbors without a heartbeat", status.silent_peers.len() as u64),
+        ("space_level", "0 normal, 1 watermark, 2 critical, 3 full", status.space_level as u64),
+        ("cells", "Live cells", status.cell_count),
+        ("mailboxes", "Mailboxes with live cells", status.mailbox_count),
+        ("tombstones", "Tombstones that have not expired", status.tombstone_count),
+        ("disk_bytes", "Bytes in the store's files", status.disk_bytes),
+        ("available_bytes", "Bytes that the store may still allocate", status.available_bytes),
+        ("subscriptions", "Open subscriptions", status.subscription_count as u64),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_counters(counters: &Counters) -> [Sample; 11] {
+    [
+        ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
+        ("refused_updates", "Updates refused as coordinator", counters.refused_updates),
+        ("answered_probes", "Probes answered as coordinator", counters.answered_probes),
+        ("failed_writes", "Writes that timed out or were shed", counters.failed_writes),
+        ("inserted_cells", "Cells that became live", counters.inserted_cells),
+        ("removed_cells", "Live cells acked or released", counters.removed_cells),
+        ("pushed_cells", "Cells pushed to subscribers", counters.pushed_cells),
+        ("repaired_cells", "Cells fetched by repair", counters.repaired_cells),
+        ("transferred_cells", "Cells fetched for a move or join", counters.transferred_cells),
+        ("scrubbed_cells", "Cells verified by the scrub", counters.scrubbed_cells),
+        ("corrupt_cells", "Cells that failed their checksum", counters.corrupt_cells),
+    ]
+}

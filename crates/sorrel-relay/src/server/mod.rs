@@ -1,0 +1,212 @@
+//! The node process: drives a [`Node`] with sockets, a disk and a clock.
+//!
+//! One task owns the node and its store. Each link has a task that does TLS, decoding and channel
+//! cryptography, and hands over everything that it has read as one batch.
+
+mod driver;
+mod gateway_link;
+mod metrics;
+mod peer_links;
+mod status;
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_net::Role;
+use sorrel_net::credentials::CredentialsError;
+use sorrel_net::link::{LinkAcceptor, LinkConnector};
+use sorrel_net::listener::{BindError, accept_connection, bind_listener};
+use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
+use sorrel_net::secrets::{NodeCredentials, NodeCredentialsError, NodeSecrets, RelayKeySeed};
+use sorrel_store::{DigestKey, FjallStore, Notifier, StoreConfig, StoreError};
+use sorrel_wire::CELL_BYTES;
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::keys::derive_bytes;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+pub use status::{ClusterStatus, MemberStatus, query_cluster_status};
+
+use self::driver::{Driver, Handle};
+use crate::map::{ClusterConfigError, ClusterMap};
+use crate::{ChannelCache, GatewayId, Node, NodeConfig, NodeOptions};
+
+/// About 180 MiB when full.
+const CHANNEL_CACHE_CAPACITY: usize = 1 << 18;
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+
+/// Why a node could not start, or stopped. Safe to log.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The `cluster` section describes no cluster.
+    #[error("invalid cluster configuration: {0}")]
+    Cluster(#[from] ClusterConfigError),
+
+    /// A size or rate is below one cell.
+    #[error("{name} is below cell_bytes={CELL_BYTES}")]
+    LimitTooSmall {
+        /// The configuration key.
+        name: &'static str,
+    },
+
+    /// The credentials directory could not be read.
+    #[error(transparent)]
+    Credentials(#[from] NodeCredentialsError),
+
+    /// The TLS library rejects the credentials.
+    #[error(transparent)]
+    Tls(#[from] CredentialsError),
+
+    /// The certificate belongs to another process.
+    #[error("the certificate states role={role}, not node_id={}", node_id.0)]
+    WrongCertificate {
+        /// The role in the certificate.
+        role: Role,
+        /// The configured node.
+        node_id: NodeId,
+    },
+
+    /// An address is in use.
+    #[error(transparent)]
+    Bind(#[from] BindError),
+
+    /// The disk failed, or the data directory is not this node's.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+
+    /// Threads or signal handlers could not be set up.
+    #[error("cannot set up the process: {0}")]
+    Process(#[from] io::Error),
+}
+
+/// Runs a node on its own runtime until SIGINT or SIGTERM.
+pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
+    raise_open_file_limit()?;
+    build_runtime(config)?.block_on(async { serve_node(config, listen_for_shutdown()?).await })
+}
+
+/// Runs a node until `shutdown` completes, then finishes its writes and empties its log.
+///
+/// The future reads the disk and does the replication work, so give it a thread of its own.
+pub async fn serve_node(
+    config: &NodeConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
+    let mut shutdown = std::pin::pin!(shutdown);
+    let credentials = NodeCredentials::load(&config.credentials_directory)?;
+    let (role, node_id) = (credentials.tls.get_role(), config.node_id);
+    if role != Role::Node(node_id) {
+        return Err(NodeError::WrongCertificate { role, node_id });
+    }
+    // Binding first keeps a second process with this configuration away from the data directory.
+    let listener = Arc::new(bind_listener(config.listen_address)?);
+    let mut result = serve_store(config, &credentials, &listener, &mut shutdown).await;
+    if let Err(NodeError::Store(error @ StoreError::Corrupt { .. })) = &result {
+        tracing::error!(%error, "erasing the data directory to rejoin as a new incarnation");
+        sorrel_store::erase_directory(&config.data_directory)?;
+        result = serve_store(config, &credentials, &listener, &mut shutdown).await;
+    }
+    result
+}
+
+async fn serve_store(
+    config: &NodeConfig,
+    credentials: &NodeCredentials,
+    listener: &Arc<TcpListener>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
+    let options = build_options(config, &credentials.secrets)?;
+    let map = Arc::new(ClusterMap::from_config(&config.cluster)?);
+    let store_config = StoreConfig {
+        layout: map.get_layout(),
+        digest_key: options.digest_key,
+    };
+    let store_signal = Arc::new(Notify::new());
+    let notifier: Notifier = {
+        let store_signal = Arc::clone(&store_signal);
+        Arc::new(move || store_signal.notify_one())
+    };
+    let store = FjallStore::open(&config.data_directory, store_config, notifier)?;
+    let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
+    let connector = LinkConnector::new(&credentials.tls)?;
+    let (driver, handle) = Driver::new(node, config.node_id, connector, store_signal);
+
+    let relay_keys = credentials.secrets.relay_keys.iter();
+    let relay_keys = relay_keys.map(RelayKeySeed::derive_private_key);
+    let cache = Arc::new(ChannelCache::new(relay_keys, CHANNEL_CACHE_CAPACITY));
+    let acceptor = LinkAcceptor::new(&credentials.tls)?;
+    let metrics_listener = bind_listener(config.metrics_address)?;
+    let mut tasks = JoinSet::new();
+    tasks.spawn(metrics::serve_status(metrics_listener, handle.clone()));
+    tasks.spawn(accept_links(Arc::clone(listener), acceptor, cache, handle));
+    tracing::info!(node_id = config.node_id.0, "node started");
+    let result = driver.run(shutdown).await;
+    tasks.shutdown().await;
+    Ok(result?)
+}
+
+async fn accept_links(
+    listener: Arc<TcpListener>,
+    acceptor: LinkAcceptor,
+    cache: Arc<ChannelCache>,
+    handle: Handle,
+) {
+    let mut links = JoinSet::new();
+    for link_number in 0.. {
+        let (stream, _) = accept_connection(&listener).await;
+        while links.try_join_next().is_some() {}
+        let (acceptor, cache, handle) = (acceptor.clone(), Arc::clone(&cache), handle.clone());
+        links.spawn(async move {
+            // Anyone can fail a handshake, so a failure is not logged.
+            let Ok(link) = acceptor.accept(stream).await else {
+                return;
+            };
+            match link.get_peer_role() {
+                Role::Gateway => {
+                    gateway_link::serve_link(link, GatewayId(link_number), cache, handle).await;
+                }
+                Role::Node(node_id) => peer_links::serve_accepted_link(link, node_id, handle).await,
+                Role::Operator => status::serve_link(link, handle).await,
+            }
+        });
+    }
+}
+
+fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptions, NodeError> {
+    let to_cells = |name, size: bytesize::ByteSize| match size.as_u64() / CELL_BYTES as u64 {
+        0 => Err(NodeError::LimitTooSmall { name }),
+        cell_count => Ok(cell_count),
+    };
+    Ok(NodeOptions {
+        node_id: config.node_id,
+        digest_key: DigestKey(derive_bytes("digest key", &[&secrets.cluster_secret.0])),
+        mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,
+        capacity_cells: (config.capacity.map(|size| to_cells("capacity", size))).transpose()?,
+        repair_cells_per_s: to_cells("repair_rate", config.repair_rate)?,
+        scrub_cells_per_s: to_cells("scrub_rate", config.scrub_rate)?,
+        tombstone_retention: Duration::from_secs(config.tombstone_retention_s.into()),
+    })
+}
+
+/// With one thread, nothing is handed between threads. With more, the calling thread runs the
+/// node and the others run the links.
+fn build_runtime(config: &NodeConfig) -> io::Result<Runtime> {
+    let thread_count = match config.worker_threads {
+        Some(thread_count) => thread_count.get(),
+        None => std::thread::available_parallelism()
+            .map_or(1, NonZeroUsize::get)
+            .min(MAX_DEFAULT_THREAD_COUNT),
+    };
+    if thread_count == 1 {
+        return Builder::new_current_thread().enable_all().build();
+    }
+    Builder::new_multi_thread()
+        .worker_threads(thread_count - 1)
+        .enable_all()
+        .build()
+}

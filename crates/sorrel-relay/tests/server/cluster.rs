@@ -1,0 +1,252 @@
+//! A loopback cluster with one thread per node, and a minimal gateway.
+
+use std::collections::VecDeque;
+use std::net::TcpListener;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
+use sorrel_net::secrets::{NodeCredentials, NodeSecrets, RelayKeySeed, Secret};
+use sorrel_net::{CertificateAuthority, Role};
+use sorrel_relay::{
+    ClusterConfig, ClusterStatus, MemberConfig, NodeConfig, query_cluster_status, serve_node,
+};
+use sorrel_wire::channel::{Channel, Context};
+use sorrel_wire::frame::{
+    DownstreamBody, Failure, GatewayLinkFrame, NodeId, NodeLinkFrame, Tag, UpstreamBody,
+    UpstreamFrame, decode_frames,
+};
+use sorrel_wire::mailbox::{
+    Ack, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
+};
+use sorrel_wire::{Cell, ReadKey};
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub configs: Vec<NodeConfig>,
+    running: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    authority: CertificateAuthority,
+    relay_key: RelayKeySeed,
+    _directory: TempDir,
+}
+
+pub struct Gateway {
+    pub reader: LinkReader,
+    pub sender: LinkSender,
+    pub channel: Channel,
+    received: VecDeque<NodeLinkFrame>,
+    tag: Tag,
+}
+
+impl Cluster {
+    pub async fn start(node_count: usize) -> Self {
+        let directory = TempDir::new().unwrap();
+        let authority = CertificateAuthority::generate().unwrap();
+        let cluster_secret = Secret::generate();
+        let relay_key = RelayKeySeed {
+            key_epoch: 1,
+            seed: Secret::generate(),
+        };
+        let listeners = (0..2 * node_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let listeners: Vec<_> = listeners.collect();
+        let get_address = |index: usize| listeners[index].local_addr().unwrap();
+        let members = (0..node_count).map(|index| MemberConfig {
+            node_id: NodeId(index as u32),
+            address: get_address(index).to_string(),
+            zone: String::new(),
+        });
+        let cluster_config = ClusterConfig::new(members.collect());
+        let configs = (0..node_count).map(|index| {
+            let config = NodeConfig::new(
+                NodeId(index as u32),
+                get_address(index),
+                get_address(node_count + index),
+                &directory.path().join(index.to_string()),
+                cluster_config.clone(),
+            );
+            let credentials = NodeCredentials {
+                tls: authority
+                    .issue_credentials(Role::Node(config.node_id))
+                    .unwrap(),
+                secrets: NodeSecrets {
+                    cluster_secret: cluster_secret.clone(),
+                    storage_key: Secret::generate(),
+                    relay_keys: vec![relay_key.clone()],
+                },
+            };
+            credentials.save(&config.credentials_directory).unwrap();
+            config
+        });
+        let mut cluster = Self {
+            configs: configs.collect(),
+            running: (0..node_count).map(|_| None).collect(),
+            authority,
+            relay_key,
+            _directory: directory,
+        };
+        drop(listeners);
+        (0..node_count).for_each(|index| cluster.start_node(index));
+        cluster.wait_until_healthy(0).await;
+        cluster
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        let config = self.configs[index].clone();
+        let (stop, stopped) = oneshot::channel();
+        let thread = std::thread::spawn(move || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let shutdown = async { stopped.await.unwrap() };
+            let runtime = builder.enable_all().build().unwrap();
+            runtime.block_on(serve_node(&config, shutdown)).unwrap();
+        });
+        self.running[index] = Some((stop, thread));
+    }
+
+    pub fn stop_node(&mut self, index: usize) {
+        if let Some((stop, thread)) = self.running[index].take() {
+            let is_clean = stop.send(()).is_ok() && thread.join().is_ok();
+            assert!(is_clean || std::thread::panicking(), "node {index} failed");
+        }
+    }
+
+    pub async fn query_status(&self) -> ClusterStatus {
+        let connector = self.build_connector(Role::Operator);
+        query_cluster_status(&connector, &self.configs[0].cluster.nodes[..1]).await
+    }
+
+    pub async fn wait_until_healthy(&self, expected_cells: u64) {
+        let mut status = self.query_status().await;
+        let wait = async {
+            while !(status.healthy && status.stored_cells == expected_cells) {
+                sleep(Duration::from_millis(50)).await;
+                status = self.query_status().await;
+            }
+        };
+        let result = timeout(TIMEOUT, wait).await;
+        assert!(result.is_ok(), "expected_cells={expected_cells}: {status}");
+    }
+
+    pub async fn connect_gateway(&self, index: usize) -> Gateway {
+        let config = &self.configs[index];
+        let connector = self.build_connector(Role::Gateway);
+        let link = connector.connect(config.listen_address, config.node_id);
+        let (reader, sender) = link.await.unwrap().split(1 << 20);
+        let public_key = self.relay_key.derive_private_key().get_public_key();
+        Gateway {
+            reader,
+            sender,
+            channel: Channel::initiate(&public_key, &mut rand::rng()).unwrap(),
+            received: VecDeque::new(),
+            tag: Tag(0),
+        }
+    }
+
+    fn build_connector(&self, role: Role) -> LinkConnector {
+        LinkConnector::new(&self.authority.issue_credentials(role).unwrap()).unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..self.running.len()).for_each(|index| self.stop_node(index));
+    }
+}
+
+impl Gateway {
+    pub async fn append(
+        &mut self,
+        read_key: &ReadKey,
+        append: Vec<Cell>,
+    ) -> Result<WriteResponse, Failure> {
+        let request = WriteRequest {
+            write_key: read_key.derive_write_key(),
+            operation: WriteOperation::Update {
+                append,
+                release: Vec::new(),
+            },
+        };
+        let sealed = self
+            .channel
+            .seal(Context::Write, &request, &mut rand::rng());
+        let request_nonce = sealed.nonce;
+        self.send_request(UpstreamBody::Write(self.channel.get_header(), sealed))
+            .await;
+        match self.receive_body().await {
+            DownstreamBody::Response(sealed) => {
+                let context = Context::Response { request_nonce };
+                Ok(self.channel.open(context, sealed).unwrap())
+            }
+            DownstreamBody::Failure(failure) => Err(failure),
+            body => panic!("expected a response, received {body:?}"),
+        }
+    }
+
+    /// Subscribes, acks every push, and returns the cells before `caught_up`.
+    pub async fn drain_mailbox(&mut self, read_key: &ReadKey) -> Vec<Cell> {
+        let request = SubscribeRequest {
+            read_key: read_key.clone(),
+            credit_cells: 16,
+        };
+        let sealed = self
+            .channel
+            .seal(Context::Subscribe, &request, &mut rand::rng());
+        let request_nonce = sealed.nonce;
+        self.send_request(UpstreamBody::Subscribe(self.channel.get_header(), sealed))
+            .await;
+        let mut cells = Vec::new();
+        for push_index in 0.. {
+            let DownstreamBody::Push(sealed) = self.receive_body().await else {
+                panic!("expected a push");
+            };
+            let context = Context::Push {
+                request_nonce,
+                push_index,
+            };
+            let push: Push = self.channel.open(context, sealed).unwrap();
+            let ack = Ack {
+                cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
+                credit_cells: push.cells.len() as u32,
+            };
+            let sealed = self
+                .channel
+                .seal(Context::Ack { request_nonce }, &ack, &mut rand::rng());
+            self.send_body(UpstreamBody::Ack(sealed)).await;
+            cells.extend(push.cells);
+            if push.is_caught_up {
+                break;
+            }
+        }
+        cells
+    }
+
+    /// Sends `body` under a new tag.
+    pub async fn send_request(&mut self, body: UpstreamBody) {
+        self.tag.0 += 1;
+        self.send_body(body).await;
+    }
+
+    pub async fn receive_body(&mut self) -> DownstreamBody {
+        while self.received.is_empty() {
+            let message = timeout(TIMEOUT, self.reader.read_message()).await;
+            let message = message.unwrap().unwrap();
+            self.received
+                .extend(decode_frames::<NodeLinkFrame>(&message).map(Result::unwrap));
+        }
+        match self.received.pop_front() {
+            Some(NodeLinkFrame::Forward(frame)) if frame.tag == self.tag => frame.body,
+            frame => panic!("unexpected frame {frame:?}"),
+        }
+    }
+
+    async fn send_body(&self, body: UpstreamBody) {
+        let frame = GatewayLinkFrame::Forward(UpstreamFrame {
+            tag: self.tag,
+            body,
+        });
+        self.sender.send_frame(&frame).await.unwrap();
+    }
+}

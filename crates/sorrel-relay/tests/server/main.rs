@@ -1,0 +1,102 @@
+//! Nodes with real sockets, TLS and disks, in one process. The test plays the gateway.
+
+mod cluster;
+
+use bytes::Bytes;
+use sorrel_wire::channel::Sealed;
+use sorrel_wire::frame::{DownstreamBody, Failure, UpstreamBody};
+use sorrel_wire::mailbox::{MAX_BATCH_CELLS, WriteResponse};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadKey};
+
+use crate::cluster::Cluster;
+
+const READ_KEY: ReadKey = ReadKey([7; 32]);
+
+const CONFIRMED: Result<WriteResponse, Failure> = Ok(WriteResponse::Confirmed {
+    is_under_pressure: false,
+});
+
+fn build_cells(indexes: std::ops::Range<u8>) -> Vec<Cell> {
+    let cells = indexes.map(|index| Cell {
+        id: CellId([index; 16]),
+        body: Bytes::from(vec![index; CELL_BYTES]).try_into().unwrap(),
+    });
+    cells.collect()
+}
+
+#[tokio::test]
+async fn restarted_node_catches_up_and_all_survive_a_full_restart() {
+    let mut cluster = Cluster::start(3).await;
+    let mut gateway = cluster.connect_gateway(0).await;
+    assert_eq!(
+        gateway.append(&READ_KEY, build_cells(0..10)).await,
+        CONFIRMED
+    );
+
+    cluster.stop_node(2);
+    assert_eq!(
+        gateway.append(&READ_KEY, build_cells(10..50)).await,
+        CONFIRMED
+    );
+    assert!(!cluster.query_status().await.healthy);
+    cluster.start_node(2);
+    cluster.wait_until_healthy(150).await;
+
+    (0..3).for_each(|index| cluster.stop_node(index));
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_healthy(150).await;
+    let mut gateway = cluster.connect_gateway(2).await;
+    assert_eq!(gateway.drain_mailbox(&READ_KEY).await, build_cells(0..50));
+    cluster.wait_until_healthy(0).await;
+}
+
+#[tokio::test]
+async fn confirms_nothing_without_a_majority() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    let mut gateway = cluster.connect_gateway(0).await;
+    let response = gateway.append(&READ_KEY, build_cells(0..1)).await;
+    assert_eq!(response, Err(Failure::Unavailable));
+}
+
+#[tokio::test]
+async fn bad_input_fails_only_its_request_or_link() {
+    let cluster = Cluster::start(3).await;
+    let mut gateway = cluster.connect_gateway(0).await;
+    let mut broken_gateway = cluster.connect_gateway(0).await;
+    broken_gateway
+        .sender
+        .send_frame(&[0xff_u8; 32])
+        .await
+        .unwrap();
+    assert!(broken_gateway.reader.read_message().await.is_err());
+
+    let oversize = build_cells(0..MAX_BATCH_CELLS as u8 + 1);
+    assert_eq!(
+        gateway.append(&READ_KEY, oversize).await,
+        Err(Failure::Malformed)
+    );
+
+    let sealed = Sealed {
+        nonce: Default::default(),
+        ciphertext: Bytes::from_static(b"short"),
+    };
+    let mut header = gateway.channel.get_header();
+    for expected_failure in [Failure::Malformed, Failure::UnknownKeyEpoch] {
+        gateway
+            .send_request(UpstreamBody::Write(header, sealed.clone()))
+            .await;
+        assert_eq!(
+            gateway.receive_body().await,
+            DownstreamBody::Failure(expected_failure)
+        );
+        header.key_epoch += 1;
+    }
+
+    assert_eq!(
+        gateway.append(&READ_KEY, build_cells(0..1)).await,
+        CONFIRMED
+    );
+    cluster.wait_until_healthy(3).await;
+}
