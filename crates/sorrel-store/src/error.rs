@@ -25,6 +25,15 @@ pub enum StoreError {
         max_append_count: usize,
     },
 
+    /// The layout has no such shard.
+    #[error("shard={} is not below shard_count={shard_count}", shard.0)]
+    UnknownShard {
+        /// The shard that was given.
+        shard: ShardId,
+        /// Number of shards in the layout.
+        shard_count: usize,
+    },
+
     /// The disk is behind and the write buffers are full. Nothing was applied; retry later.
     #[error("write buffers are full")]
     Busy,

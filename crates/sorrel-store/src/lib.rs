@@ -4,10 +4,13 @@ mod baseline;
 mod digest;
 mod directory;
 mod error;
+pub mod executor;
+pub mod fs;
 mod memory;
 mod shard;
 mod store;
 mod summary_index;
+mod tiered;
 mod update;
 
 pub use baseline::FjallStore;
@@ -19,4 +22,5 @@ pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};
 pub use store::{
     CellKey, CellPage, EntryState, LogPosition, Notifier, ScrubReport, Store, StoreConfig, Usage,
 };
+pub use tiered::{Environment, StorageKey, StoreOptions, TieredStore, inspect};
 pub use update::{Applied, Update};

@@ -266,10 +266,12 @@ impl Store for MemoryStore {
     }
 
     fn rotate_tombstones(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
+        self.config.layout.check_shard(shard)?;
         Ok(self.append_mutation(Mutation::RotateTombstones(shard)))
     }
 
     fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
+        self.config.layout.check_shard(shard)?;
         Ok(self.append_mutation(Mutation::DeleteShard(shard)))
     }
 

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use sorrel_wire::MailboxId;
 
+use crate::StoreError;
+
 /// The leading [`ShardLayout::get_bit_count`] bits of a mailbox ID.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u16);
@@ -68,6 +70,13 @@ impl ShardLayout {
         ShardId((prefix >> (16 - self.bit_count)) as u16)
     }
 
+    pub(crate) fn check_shard(self, shard: ShardId) -> Result<(), StoreError> {
+        match self.get_shard_count() {
+            shard_count if usize::from(shard.0) < shard_count => Ok(()),
+            shard_count => Err(StoreError::UnknownShard { shard, shard_count }),
+        }
+    }
+
     /// Returns the mailbox IDs of `shard`.
     pub fn get_range(self, shard: ShardId) -> MailboxRange {
         let first = u128::from(shard.0).unbounded_shl(128 - u32::from(self.bit_count));
@@ -95,8 +104,7 @@ impl MailboxRange {
     /// Divides the range into at most `2^bit_count` consecutive parts, in ascending order. A range
     /// that is a prefix divides into longer prefixes, whose summaries are the cheapest to compute.
     pub fn split(&self, bit_count: u8) -> impl Iterator<Item = Self> + use<> {
-        let first = u128::from_be_bytes(self.first.0);
-        let last = u128::from_be_bytes(self.last.0);
+        let (first, last) = self.to_integers();
         let span = last.saturating_sub(first).unbounded_shr(bit_count.into());
         std::iter::successors(Some(first), move |start| {
             start.checked_add(span)?.checked_add(1)
@@ -105,7 +113,14 @@ impl MailboxRange {
         .map(move |start| Self::from_integers(start, start.saturating_add(span).min(last)))
     }
 
-    pub(crate) const fn from_integers(first: u128, last: u128) -> Self {
+    pub(crate) fn to_integers(self) -> (u128, u128) {
+        (
+            u128::from_be_bytes(self.first.0),
+            u128::from_be_bytes(self.last.0),
+        )
+    }
+
+    const fn from_integers(first: u128, last: u128) -> Self {
         Self {
             first: MailboxId(first.to_be_bytes()),
             last: MailboxId(last.to_be_bytes()),

@@ -141,7 +141,7 @@ pub trait Store: Send {
 }
 
 /// Parameters that are fixed when a store is created.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreConfig {
     /// The cluster's shards.
     pub layout: ShardLayout,

@@ -1,18 +1,19 @@
 //! The contract of `Store`, run against every implementation.
 
-mod common;
-
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::{
+use crate::common::{
     Operation, assert_same_contents, create_cell, create_config, create_mailbox_id,
     wait_until_durable,
 };
 use sorrel_store::{
-    CellKey, EntryState, FjallStore, MailboxRange, MemoryStore, Store, StoreError, Summary, Update,
+    CellKey, EntryState, FjallStore, MailboxRange, MemoryStore, Store, StoreError, StoreOptions,
+    Summary, TieredStore, Update,
 };
 use tempfile::TempDir;
+
+use crate::node::{STORAGE_KEY, create_small_options};
 
 /// Creates and restarts one kind of store.
 trait Fixture: Sized {
@@ -38,13 +39,24 @@ impl Fixture for MemoryStore {
 }
 
 struct OnDisk {
-    store: FjallStore,
+    store: TieredStore,
     directory: TempDir,
 }
 
 impl OnDisk {
     fn open(directory: TempDir) -> Self {
-        let store = FjallStore::open(directory.path(), create_config(), Arc::new(|| {})).unwrap();
+        let store = TieredStore::open(
+            directory.path(),
+            create_config(),
+            STORAGE_KEY,
+            StoreOptions {
+                memory_tier_bytes: 64 << 20,
+                log_bytes: 64 << 20,
+                ..create_small_options()
+            },
+            Arc::new(|| {}),
+        )
+        .unwrap();
         Self { store, directory }
     }
 }
@@ -64,9 +76,36 @@ impl Fixture for OnDisk {
     }
 }
 
+struct Baseline(FjallStore, TempDir);
+
+impl Baseline {
+    fn open(directory: TempDir) -> Self {
+        Self(
+            FjallStore::open(directory.path(), create_config(), Arc::new(|| {})).unwrap(),
+            directory,
+        )
+    }
+}
+
+impl Fixture for Baseline {
+    fn create_empty() -> Self {
+        Self::open(TempDir::new().unwrap())
+    }
+
+    fn restart_store(self) -> Self {
+        drop(self.0);
+        Self::open(self.1)
+    }
+
+    fn get_store(&mut self) -> &mut dyn Store {
+        &mut self.0
+    }
+}
+
 macro_rules! define_contract_tests {
     ($($name:ident),* $(,)?) => {
         mod memory { $(#[test] fn $name() { super::$name(<super::MemoryStore as super::Fixture>::create_empty()); })* }
+        mod baseline { $(#[test] fn $name() { super::$name(<super::Baseline as super::Fixture>::create_empty()); })* }
         mod disk { $(#[test] fn $name() { super::$name(<super::OnDisk as super::Fixture>::create_empty()); })* }
     };
 }

@@ -1,0 +1,125 @@
+//! The operating system's file system.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Access, File, FileSystem};
+
+/// A directory on a real disk.
+pub struct DiskFileSystem {
+    path: PathBuf,
+    directory: fs::File,
+}
+
+impl DiskFileSystem {
+    /// Creates the directory if it is missing, and locks it against other stores until dropped.
+    pub fn open_exclusive(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path
+            .ancestors()
+            .take_while(|ancestor| !ancestor.exists())
+            .count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let file_system = Self::open_unlocked(&path)?;
+        match file_system.directory.try_lock() {
+            Ok(()) => Ok(file_system),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!(
+                    "data_directory={} is in use by another process",
+                    path.display()
+                ),
+            )),
+        }
+    }
+
+    /// Opens an existing directory without locking it, for inspection.
+    pub fn open_unlocked(path: &Path) -> io::Result<Self> {
+        Ok(Self {
+            path: path.to_owned(),
+            directory: fs::File::open(path)?,
+        })
+    }
+}
+
+impl FileSystem for DiskFileSystem {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600);
+        Ok(Arc::new(options.open(self.path.join(name))?))
+    }
+
+    fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let is_direct = access == Access::Direct;
+        let file = OpenOptions::new()
+            .read(true)
+            .write(is_direct)
+            .open(self.path.join(name))?;
+        #[cfg(target_os = "linux")]
+        if is_direct {
+            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+                // EINVAL: the file system has no direct I/O. Buffered I/O is equally durable.
+                Ok(()) | Err(rustix::io::Errno::INVAL) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+        }
+        Ok(Arc::new(file))
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+impl File for fs::File {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        FileExt::read_exact_at(self, buffer, offset)
+    }
+
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        FileExt::write_all_at(self, buffer, offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        fs::File::sync_data(self)
+    }
+}

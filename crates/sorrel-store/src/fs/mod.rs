@@ -1,0 +1,84 @@
+//! The file operations that the store uses, so that tests can inject faults below it.
+
+mod disk;
+mod simulated;
+
+use std::io;
+use std::sync::Arc;
+
+pub use disk::DiskFileSystem;
+pub use simulated::SimulatedFileSystem;
+
+/// Alignment of buffers, offsets and lengths in [`Access::Direct`] files.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// One flat directory. Creations, renames and removals are durable after
+/// [`Self::sync_directory`]. A full disk is [`io::ErrorKind::StorageFull`].
+pub trait FileSystem: Send + Sync {
+    /// Returns the names of all files.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file, or truncates an existing one.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file.
+    fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// Atomically replaces `new_name` with the file `name`.
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
+    /// Removes a file. Open handles stay readable.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes the directory's entries durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the bytes that can still be allocated.
+    fn get_available_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file. Writes and length changes are durable after [`Self::sync_data`].
+pub trait File: Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `buffer` at `offset`.
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Truncates or extends the file.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes the contents durable.
+    fn sync_data(&self) -> io::Result<()>;
+}
+
+/// How a file is opened.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Read only, through the page cache.
+    Read,
+    /// Read and write in aligned blocks, bypassing the page cache where the file system allows.
+    Direct,
+}
+
+/// A reusable buffer for [`Access::Direct`] files.
+#[derive(Default)]
+pub(crate) struct AlignedBuffer(Vec<u8>);
+
+impl AlignedBuffer {
+    /// Returns `length` aligned bytes with unspecified contents.
+    pub fn get_slice(&mut self, length: usize) -> &mut [u8] {
+        if self.0.len() < length + BLOCK_BYTES {
+            self.0 = vec![0; length.next_power_of_two() + BLOCK_BYTES];
+        }
+        let start = self.0.as_ptr().align_offset(BLOCK_BYTES);
+        &mut self.0[start..start + length]
+    }
+}
+
+/// Returns whether `error` means that a write may succeed once space is freed.
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
+}
+
+/// Makes the error of a sync fatal, whatever its cause. A sync must never be retried, even on a
+/// full disk: the kernel may have dropped the dirty pages, and would then report success.
+pub(crate) fn sync_or_fail(result: io::Result<()>) -> io::Result<()> {
+    result.map_err(|error| io::Error::other(format!("fsync failed: {error}")))
+}

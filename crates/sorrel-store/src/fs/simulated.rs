@@ -1,0 +1,308 @@
+//! A deterministic in-memory file system with injectable faults.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+
+use super::{Access, File, FileSystem};
+use crate::executor::lock_mutex;
+
+/// The unit that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
+
+/// A [`FileSystem`] that keeps only what POSIX promises across a power loss. Clones share it.
+#[derive(Clone, Default)]
+pub struct SimulatedFileSystem(Arc<Mutex<Disk>>);
+
+#[derive(Default)]
+struct Disk {
+    entries: BTreeMap<String, SharedInode>,
+    durable_entries: BTreeMap<String, SharedInode>,
+    unsynced_changes: Vec<DirectoryChange>,
+    capacity_bytes: Option<u64>,
+    /// Operations that still succeed before every one fails.
+    remaining_operation_count: Option<u64>,
+    should_fail_sync: bool,
+}
+
+type SharedInode = Arc<Mutex<Inode>>;
+
+#[derive(Default)]
+struct Inode {
+    contents: Vec<u8>,
+    durable_contents: Vec<u8>,
+    unsynced_ranges: Vec<std::ops::Range<usize>>,
+}
+
+/// An atomic change to the directory; a rename has both parts.
+struct DirectoryChange {
+    unlinked: Option<String>,
+    linked: Option<(String, SharedInode)>,
+}
+
+struct Handle {
+    disk: Arc<Mutex<Disk>>,
+    inode: SharedInode,
+}
+
+impl SimulatedFileSystem {
+    /// Returns the disk as a power loss would leave it. Each unsynced sector, length and directory
+    /// change survives independently of the others, so writes are lost, torn and reordered.
+    pub fn recover_after_power_loss(&self, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let survival_probability = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
+        let mut is_surviving = || rng.random_bool(survival_probability);
+        let disk = lock_mutex(&self.0);
+        let mut entries = disk.durable_entries.clone();
+        for change in disk.unsynced_changes.iter().filter(|_| is_surviving()) {
+            change.apply_to(&mut entries);
+        }
+        for inode in entries.values_mut() {
+            let mut contents = lock_mutex(inode).durable_contents.clone();
+            lock_mutex(inode).copy_unsynced(&mut contents, &mut is_surviving);
+            let durable_contents = contents.clone();
+            *inode = Arc::new(Mutex::new(Inode {
+                contents,
+                durable_contents,
+                ..Inode::default()
+            }));
+        }
+        Self(Arc::new(Mutex::new(Disk {
+            durable_entries: entries.clone(),
+            entries,
+            capacity_bytes: disk.capacity_bytes,
+            ..Disk::default()
+        })))
+    }
+
+    /// Lets `operation_count` more writes, syncs and directory changes succeed and fails the rest,
+    /// which stops a task in its middle. `None` removes the limit.
+    pub fn fail_after_operations(&self, operation_count: Option<u64>) {
+        lock_mutex(&self.0).remaining_operation_count = operation_count;
+    }
+
+    /// Fails the next sync. As on Linux, a later sync succeeds without writing the lost data.
+    pub fn fail_next_sync(&self) {
+        lock_mutex(&self.0).should_fail_sync = true;
+    }
+
+    /// Sets the disk size, which may be below the current use. `None` is unlimited.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        lock_mutex(&self.0).capacity_bytes = capacity_bytes;
+    }
+
+    /// Returns the total length of all files.
+    pub fn get_used_bytes(&self) -> u64 {
+        lock_mutex(&self.0).get_used_bytes()
+    }
+
+    /// Returns the contents of every file by name.
+    pub fn read_files(&self) -> BTreeMap<String, Vec<u8>> {
+        let disk = lock_mutex(&self.0);
+        disk.entries
+            .iter()
+            .map(|(name, inode)| (name.clone(), lock_mutex(inode).contents.clone()))
+            .collect()
+    }
+
+    /// Inverts the lowest bit of the byte at `offset`. Returns whether that byte exists.
+    pub fn flip_bit(&self, name: &str, offset: usize) -> bool {
+        let disk = lock_mutex(&self.0);
+        let Some(mut inode) = disk.entries.get(name).map(|inode| lock_mutex(inode)) else {
+            return false;
+        };
+        let flip_in = |contents: &mut [u8]| contents.get_mut(offset).map(|byte| *byte ^= 1);
+        flip_in(&mut inode.durable_contents);
+        flip_in(&mut inode.contents).is_some()
+    }
+
+    fn create_handle(&self, inode: SharedInode) -> Arc<dyn File> {
+        Arc::new(Handle {
+            disk: self.0.clone(),
+            inode,
+        })
+    }
+}
+
+impl Disk {
+    fn begin_operation(&mut self) -> io::Result<()> {
+        if let Some(count) = &mut self.remaining_operation_count {
+            *count = count
+                .checked_sub(1)
+                .ok_or_else(|| io::Error::other("injected I/O failure"))?;
+        }
+        Ok(())
+    }
+
+    fn begin_sync(&mut self) -> io::Result<()> {
+        match std::mem::take(&mut self.should_fail_sync) {
+            true => Err(io::Error::other("injected fsync failure")),
+            false => Ok(()),
+        }
+    }
+
+    fn change_directory(&mut self, change: DirectoryChange) -> io::Result<()> {
+        self.begin_operation()?;
+        change.apply_to(&mut self.entries);
+        self.unsynced_changes.push(change);
+        Ok(())
+    }
+
+    fn find_inode(&self, name: &str) -> io::Result<SharedInode> {
+        self.entries
+            .get(name)
+            .cloned()
+            .ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.entries
+            .values()
+            .map(|inode| lock_mutex(inode).contents.len() as u64)
+            .sum()
+    }
+
+    fn get_available_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(u64::MAX, |capacity| {
+            capacity.saturating_sub(self.get_used_bytes())
+        })
+    }
+}
+
+impl DirectoryChange {
+    fn apply_to(&self, entries: &mut BTreeMap<String, SharedInode>) {
+        if let Some(name) = &self.unlinked {
+            entries.remove(name);
+        }
+        entries.extend(self.linked.clone());
+    }
+}
+
+impl Inode {
+    /// Copies to `target` the length and the unsynced sectors that `is_surviving` selects.
+    fn copy_unsynced(&self, target: &mut Vec<u8>, mut is_surviving: impl FnMut() -> bool) {
+        if is_surviving() {
+            target.resize(self.contents.len(), 0);
+        }
+        let length = target.len().min(self.contents.len());
+        for range in &self.unsynced_ranges {
+            for sector in range.start / SECTOR_BYTES..range.end.min(length).div_ceil(SECTOR_BYTES) {
+                let bytes = sector * SECTOR_BYTES..length.min((sector + 1) * SECTOR_BYTES);
+                if is_surviving() {
+                    target[bytes.clone()].copy_from_slice(&self.contents[bytes]);
+                }
+            }
+        }
+    }
+}
+
+impl FileSystem for SimulatedFileSystem {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        Ok(lock_mutex(&self.0).entries.keys().cloned().collect())
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if let Ok(file) = self.open_file(name, Access::Direct) {
+            return file.set_length(0).map(|()| file);
+        }
+        let inode = SharedInode::default();
+        let linked = Some((name.to_owned(), inode.clone()));
+        lock_mutex(&self.0).change_directory(DirectoryChange {
+            unlinked: None,
+            linked,
+        })?;
+        Ok(self.create_handle(inode))
+    }
+
+    fn open_file(&self, name: &str, _access: Access) -> io::Result<Arc<dyn File>> {
+        Ok(self.create_handle(lock_mutex(&self.0).find_inode(name)?))
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let mut disk = lock_mutex(&self.0);
+        let linked = Some((new_name.to_owned(), disk.find_inode(name)?));
+        disk.change_directory(DirectoryChange {
+            unlinked: Some(name.to_owned()),
+            linked,
+        })
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let mut disk = lock_mutex(&self.0);
+        disk.find_inode(name)?;
+        disk.change_directory(DirectoryChange {
+            unlinked: Some(name.to_owned()),
+            linked: None,
+        })
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        let mut disk = lock_mutex(&self.0);
+        disk.begin_operation()?;
+        disk.begin_sync()?;
+        disk.durable_entries = disk.entries.clone();
+        disk.unsynced_changes.clear();
+        Ok(())
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(lock_mutex(&self.0).get_available_bytes())
+    }
+}
+
+impl File for Handle {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let inode = lock_mutex(&self.inode);
+        let bytes = inode
+            .contents
+            .get(offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        let mut disk = lock_mutex(&self.disk);
+        disk.begin_operation()?;
+        let available_bytes = disk.get_available_bytes();
+        let mut inode = lock_mutex(&self.inode);
+        let range = offset as usize..offset as usize + buffer.len();
+        let length = inode.contents.len().max(range.end);
+        if (length - inode.contents.len()) as u64 > available_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        inode.contents.resize(length, 0);
+        inode.contents[range.clone()].copy_from_slice(buffer);
+        inode.unsynced_ranges.push(range);
+        Ok(())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(lock_mutex(&self.inode).contents.len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        lock_mutex(&self.disk).begin_operation()?;
+        let mut inode = lock_mutex(&self.inode);
+        let truncated_range = length as usize..inode.contents.len();
+        inode.unsynced_ranges.push(truncated_range);
+        inode.contents.resize(length as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let mut disk = lock_mutex(&self.disk);
+        disk.begin_operation()?;
+        let result = disk.begin_sync();
+        let mut inode = lock_mutex(&self.inode);
+        if result.is_ok() {
+            let mut durable_contents = std::mem::take(&mut inode.durable_contents);
+            inode.copy_unsynced(&mut durable_contents, || true);
+            inode.durable_contents = durable_contents;
+        }
+        inode.unsynced_ranges.clear();
+        result
+    }
+}

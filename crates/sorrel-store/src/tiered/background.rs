@@ -1,0 +1,250 @@
+//! Schedules background jobs and applies their results.
+//!
+//! Jobs only read immutable data and write files. Every change of state happens here, on the
+//! owner's thread, so lookups take no lock.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::TieredStore;
+use super::checkpoint::Phase;
+use super::context::Context;
+use super::policy::select_merge_start;
+use super::run::Run;
+use super::run::format::RunId;
+use super::run::merge::Merge;
+use super::space::{DiskSpace, count_live_bytes};
+use crate::StoreError;
+use crate::executor::Lane;
+use crate::fs::is_disk_full;
+
+/// Time before jobs start again after one of them found the disk full.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The result of a job.
+pub(super) enum Event {
+    Flushed(Result<Vec<Option<Run>>, StoreError>),
+    MemtablesFreed,
+    /// On success, the log file of the manifest's first epoch.
+    ManifestWritten {
+        result: Result<usize, StoreError>,
+        obsolete_runs: Vec<Arc<Run>>,
+    },
+    Trimmed(Result<(), StoreError>),
+    Merged {
+        inputs: Vec<Arc<Run>>,
+        result: Result<Option<Box<Run>>, StoreError>,
+    },
+    FilterBuilt {
+        run: Arc<Run>,
+        result: Result<(), StoreError>,
+    },
+}
+
+impl TieredStore {
+    pub(super) fn spawn_job(
+        &self,
+        lane: Lane,
+        run_job: impl FnOnce(&Context) -> Event + Send + 'static,
+    ) {
+        let mut job = Some((run_job, self.context.clone(), self.event_sender.clone()));
+        let task = move || {
+            if let Some((run_job, context, event_sender)) = job.take() {
+                // The send fails only if the store is gone.
+                event_sender.send(run_job(&context)).ok();
+            }
+            false
+        };
+        self.executor.spawn_task(lane, Box::new(task));
+    }
+
+    /// Applies finished jobs and starts their successors. After an error it always fails.
+    pub(super) fn poll_background(&mut self) -> Result<(), StoreError> {
+        if self.failure.is_none()
+            && let Err(error) = self.process_events()
+        {
+            self.failure = Some(match error {
+                StoreError::Io(error) => error.to_string(),
+                error => error.to_string(),
+            });
+        }
+        match &self.failure {
+            Some(message) => Err(io::Error::other(message.clone()).into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Starts the work that is due at `now`.
+    pub(super) fn run_timers(&mut self, now: Duration) -> Result<(), StoreError> {
+        self.now = Some(now);
+        self.retry_time = self.retry_time.filter(|retry_time| now < *retry_time);
+        self.measure_space()?;
+        let elapsed = now.saturating_sub(*self.last_checkpoint_time.get_or_insert(now));
+        if self.is_checkpoint_due(elapsed) {
+            self.start_checkpoint();
+        }
+        self.advance_checkpoint();
+        // Merges wait for this call to commit, so that several share one manifest.
+        self.commit_manifest();
+        self.start_merge_job();
+        self.log.seal_idle_tail();
+        self.log.request_sync(&*self.executor);
+        Ok(())
+    }
+
+    pub(super) fn measure_space(&mut self) -> Result<(), StoreError> {
+        let memory_bytes = self.state.active_bytes + self.frozen_bytes;
+        self.space = DiskSpace::measure_disk(
+            &self.context,
+            &self.state,
+            &self.log,
+            memory_bytes,
+            self.options.capacity_bytes,
+        )?;
+        Ok(())
+    }
+
+    fn process_events(&mut self) -> Result<(), StoreError> {
+        self.log_progress = self.log.poll_progress()?;
+        while let Ok(event) = self.events.try_recv() {
+            match self.apply_event(event) {
+                Err(StoreError::Io(error)) if is_disk_full(&error) => {
+                    self.retry_time = Some(self.now.unwrap_or_default() + RETRY_DELAY);
+                }
+                result => result?,
+            }
+            self.start_merge_job();
+        }
+        if !matches!(self.phase, Phase::Idle) {
+            self.advance_checkpoint();
+            if matches!(self.phase, Phase::Committing) {
+                self.commit_manifest();
+            }
+        } else if self.is_checkpoint_required() {
+            self.start_checkpoint();
+        }
+        Ok(())
+    }
+
+    fn apply_event(&mut self, event: Event) -> Result<(), StoreError> {
+        match event {
+            Event::Flushed(result) => self.finish_flush(result)?,
+            Event::MemtablesFreed => self.frozen_bytes = 0,
+            Event::ManifestWritten {
+                result,
+                mut obsolete_runs,
+            } => {
+                self.manifest.is_writing = false;
+                self.manifest.is_stale |= result.is_err();
+                self.manifest.obsolete_runs.append(&mut obsolete_runs);
+                self.manifest.file_index = result?;
+            }
+            Event::Trimmed(result) => {
+                self.phase = Phase::Idle;
+                result?;
+            }
+            Event::Merged { inputs, result } => {
+                if let Some(output) = self.finish_merge_job(&inputs[0], result)? {
+                    let cold = &mut self.state.shards[usize::from(inputs[0].shard.0)].cold;
+                    cold.install_merge(
+                        &inputs,
+                        output.map(|run| *run),
+                        &mut self.manifest.obsolete_runs,
+                    );
+                    self.manifest.is_stale = true;
+                }
+            }
+            Event::FilterBuilt { run, result } => drop(self.finish_merge_job(&run, result)?),
+        }
+        Ok(())
+    }
+
+    /// Confines corruption to the shard of `input`, which the scrub then reports.
+    fn finish_merge_job<T>(
+        &mut self,
+        input: &Arc<Run>,
+        result: Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        self.is_merge_lane_busy = false;
+        match result {
+            Err(StoreError::CorruptShard { shard }) => {
+                let cold = &mut self.state.shards[usize::from(shard.0)].cold;
+                cold.is_corrupt |= cold.find_run(input).is_some();
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    fn start_merge_job(&mut self) {
+        let Some(now) = self
+            .now
+            .filter(|_| !self.is_merge_lane_busy && self.retry_time.is_none())
+        else {
+            return;
+        };
+        for _ in 0..self.state.shards.len() {
+            self.merge_cursor = (self.merge_cursor + 1) % self.state.shards.len();
+            let shard = &self.state.shards[self.merge_cursor];
+            if shard.get_visible_runs().is_empty() || shard.cold.is_corrupt {
+                continue;
+            }
+            let budget = &self.context.filter_budget;
+            let needs_filter = |run: &&Arc<Run>| {
+                run.filter.get().is_none() && budget.has_room_for(run.descriptor.entry_count)
+            };
+            if let Some(run) = shard.cold.runs.iter().rev().find(needs_filter).cloned() {
+                self.spawn_job(Lane::Merge, |context| {
+                    let result =
+                        run.build_filter(&context.filter_budget, &context.config.digest_key);
+                    Event::FilterBuilt { run, result }
+                });
+            } else if let Some(merge) = self.plan_merge(self.merge_cursor, now) {
+                self.spawn_job(Lane::Merge, |context| {
+                    let result = merge.write_run(context).map(|run| run.map(Box::new));
+                    Event::Merged {
+                        inputs: merge.inputs,
+                        result,
+                    }
+                });
+            } else {
+                continue;
+            }
+            self.is_merge_lane_busy = true;
+            return;
+        }
+    }
+
+    fn plan_merge(&mut self, shard_index: usize, now: Duration) -> Option<Merge> {
+        let cold = &mut self.state.shards[shard_index].cold;
+        let is_due = cold.next_merge_time.is_some_and(|time| time <= now);
+        let start = select_merge_start(cold, is_due, self.space.is_low());
+        if is_due || cold.next_merge_time.is_none() {
+            cold.next_merge_time = Some(
+                now + self
+                    .options
+                    .merge_interval
+                    .mul_f64(self.rng.random_range(0.5..1.5)),
+            );
+            cold.idle_interval_count += u64::from(is_due);
+        }
+        let inputs = cold.runs[start?..].to_vec();
+        let input_bytes: u64 = inputs
+            .iter()
+            .map(|run| run.descriptor.get_disk_bytes())
+            .sum();
+        let output_bytes = input_bytes.min(count_live_bytes(
+            cold.cell_count,
+            cold.generations.tombstone_counts,
+        ));
+        (output_bytes <= self.space.free_bytes).then(|| Merge {
+            inputs,
+            includes_oldest: start == Some(0),
+            generations: cold.generations,
+            output_id: RunId(self.rng.random()),
+        })
+    }
+}

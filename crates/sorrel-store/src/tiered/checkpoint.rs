@@ -1,0 +1,260 @@
+//! Checkpoints: move the memory tier into runs, commit a manifest, and free a log file.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+
+use super::TieredStore;
+use super::background::Event;
+use super::context::Context;
+use super::log::LogEpoch;
+use super::manifest::{Checkpoint, Manifest, ShardRecord};
+use super::marker::Generations;
+use super::run::Run;
+use super::run::writer::flush_memtable;
+use super::shard::{Frozen, Shard};
+use crate::executor::Lane;
+use crate::{LogPosition, ShardId, StoreError};
+
+/// The checkpoint interval is divided by this while a checkpoint would free needed space.
+const URGENT_INTERVAL_DIVISOR: u32 = 20;
+
+/// The steps of a checkpoint. A crash in any of them recovers from the manifest on disk and the
+/// two epochs that it names.
+pub(super) enum Phase {
+    Idle,
+    /// The memtables are frozen at this checkpoint, and the log is in the next epoch.
+    Frozen(Checkpoint),
+    /// A task is writing the runs.
+    Flushing(Checkpoint),
+    /// The runs are installed; the manifest or the log writer still needs the previous epoch.
+    Committing,
+    /// A task is shrinking the previous epoch's file.
+    Trimming,
+}
+
+impl TieredStore {
+    pub(super) fn has_checkpoint_work(&self) -> bool {
+        self.log.get_position() > self.checkpoint.position || self.space.log_bytes > 0
+    }
+
+    pub(super) fn is_checkpoint_required(&self) -> bool {
+        self.state.active_bytes >= self.options.memory_tier_bytes / 2
+            || self.count_epoch_bytes() >= self.options.log_bytes
+    }
+
+    pub(super) fn is_checkpoint_due(&self, elapsed: Duration) -> bool {
+        let is_urgent =
+            self.space.is_low() || self.state.shards.iter().any(Shard::is_deletion_pending);
+        let divisor = if is_urgent {
+            URGENT_INTERVAL_DIVISOR
+        } else {
+            1
+        };
+        self.has_checkpoint_work() && elapsed >= self.options.checkpoint_interval / divisor
+    }
+
+    /// Returns the size of the epoch that receives new records.
+    pub(super) fn count_epoch_bytes(&self) -> u64 {
+        let file_index = match self.phase {
+            Phase::Frozen(_) | Phase::Flushing(_) => self.checkpoint.epochs[1].file_index,
+            _ => self.checkpoint.epochs[0].file_index,
+        };
+        let is_writer_in_epoch = self.log_progress.file_index == file_index;
+        u64::from(is_writer_in_epoch) * self.log_progress.used_bytes[file_index]
+            + self.log.get_pending_bytes() as u64
+    }
+
+    /// Starts a checkpoint, unless one is in progress.
+    pub(super) fn start_checkpoint(&mut self) {
+        if matches!(self.phase, Phase::Idle) {
+            self.log.start_epoch(self.checkpoint.epochs[1]);
+            self.log.request_sync(&*self.executor);
+            self.freeze_state(self.log.get_position());
+            self.advance_checkpoint();
+        }
+    }
+
+    /// Freezes the state, which must be the one at `position`.
+    pub(super) fn freeze_state(&mut self, position: LogPosition) {
+        let [finished_epoch, epoch] = self.checkpoint.epochs;
+        self.frozen_bytes = self.state.freeze_memtables();
+        self.last_checkpoint_time = self.now;
+        self.phase = Phase::Frozen(Checkpoint {
+            position,
+            metadata: self.state.metadata.clone(),
+            epochs: [
+                epoch,
+                LogEpoch::generate(finished_epoch.file_index, &mut self.rng),
+            ],
+        });
+    }
+
+    /// Starts the next step of the checkpoint, if its conditions hold.
+    pub(super) fn advance_checkpoint(&mut self) {
+        let file_index = self.checkpoint.epochs[0].file_index;
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
+            Phase::Frozen(checkpoint) if self.retry_time.is_none() => {
+                self.spawn_flush();
+                Phase::Flushing(checkpoint)
+            }
+            Phase::Committing
+                if self.manifest.file_index == file_index
+                    && self.log_progress.file_index == file_index =>
+            {
+                self.spawn_trim(self.checkpoint.epochs[1].file_index);
+                Phase::Trimming
+            }
+            phase => phase,
+        };
+    }
+
+    fn spawn_flush(&mut self) {
+        let frozen_shards: Vec<_> = self
+            .state
+            .shards
+            .iter()
+            .filter_map(|shard| shard.frozen.clone())
+            .collect();
+        let mut rng = ChaCha20Rng::from_rng(&mut self.rng);
+        self.spawn_job(Lane::Checkpoint, move |context| {
+            Event::Flushed(flush_shards(context, frozen_shards, &mut rng))
+        });
+    }
+
+    pub(super) fn finish_flush(
+        &mut self,
+        result: Result<Vec<Option<Run>>, StoreError>,
+    ) -> Result<(), StoreError> {
+        let Phase::Flushing(checkpoint) = std::mem::replace(&mut self.phase, Phase::Committing)
+        else {
+            unreachable!("a flush runs only in Phase::Flushing");
+        };
+        let runs = match result {
+            Ok(runs) => runs,
+            Err(error) => {
+                self.phase = Phase::Frozen(checkpoint);
+                return Err(error);
+            }
+        };
+        let shards = self.state.shards.iter_mut().zip(runs);
+        let memtables: Vec<_> = shards
+            .map(|(shard, run)| shard.install_flush(run, &mut self.manifest.obsolete_runs))
+            .collect();
+        // Freeing many small allocations takes milliseconds, which the owner's thread cannot spare.
+        self.spawn_job(Lane::Checkpoint, move |_| {
+            drop(memtables);
+            Event::MemtablesFreed
+        });
+        self.checkpoint = checkpoint;
+        self.manifest.is_stale = true;
+        Ok(())
+    }
+
+    /// Writes a manifest if the runs have changed, and then removes the runs that it no longer names.
+    pub(super) fn commit_manifest(&mut self) {
+        if !self.manifest.is_stale || self.manifest.is_writing || self.retry_time.is_some() {
+            return;
+        }
+        let shards = self
+            .state
+            .config
+            .layout
+            .list_shards()
+            .zip(&self.state.shards);
+        let records = shards.map(|(id, shard)| ShardRecord {
+            shard: id,
+            generations: shard.cold.generations,
+            runs: shard.cold.runs.iter().map(|run| run.descriptor).collect(),
+        });
+        let manifest = Manifest {
+            config: self.state.config,
+            checkpoint: self.checkpoint.clone(),
+            shards: records
+                .filter(|record| {
+                    !record.runs.is_empty() || record.generations != Generations::INITIAL
+                })
+                .collect(),
+        };
+        let mut obsolete_runs = std::mem::take(&mut self.manifest.obsolete_runs);
+        let nonce = self.rng.random();
+        self.manifest.is_stale = false;
+        self.manifest.is_writing = true;
+        self.spawn_job(Lane::Checkpoint, move |context| {
+            let result = manifest
+                .write_file(&*context.file_system, &context.storage_key, nonce)
+                .map_err(StoreError::from);
+            let result = result.and_then(|()| remove_runs(context, obsolete_runs.drain(..)));
+            let file_index = manifest.checkpoint.epochs[0].file_index;
+            Event::ManifestWritten {
+                result: result.map(|()| file_index),
+                obsolete_runs,
+            }
+        });
+    }
+
+    /// Under load the file keeps the size that its epoch used, so that the next epoch overwrites
+    /// allocated blocks. Its old records are unreadable, because their key is gone.
+    fn spawn_trim(&mut self, file_index: usize) {
+        let is_idle = self.log.get_position() == self.checkpoint.position;
+        let max_bytes = if is_idle || self.space.is_low() {
+            0
+        } else {
+            self.log_progress.used_bytes[file_index]
+        };
+        let file = self.log.files[file_index].clone();
+        self.spawn_job(Lane::Checkpoint, move |_| {
+            let trim_file = || match file.get_length()? > 2 * max_bytes {
+                true => file.set_length(max_bytes),
+                false => Ok(()),
+            };
+            Event::Trimmed(trim_file().map_err(StoreError::from))
+        });
+    }
+}
+
+/// The relation of the manifest on disk to the runs in memory.
+pub(super) struct ManifestStatus {
+    pub is_stale: bool,
+    pub is_writing: bool,
+    /// The log file of the first epoch that the manifest on disk names.
+    pub file_index: usize,
+    /// Runs to remove once a manifest without them is durable.
+    pub obsolete_runs: Vec<Arc<Run>>,
+}
+
+/// Writes one run per shard. On failure it leaves no file.
+fn flush_shards(
+    context: &Context,
+    frozen_shards: Vec<Frozen>,
+    rng: &mut ChaCha20Rng,
+) -> Result<Vec<Option<Run>>, StoreError> {
+    let mut runs = Vec::new();
+    for (index, frozen) in frozen_shards.into_iter().enumerate() {
+        match flush_memtable(
+            context,
+            ShardId(index as u16),
+            &frozen.memtable,
+            frozen.generations,
+            rng,
+        ) {
+            Ok(run) => runs.push(run),
+            Err(error) => {
+                return remove_runs(context, runs.into_iter().flatten().map(Arc::new))
+                    .and(Err(error));
+            }
+        }
+    }
+    Ok(runs)
+}
+
+fn remove_runs(context: &Context, runs: impl Iterator<Item = Arc<Run>>) -> Result<(), StoreError> {
+    for run in runs {
+        context
+            .file_system
+            .remove_file(&run.descriptor.id.to_file_name())?;
+    }
+    Ok(())
+}

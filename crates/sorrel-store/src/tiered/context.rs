@@ -1,0 +1,18 @@
+//! What the store and its background tasks share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use super::StorageKey;
+use super::run::filter::FilterBudget;
+use crate::StoreConfig;
+use crate::fs::FileSystem;
+
+pub(super) struct Context {
+    pub file_system: Arc<dyn FileSystem>,
+    pub config: StoreConfig,
+    pub storage_key: StorageKey,
+    pub filter_budget: FilterBudget,
+    /// Set when the store is dropped, to abort a long flush or merge.
+    pub is_closing: AtomicBool,
+}

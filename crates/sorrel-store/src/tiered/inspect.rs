@@ -1,0 +1,153 @@
+//! Reads everything that the storage key reveals about a data directory, for the storage audit.
+
+use sorrel_wire::{CellId, MailboxId};
+
+use super::StorageKey;
+use super::cipher::open_envelope;
+use super::log::record::Record;
+use super::manifest::Manifest;
+use super::memtable::to_cell_id;
+use super::recovery::{open_log_file, replay_epoch};
+use super::run::Run;
+use super::run::format::{BODY_BYTES, Entry, create_body_context};
+use super::run::scanner::RunScanner;
+use crate::fs::{Access, FileSystem};
+use crate::{ShardId, StoreError};
+
+/// A cell or a removal, as a file holds it.
+#[derive(Debug, Clone, Copy)]
+pub struct StoredEntry<'a> {
+    /// Where it is.
+    pub source: Source<'a>,
+    /// Its mailbox.
+    pub mailbox_id: MailboxId,
+    /// Its cell.
+    pub cell_id: CellId,
+    /// What it says.
+    pub value: StoredValue<'a>,
+}
+
+/// The file that holds an entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Source<'a> {
+    /// A run. The runs of a shard are visited oldest first.
+    Run {
+        /// The run's shard.
+        shard: ShardId,
+        /// The run's name in the data directory.
+        file_name: &'a str,
+    },
+    /// The log, which is visited last, in arrival order.
+    Log {
+        /// The number of group commits before this one.
+        commit_index: u64,
+    },
+}
+
+/// The contents of an entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StoredValue<'a> {
+    /// A body. A newer entry may remove it.
+    Cell(&'a [u8]),
+    /// A removal.
+    Marker {
+        /// Rotations since the removal: 0 or 1 for a tombstone. The log does not record it.
+        generation_age: Option<u32>,
+    },
+}
+
+/// Visits every intact entry, without changing the directory. Returns `false` if the directory has
+/// no manifest.
+pub fn visit_entries(
+    file_system: &dyn FileSystem,
+    storage_key: &StorageKey,
+    mut visit_entry: impl FnMut(StoredEntry<'_>),
+) -> Result<bool, StoreError> {
+    let Some(manifest) = Manifest::read_file(file_system, storage_key)? else {
+        return Ok(false);
+    };
+    for record in &manifest.shards {
+        let body_key = storage_key.derive_body_key(record.shard);
+        for descriptor in &record.runs {
+            let (run, directory) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
+            let file_name = descriptor.id.to_file_name();
+            let source = Source::Run {
+                shard: record.shard,
+                file_name: &file_name,
+            };
+            let mut scanner = RunScanner::new(&run);
+            let mut envelope = [0; BODY_BYTES];
+            for mailbox_id in directory.iter().flat_map(|mailbox| {
+                std::iter::repeat_n(mailbox.mailbox_id, mailbox.entry_count as usize)
+            }) {
+                let (key, entry) = scanner.read_entry()?;
+                let cell_id = to_cell_id(key);
+                let value = match entry {
+                    Entry::Marker(marker) => Some(StoredValue::Marker {
+                        generation_age: Some(record.generations.current - marker.generation),
+                    }),
+                    Entry::Cell { body_index } => {
+                        envelope.copy_from_slice(scanner.read_sealed_body(body_index)?);
+                        let body_context = create_body_context(&mailbox_id, &cell_id);
+                        open_envelope(&body_key, body_context.as_flattened(), &mut envelope)
+                            .map(|body| StoredValue::Cell(body))
+                    }
+                };
+                if let Some(value) = value {
+                    visit_entry(StoredEntry {
+                        source,
+                        mailbox_id,
+                        cell_id,
+                        value,
+                    });
+                }
+            }
+        }
+    }
+    visit_log(file_system, storage_key, &manifest, visit_entry)?;
+    Ok(true)
+}
+
+fn visit_log(
+    file_system: &dyn FileSystem,
+    storage_key: &StorageKey,
+    manifest: &Manifest,
+    mut visit_entry: impl FnMut(StoredEntry<'_>),
+) -> Result<(), StoreError> {
+    let mut position = manifest.checkpoint.position;
+    let mut commit_count = 0;
+    for epoch in manifest.checkpoint.epochs {
+        let file = open_log_file(file_system, epoch.file_index, Access::Read)?;
+        let mut last_offset = None;
+        let visit_record = |record: Record<'_>, offset| {
+            commit_count += u64::from(last_offset.replace(offset) != Some(offset));
+            let Record::Update(update) = record else {
+                return;
+            };
+            let source = Source::Log {
+                commit_index: commit_count - 1,
+            };
+            let cells = update
+                .iterate_cells()
+                .map(|(cell_id, body)| (cell_id, StoredValue::Cell(body)));
+            let markers = update.iterate_tombstones().map(|(cell_id, _)| {
+                (
+                    cell_id,
+                    StoredValue::Marker {
+                        generation_age: None,
+                    },
+                )
+            });
+            for (cell_id, value) in cells.chain(markers) {
+                visit_entry(StoredEntry {
+                    source,
+                    mailbox_id: update.mailbox_id,
+                    cell_id,
+                    value,
+                });
+            }
+        };
+        position = replay_epoch(&*file, storage_key, epoch, position, visit_record)?.position;
+    }
+    Ok(())
+}

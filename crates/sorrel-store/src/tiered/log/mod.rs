@@ -1,0 +1,229 @@
+//! The write-ahead log, the only structure that records arrival order.
+//!
+//! Each checkpoint starts a new *epoch*, which has its own key. Epochs alternate between two files
+//! and overwrite them in place, so that a commit allocates no blocks and needs no journal write from
+//! the file system.
+
+pub(super) mod frame;
+pub(super) mod record;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use rand::RngExt;
+use rand::rngs::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::aead::AeadKey;
+
+use self::writer::LogWriter;
+use super::StorageKey;
+use crate::LogPosition;
+use crate::executor::{Executor, Lane, lock_mutex};
+use crate::fs::File;
+
+pub(super) const FILE_NAMES: [&str; 2] = ["log-a", "log-b"];
+
+/// Beyond this many unwritten bytes, the store refuses updates.
+const MAX_PENDING_BYTES: usize = 32 << 20;
+
+/// The part of the log between two checkpoints.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct LogEpoch {
+    pub file_index: usize,
+    secret: [u8; 32],
+}
+
+/// The store's side of the log.
+pub(super) struct Log {
+    pub files: [Arc<dyn File>; 2],
+    queue: Arc<Mutex<Queue>>,
+    writer: Arc<Mutex<LogWriter>>,
+    position: LogPosition,
+    /// Unwritten bytes, as of the last access to the queue.
+    pending_bytes: usize,
+    /// Position of the last call of [`Self::seal_idle_tail`], and whether it has been sealed.
+    idle_tail: (LogPosition, bool),
+}
+
+/// Where the log ends after recovery.
+pub(super) struct LogTail {
+    pub epoch: LogEpoch,
+    pub offset: u64,
+    pub position: LogPosition,
+}
+
+/// What the writer has done.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LogProgress {
+    pub durable_position: LogPosition,
+    /// The file of the epoch that is being written. The other is free.
+    pub file_index: usize,
+    /// Bytes that the latest epoch in each file has used.
+    pub used_bytes: [u64; 2],
+    pub is_disk_full: bool,
+}
+
+/// The state that the store and the writer share.
+#[derive(Default)]
+struct Queue {
+    /// Batches of finished epochs, then the open batch. Never empty.
+    batches: VecDeque<Batch>,
+    spare_buffer: Vec<u8>,
+    requested_position: LogPosition,
+    is_empty_frame_requested: bool,
+    is_writer_scheduled: bool,
+    progress: LogProgress,
+    /// Once set, the writer never runs again.
+    failure: Option<String>,
+}
+
+/// The records of one future frame.
+#[derive(Default)]
+struct Batch {
+    records: Vec<u8>,
+    last_position: LogPosition,
+    /// The batch ends its epoch, and this one follows.
+    next_epoch: Option<LogEpoch>,
+}
+
+impl LogEpoch {
+    pub fn generate(file_index: usize, rng: &mut ChaCha20Rng) -> Self {
+        Self {
+            file_index,
+            secret: rng.random(),
+        }
+    }
+
+    pub fn derive_key(&self, storage_key: &StorageKey) -> AeadKey {
+        storage_key.derive_key("store log", &self.secret)
+    }
+}
+
+impl Log {
+    pub fn new(
+        files: [Arc<dyn File>; 2],
+        storage_key: StorageKey,
+        tail: &LogTail,
+        rng: ChaCha20Rng,
+    ) -> io::Result<Self> {
+        let mut progress = LogProgress {
+            durable_position: tail.position,
+            file_index: tail.epoch.file_index,
+            ..LogProgress::default()
+        };
+        progress.used_bytes[progress.file_index] = tail.offset;
+        let queue = Queue {
+            batches: [Batch {
+                last_position: tail.position,
+                ..Batch::default()
+            }]
+            .into(),
+            progress,
+            ..Queue::default()
+        };
+        Ok(Self {
+            writer: Arc::new(Mutex::new(LogWriter::new(
+                files.clone(),
+                storage_key,
+                tail,
+                rng,
+            )?)),
+            files,
+            queue: Arc::new(Mutex::new(queue)),
+            position: tail.position,
+            pending_bytes: 0,
+            idle_tail: (tail.position, tail.offset == 0),
+        })
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        self.position
+    }
+
+    pub fn get_pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending_bytes >= MAX_PENDING_BYTES
+    }
+
+    /// Buffers the one record that `encode_record` appends to its argument.
+    pub fn append_record(&mut self, encode_record: impl FnOnce(&mut Vec<u8>)) -> LogPosition {
+        self.position.0 += 1;
+        let mut queue = lock_mutex(&self.queue);
+        let batch = queue.get_open_batch();
+        encode_record(&mut batch.records);
+        batch.last_position = self.position;
+        self.pending_bytes = queue.count_pending_bytes();
+        self.position
+    }
+
+    /// Sends the following records to `epoch`, whose file must be free.
+    pub fn start_epoch(&mut self, epoch: LogEpoch) {
+        let mut queue = lock_mutex(&self.queue);
+        queue.get_open_batch().next_epoch = Some(epoch);
+        queue.batches.push_back(Batch {
+            last_position: self.position,
+            ..Batch::default()
+        });
+        self.idle_tail = (self.position, true);
+    }
+
+    /// Once the log has been idle since the previous call, requests an empty frame after the last
+    /// commit, so that recovery cannot mistake damage to that commit for a torn write.
+    pub fn seal_idle_tail(&mut self) {
+        if self.idle_tail == (self.position, false) {
+            let mut queue = lock_mutex(&self.queue);
+            if queue.progress.durable_position == self.position {
+                queue.is_empty_frame_requested = true;
+                self.idle_tail.1 = true;
+            }
+        } else if self.idle_tail.0 != self.position {
+            self.idle_tail = (self.position, false);
+        }
+    }
+
+    pub fn request_sync(&mut self, executor: &dyn Executor) {
+        let mut queue = lock_mutex(&self.queue);
+        queue.requested_position = self.position;
+        if queue.has_work() && !queue.is_writer_scheduled && queue.failure.is_none() {
+            queue.is_writer_scheduled = true;
+            drop(queue);
+            let (queue, writer) = (self.queue.clone(), self.writer.clone());
+            executor.spawn_task(
+                Lane::Log,
+                Box::new(move || lock_mutex(&writer).commit_batch(&queue)),
+            );
+        }
+    }
+
+    pub fn poll_progress(&mut self) -> io::Result<LogProgress> {
+        let queue = lock_mutex(&self.queue);
+        self.pending_bytes = queue.count_pending_bytes();
+        match &queue.failure {
+            Some(message) => Err(io::Error::other(message.clone())),
+            None => Ok(queue.progress),
+        }
+    }
+}
+
+impl Queue {
+    fn get_open_batch(&mut self) -> &mut Batch {
+        self.batches
+            .back_mut()
+            .expect("the queue has an open batch")
+    }
+
+    fn count_pending_bytes(&self) -> usize {
+        self.batches.iter().map(|batch| batch.records.len()).sum()
+    }
+
+    fn has_work(&self) -> bool {
+        self.requested_position > self.progress.durable_position
+            || self.batches.len() > 1
+            || self.is_empty_frame_requested
+    }
+}

@@ -1,0 +1,112 @@
+//! Log records. They hold the effect of a mutation, so replay reads no run.
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
+
+use crate::{CellKey, ShardId};
+
+const UPDATE_TAG: u8 = 1;
+const CONTROL_TAG: u8 = 2;
+const CELL_RECORD_BYTES: usize = 16 + CELL_BYTES;
+const TOMBSTONE_RECORD_BYTES: usize = 16 + 1;
+
+/// One mutation, decoded.
+pub enum Record<'a> {
+    Update(UpdateRecord<'a>),
+    Control(Control),
+}
+
+/// The cells and tombstones that an update added. Encoded by hand, because it is the hot path.
+pub struct UpdateRecord<'a> {
+    pub mailbox_id: MailboxId,
+    cells: &'a [[u8; CELL_RECORD_BYTES]],
+    tombstones: &'a [[u8; TOMBSTONE_RECORD_BYTES]],
+}
+
+/// Every other mutation.
+#[derive(Serialize, Deserialize)]
+pub enum Control {
+    DiscardCell(CellKey),
+    RotateTombstones(ShardId),
+    DeleteShard(ShardId),
+    SetMetadata(Vec<u8>, Option<Vec<u8>>),
+}
+
+/// Appends an update record. Each tombstone says whether its cell was live.
+pub fn encode_update<'a>(
+    output: &mut Vec<u8>,
+    mailbox_id: &MailboxId,
+    cells: impl Iterator<Item = &'a Cell>,
+    tombstones: &[(CellId, bool)],
+) {
+    output.push(UPDATE_TAG);
+    output.extend_from_slice(&mailbox_id.0);
+    output.extend_from_slice(&(tombstones.len() as u32).to_le_bytes());
+    let cell_count_offset = output.len();
+    output.push(0);
+    for cell in cells {
+        output[cell_count_offset] += 1;
+        output.extend_from_slice(&cell.id.0);
+        output.extend_from_slice(cell.body.as_ref());
+    }
+    for (cell_id, was_live) in tombstones {
+        output.extend_from_slice(&cell_id.0);
+        output.push(u8::from(*was_live));
+    }
+}
+
+pub fn encode_control(output: &mut Vec<u8>, control: &Control) {
+    output.push(CONTROL_TAG);
+    postcard::to_io(control, output).expect("control records serialize");
+}
+
+/// Removes one record from the front of `input`. `None` means that it is malformed.
+pub fn decode_record<'a>(input: &mut &'a [u8]) -> Option<Record<'a>> {
+    match *input.split_off_first()? {
+        UPDATE_TAG => {
+            let mailbox_id = MailboxId(take_arrays(input, 1)?[0]);
+            let tombstone_count = u32::from_le_bytes(take_arrays(input, 1)?[0]);
+            let cell_count = *input.split_off_first()?;
+            let cells = take_arrays(input, cell_count.into())?;
+            let tombstones = take_arrays(input, tombstone_count as usize)?;
+            Some(Record::Update(UpdateRecord {
+                mailbox_id,
+                cells,
+                tombstones,
+            }))
+        }
+        CONTROL_TAG => {
+            let (control, remainder) = postcard::take_from_bytes(input).ok()?;
+            *input = remainder;
+            Some(Record::Control(control))
+        }
+        _ => None,
+    }
+}
+
+impl UpdateRecord<'_> {
+    pub fn iterate_cells(&self) -> impl Iterator<Item = (CellId, &[u8])> {
+        self.cells.iter().map(|record| split_cell_id(record))
+    }
+
+    pub fn iterate_tombstones(&self) -> impl Iterator<Item = (CellId, bool)> {
+        self.tombstones
+            .iter()
+            .map(|record| split_cell_id(record))
+            .map(|(cell_id, flag)| (cell_id, flag == [1]))
+    }
+}
+
+fn split_cell_id(record: &[u8]) -> (CellId, &[u8]) {
+    let (cell_id, remainder) = record
+        .split_first_chunk()
+        .expect("a record starts with a cell ID");
+    (CellId(*cell_id), remainder)
+}
+
+fn take_arrays<'a, const LENGTH: usize>(
+    input: &mut &'a [u8],
+    count: usize,
+) -> Option<&'a [[u8; LENGTH]]> {
+    Some(input.split_off(..count.checked_mul(LENGTH)?)?.as_chunks().0)
+}

@@ -1,0 +1,154 @@
+//! Encrypts, writes and syncs the batches of the log.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use rand::RngExt;
+use rand::rngs::ChaCha20Rng;
+use sorrel_wire::aead::AeadKey;
+
+use super::frame::{PREFIX_BYTES, count_frame_bytes, seal_frame};
+use super::{Batch, LogEpoch, LogTail, Queue};
+use crate::LogPosition;
+use crate::executor::lock_mutex;
+use crate::fs::{AlignedBuffer, BLOCK_BYTES, File, is_disk_full, sync_or_fail};
+use crate::tiered::StorageKey;
+
+/// Most zeros written ahead of the last frame. Few commits then have to extend the file.
+const MAX_PREALLOCATION_BYTES: usize = 1 << 20;
+
+/// A larger buffer is freed after its batch, so that a burst does not hold memory.
+const MAX_SPARE_BUFFER_BYTES: usize = 4 << 20;
+
+pub(super) struct LogWriter {
+    files: [Arc<dyn File>; 2],
+    storage_key: StorageKey,
+    rng: ChaCha20Rng,
+    key: AeadKey,
+    file_index: usize,
+    file_bytes: u64,
+    offset: u64,
+    position: LogPosition,
+    frame: AlignedBuffer,
+    zeros: AlignedBuffer,
+}
+
+impl LogWriter {
+    pub fn new(
+        files: [Arc<dyn File>; 2],
+        storage_key: StorageKey,
+        tail: &LogTail,
+        rng: ChaCha20Rng,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            key: tail.epoch.derive_key(&storage_key),
+            file_index: tail.epoch.file_index,
+            file_bytes: files[tail.epoch.file_index].get_length()?,
+            offset: tail.offset,
+            position: tail.position,
+            files,
+            storage_key,
+            rng,
+            frame: AlignedBuffer::default(),
+            zeros: AlignedBuffer::default(),
+        })
+    }
+
+    /// Commits the oldest batch, if one is due. Returns whether to call it again.
+    pub fn commit_batch(&mut self, shared_queue: &Mutex<Queue>) -> bool {
+        let mut queue = lock_mutex(shared_queue);
+        if !queue.has_work() {
+            queue.is_writer_scheduled = false;
+            return false;
+        }
+        let mut batch = queue
+            .batches
+            .pop_front()
+            .expect("the queue has an open batch");
+        if queue.batches.is_empty() {
+            let records = std::mem::take(&mut queue.spare_buffer);
+            queue.batches.push_back(Batch {
+                records,
+                last_position: batch.last_position,
+                next_epoch: None,
+            });
+        }
+        queue.is_empty_frame_requested = false;
+        drop(queue);
+
+        let written_file_index = self.file_index;
+        let result = self.write_batch(&batch);
+
+        let mut queue = lock_mutex(shared_queue);
+        queue.progress.is_disk_full = result.as_ref().is_err_and(is_disk_full);
+        match result {
+            Ok(used_bytes) => {
+                queue.progress.durable_position = self.position;
+                queue.progress.used_bytes[written_file_index] = used_bytes;
+                queue.progress.used_bytes[self.file_index] = self.offset;
+                queue.progress.file_index = self.file_index;
+                if batch.records.capacity() <= MAX_SPARE_BUFFER_BYTES {
+                    batch.records.clear();
+                    queue.spare_buffer = batch.records;
+                }
+                return true;
+            }
+            // The next sync request retries the batch.
+            Err(_) if queue.progress.is_disk_full => queue.batches.push_front(batch),
+            Err(error) => queue.failure = Some(error.to_string()),
+        }
+        queue.is_writer_scheduled = false;
+        false
+    }
+
+    /// Returns the bytes that the batch's epoch has used.
+    fn write_batch(&mut self, batch: &Batch) -> io::Result<u64> {
+        // An epoch ends without an empty frame, so that a checkpoint needs no log space.
+        if !batch.records.is_empty() || (batch.next_epoch.is_none() && self.offset > 0) {
+            self.write_frame(batch)?;
+        }
+        let used_bytes = self.offset;
+        if let Some(epoch) = &batch.next_epoch {
+            self.switch_epoch(epoch)?;
+        }
+        Ok(used_bytes)
+    }
+
+    fn write_frame(&mut self, batch: &Batch) -> io::Result<()> {
+        let record_bytes = batch.records.len();
+        let frame = self.frame.get_slice(count_frame_bytes(record_bytes));
+        frame[PREFIX_BYTES..][..record_bytes].copy_from_slice(&batch.records);
+        seal_frame(
+            &self.key,
+            self.rng.random(),
+            self.offset,
+            self.position,
+            record_bytes,
+            frame,
+        );
+        let file = &self.files[self.file_index];
+        file.write_all_at(frame, self.offset)?;
+        let end = self.offset + frame.len() as u64;
+        if end > self.file_bytes {
+            let zero_bytes = (end as usize / 4)
+                .next_multiple_of(BLOCK_BYTES)
+                .min(MAX_PREALLOCATION_BYTES);
+            self.file_bytes = match file.write_all_at(self.zeros.get_slice(zero_bytes), end) {
+                Err(error) if is_disk_full(&error) => end,
+                result => result.map(|()| end + zero_bytes as u64)?,
+            };
+        }
+        sync_or_fail(file.sync_data())?;
+        self.offset = end;
+        self.position = batch.last_position;
+        Ok(())
+    }
+
+    fn switch_epoch(&mut self, epoch: &LogEpoch) -> io::Result<()> {
+        self.file_bytes = self.files[epoch.file_index].get_length()?;
+        self.file_index = epoch.file_index;
+        self.key = epoch.derive_key(&self.storage_key);
+        self.offset = 0;
+        Ok(())
+    }
+}

@@ -1,0 +1,341 @@
+//! The production store: an encrypted write-ahead log, a memory tier and sorted runs.
+//!
+//! An update goes to the log and to its shard's memtable. A checkpoint writes what survives in the
+//! memtables as runs and discards the log. Merges keep each shard to a few runs.
+
+mod background;
+mod checkpoint;
+mod cipher;
+mod context;
+pub mod inspect;
+mod log;
+mod manifest;
+mod marker;
+mod memtable;
+mod open;
+mod options;
+mod policy;
+mod recovery;
+mod run;
+mod shard;
+mod space;
+mod state;
+mod summary_table;
+mod view;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use rand::rngs::ChaCha20Rng;
+use sorrel_wire::{CellId, MailboxId};
+
+use self::background::Event;
+use self::checkpoint::{ManifestStatus, Phase};
+pub use self::cipher::StorageKey;
+use self::context::Context;
+use self::log::record::{Control, encode_control, encode_update};
+use self::log::{Log, LogProgress};
+use self::manifest::Checkpoint;
+pub use self::open::Environment;
+pub use self::options::StoreOptions;
+use self::run::page_cache::PageCache;
+use self::space::DiskSpace;
+use self::state::State;
+use self::view::MailboxView;
+use crate::executor::Executor;
+use crate::store::{scrub_by_reading, select_by_prefix};
+use crate::update::UpdatePlan;
+use crate::{
+    Applied, CellKey, CellPage, EntryState, LogPosition, MailboxRange, ScrubReport, ShardId, Store,
+    StoreError, Summary, Update, Usage,
+};
+
+/// A [`Store`] whose files hold no sequence number, time or arrival order outside a short log.
+///
+/// Dropping it without [`Store::write_checkpoint`] is as safe as a crash.
+pub struct TieredStore {
+    context: Arc<Context>,
+    options: StoreOptions,
+    rng: ChaCha20Rng,
+    state: State,
+    page_cache: PageCache,
+    plan: UpdatePlan,
+    scrub_cursor: Option<CellKey>,
+    space: DiskSpace,
+
+    log: Log,
+    log_progress: LogProgress,
+
+    /// The checkpoint that the shards' runs are at.
+    checkpoint: Checkpoint,
+    phase: Phase,
+    manifest: ManifestStatus,
+    /// Memory of the memtables that the checkpoint in progress holds.
+    frozen_bytes: usize,
+    last_checkpoint_time: Option<Duration>,
+
+    executor: Box<dyn Executor>,
+    events: Receiver<Event>,
+    event_sender: Sender<Event>,
+    /// The argument of the last [`Store::run_maintenance`].
+    now: Option<Duration>,
+    is_merge_lane_busy: bool,
+    merge_cursor: usize,
+    /// Set while jobs pause because one found the disk full.
+    retry_time: Option<Duration>,
+    failure: Option<String>,
+}
+
+impl TieredStore {
+    /// Returns whether a checkpoint or a merge is in progress.
+    pub fn has_background_work(&self) -> bool {
+        !matches!(self.phase, Phase::Idle)
+            || self.is_merge_lane_busy
+            || self.manifest.is_stale
+            || self.manifest.is_writing
+    }
+
+    fn view_mailbox(&mut self, mailbox_id: &MailboxId) -> MailboxView<'_> {
+        MailboxView::new(&self.state, *mailbox_id, &mut self.page_cache)
+    }
+
+    fn append_control(&mut self, control: Control) -> LogPosition {
+        let position = self
+            .log
+            .append_record(|output| encode_control(output, &control));
+        self.state.apply_control(control);
+        position
+    }
+
+    /// Checks that the planned update fits the disk and the buffers. Removals need no disk space,
+    /// because they are what frees it.
+    fn admit_update(&mut self, mailbox_id: &MailboxId) -> Result<(), StoreError> {
+        let append_count = u64::from(self.plan.inserted_mask.count_ones());
+        if append_count > 0 && (self.retry_time.is_some() || self.log_progress.is_disk_full) {
+            return Err(StoreError::DiskFull);
+        }
+        if self.log.is_full()
+            || self.state.active_bytes + self.frozen_bytes >= self.options.memory_tier_bytes
+            || self.count_epoch_bytes() / 2 >= self.options.log_bytes
+            || (append_count > 0
+                && self.state.get_shard(mailbox_id).get_visible_runs().len()
+                    >= policy::MAX_RUN_COUNT)
+        {
+            return Err(StoreError::Busy);
+        }
+        if append_count > 0
+            && !self
+                .space
+                .allocate_cells(append_count, self.plan.removed_count)
+        {
+            return Err(StoreError::DiskFull);
+        }
+        Ok(())
+    }
+
+    fn wait_for_checkpoint(&mut self) -> Result<(), StoreError> {
+        loop {
+            self.poll_background()?;
+            if matches!(self.phase, Phase::Idle) {
+                return self.measure_space();
+            }
+            if self.retry_time.is_some() || self.log_progress.is_disk_full {
+                return Err(StoreError::DiskFull);
+            }
+            self.executor.wait_for_tasks();
+        }
+    }
+}
+
+impl Store for TieredStore {
+    fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
+        let mailbox_id = &update.mailbox_id;
+        let mut view = MailboxView::new(&self.state, *mailbox_id, &mut self.page_cache);
+        self.plan
+            .compute(&update, view.get_summary().cell_count, |cell_id| {
+                view.get_state(cell_id)
+            })?;
+        if !self.plan.is_empty() {
+            self.admit_update(mailbox_id)?;
+            let plan = &self.plan;
+            self.log.append_record(|output| {
+                encode_update(
+                    output,
+                    mailbox_id,
+                    plan.select_inserted(update.append),
+                    &plan.tombstones,
+                )
+            });
+            let cells = plan
+                .select_inserted(update.append)
+                .map(|cell| (cell.id, cell.body.as_ref()));
+            self.state
+                .apply_update(mailbox_id, cells, plan.tombstones.iter().copied());
+            if self.is_checkpoint_required() {
+                self.start_checkpoint();
+            }
+        }
+        Ok(self.plan.to_applied(self.log.get_position()))
+    }
+
+    fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError> {
+        if self.get_state(&key.mailbox_id, &key.cell_id)? == EntryState::Live {
+            self.append_control(Control::DiscardCell(*key));
+        }
+        Ok(self.log.get_position())
+    }
+
+    fn rotate_tombstones(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
+        self.state.config.layout.check_shard(shard)?;
+        Ok(self.append_control(Control::RotateTombstones(shard)))
+    }
+
+    fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
+        self.state.config.layout.check_shard(shard)?;
+        Ok(self.append_control(Control::DeleteShard(shard)))
+    }
+
+    fn set_metadata(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<LogPosition, StoreError> {
+        Ok(self.append_control(Control::SetMetadata(
+            key.to_vec(),
+            value.map(<[u8]>::to_vec),
+        )))
+    }
+
+    fn get_metadata(&self, key: &[u8]) -> Option<&[u8]> {
+        self.state.metadata.get(key).map(Vec::as_slice)
+    }
+
+    fn list_metadata(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
+        select_by_prefix(&self.state.metadata, prefix)
+    }
+
+    fn get_applied_position(&self) -> LogPosition {
+        self.log.get_position()
+    }
+
+    fn request_sync(&mut self) {
+        // On a full disk only maintenance retries, so that the log does not spin.
+        if !self.log_progress.is_disk_full {
+            self.log.request_sync(&*self.executor);
+        }
+    }
+
+    fn poll_durable_position(&mut self) -> Result<LogPosition, StoreError> {
+        self.poll_background()?;
+        Ok(self.log_progress.durable_position)
+    }
+
+    fn run_maintenance(&mut self, now: Duration) -> Result<(), StoreError> {
+        self.poll_background()?;
+        self.run_timers(now)
+    }
+
+    fn get_state(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell_id: &CellId,
+    ) -> Result<EntryState, StoreError> {
+        self.view_mailbox(mailbox_id).get_state(cell_id)
+    }
+
+    fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary {
+        self.state
+            .get_shard(mailbox_id)
+            .summaries
+            .get_summary(mailbox_id)
+    }
+
+    fn summarize_range(&self, range: MailboxRange) -> Summary {
+        self.state
+            .split_by_shard(range)
+            .map(|(shard, part)| shard.summaries.summarize_range(part))
+            .sum()
+    }
+
+    fn list_mailboxes(
+        &self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+        limit: usize,
+    ) -> Vec<(MailboxId, Summary)> {
+        let first = after.map_or(range.first, |after| after.max(range.first));
+        self.state
+            .split_by_shard(MailboxRange { first, ..range })
+            .flat_map(|(shard, part)| shard.summaries.iterate_mailboxes(part))
+            .filter(|(mailbox_id, _)| Some(*mailbox_id) != after)
+            .take(limit)
+            .collect()
+    }
+
+    fn list_cell_ids(
+        &mut self,
+        mailbox_id: &MailboxId,
+        after: Option<CellId>,
+        limit: usize,
+    ) -> Result<Vec<CellId>, StoreError> {
+        self.view_mailbox(mailbox_id).list_cell_ids(after, limit)
+    }
+
+    fn read_cells(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cell_ids: &[CellId],
+    ) -> Result<CellPage, StoreError> {
+        self.view_mailbox(mailbox_id).read_cells(cell_ids)
+    }
+
+    fn scrub_cells(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError> {
+        let mut shards = self
+            .state
+            .config
+            .layout
+            .list_shards()
+            .zip(&self.state.shards);
+        if let Some((shard, _)) =
+            shards.find(|(_, shard)| shard.cold.is_corrupt && !shard.is_deletion_pending())
+        {
+            return Err(StoreError::CorruptShard { shard });
+        }
+        let cursor = self.scrub_cursor;
+        let (report, cursor) = scrub_by_reading(self, cursor, cell_budget)?;
+        self.scrub_cursor = cursor;
+        Ok(report)
+    }
+
+    fn get_usage(&self) -> Usage {
+        let mut usage = Usage {
+            disk_bytes: self.space.used_bytes,
+            available_bytes: self.space.get_available_bytes(),
+            ..Usage::default()
+        };
+        for shard in &self.state.shards {
+            usage.cell_count += shard.summaries.get_total().cell_count;
+            usage.mailbox_count += shard.summaries.get_mailbox_count();
+            usage.tombstone_count += shard.generations.tombstone_counts.iter().sum::<u64>();
+        }
+        usage
+    }
+
+    fn write_checkpoint(&mut self) -> Result<(), StoreError> {
+        self.wait_for_checkpoint()?;
+        // The first round empties one log file, and a second round the other.
+        while self.has_checkpoint_work() {
+            self.start_checkpoint();
+            self.wait_for_checkpoint()?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for TieredStore {
+    fn drop(&mut self) {
+        self.context.is_closing.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,160 @@
+//! Constructors of the tiered store.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::channel;
+
+use rand::SeedableRng;
+use rand::rngs::ChaCha20Rng;
+
+use super::checkpoint::{ManifestStatus, Phase};
+use super::context::Context;
+use super::log::{Log, LogTail};
+use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch};
+use super::run::filter::FilterBudget;
+use super::run::page_cache::PageCache;
+use super::space::DiskSpace;
+use super::{StorageKey, StoreOptions, TieredStore};
+use crate::executor::{Executor, ThreadExecutor};
+use crate::fs::{Access, DiskFileSystem, FileSystem};
+use crate::update::UpdatePlan;
+use crate::{Notifier, StoreConfig, StoreError};
+
+/// Everything outside the store that affects it. With a simulated file system, a manual executor
+/// and a fixed seed, the store is deterministic.
+pub struct Environment {
+    /// The data directory.
+    pub file_system: Arc<dyn FileSystem>,
+    /// Runs the disk work.
+    pub executor: Box<dyn Executor>,
+    /// Seeds nonces, keys and file names, so it must differ at each start.
+    pub seed: [u8; 32],
+}
+
+impl TieredStore {
+    /// Opens the store in `directory`, or creates it if the directory is empty or missing.
+    pub fn open(
+        directory: &Path,
+        config: StoreConfig,
+        storage_key: StorageKey,
+        options: StoreOptions,
+        notifier: Notifier,
+    ) -> Result<Self, StoreError> {
+        let environment = Environment {
+            file_system: Arc::new(DiskFileSystem::open_exclusive(directory)?),
+            executor: Box::new(ThreadExecutor::start(&notifier, options.commit_interval)?),
+            seed: rand::random(),
+        };
+        Self::open_in(environment, config, storage_key, options)
+    }
+
+    /// Opens or creates the store in `environment`.
+    pub fn open_in(
+        environment: Environment,
+        config: StoreConfig,
+        storage_key: StorageKey,
+        options: StoreOptions,
+    ) -> Result<Self, StoreError> {
+        let Environment {
+            file_system,
+            executor,
+            seed,
+        } = environment;
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let context = Arc::new(Context {
+            file_system,
+            config,
+            storage_key: storage_key.clone(),
+            filter_budget: FilterBudget::new(options.filter_bytes),
+            is_closing: AtomicBool::new(false),
+        });
+        let manifest = load_manifest(&context, &mut rng)?;
+        let mut state = load_state(&context, &manifest)?;
+        let checkpoint = manifest.checkpoint;
+
+        let open_file =
+            |file_index| open_log_file(&*context.file_system, file_index, Access::Direct);
+        let files = [open_file(0)?, open_file(1)?];
+        // After a process crash the last frame may be readable but not durable.
+        files.iter().try_for_each(|file| file.sync_data())?;
+        let [epoch, next_epoch] = checkpoint.epochs;
+        let tail = replay_epoch(
+            &*files[epoch.file_index],
+            &storage_key,
+            epoch,
+            checkpoint.position,
+            |record, _| state.apply_record(record),
+        )?;
+
+        let mut log = Log::new(files, storage_key, &tail, ChaCha20Rng::from_rng(&mut rng))?;
+        let (event_sender, events) = channel();
+        let mut store = Self {
+            context,
+            options,
+            rng,
+            state,
+            page_cache: PageCache::new(),
+            plan: UpdatePlan::default(),
+            scrub_cursor: None,
+            space: DiskSpace::default(),
+            log_progress: log.poll_progress()?,
+            log,
+            checkpoint,
+            phase: Phase::Idle,
+            manifest: ManifestStatus {
+                is_stale: false,
+                is_writing: false,
+                file_index: epoch.file_index,
+                obsolete_runs: Vec::new(),
+            },
+            frozen_bytes: 0,
+            last_checkpoint_time: None,
+            executor,
+            events,
+            event_sender,
+            now: None,
+            is_merge_lane_busy: false,
+            merge_cursor: 0,
+            retry_time: None,
+            failure: None,
+        };
+        store.resume_checkpoint(LogTail {
+            epoch: next_epoch,
+            offset: 0,
+            ..tail
+        })?;
+        store.measure_space()?;
+        Ok(store)
+    }
+
+    /// Replays the epoch that begins at `start`. If it has records, the crash interrupted a
+    /// checkpoint, which continues from the same position.
+    fn resume_checkpoint(&mut self, start: LogTail) -> Result<(), StoreError> {
+        let files = self.log.files.clone();
+        let storage_key = self.context.storage_key.clone();
+        let tail = replay_epoch(
+            &*files[start.epoch.file_index],
+            &storage_key,
+            start.epoch,
+            start.position,
+            |record, _| {
+                if matches!(self.phase, Phase::Idle) {
+                    self.freeze_state(start.position);
+                }
+                self.state.apply_record(record);
+            },
+        )?;
+        if tail.position > start.position {
+            self.log = Log::new(
+                files,
+                storage_key,
+                &tail,
+                ChaCha20Rng::from_rng(&mut self.rng),
+            )?;
+            self.log_progress = self.log.poll_progress()?;
+            self.advance_checkpoint();
+        }
+        Ok(())
+    }
+}

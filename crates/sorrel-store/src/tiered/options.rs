@@ -1,0 +1,39 @@
+//! Tunable limits of the tiered store.
+
+use std::time::Duration;
+
+/// Resource limits and intervals. All may change between restarts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreOptions {
+    /// Size of the memory tier. A checkpoint starts at half of it; at the limit, updates fail with
+    /// [`crate::StoreError::Busy`].
+    pub memory_tier_bytes: usize,
+    /// Memory for Bloom filters, at 2 bytes per cold cell or tombstone. Beyond it the largest runs
+    /// have none, and an append reads their index instead.
+    pub filter_bytes: usize,
+    /// Log size at which a checkpoint starts. Updates fail with [`crate::StoreError::Busy`] at twice
+    /// this size, which bounds the replay after a crash.
+    pub log_bytes: u64,
+    /// Most disk space that the store may use, if that is less than the file system has.
+    pub capacity_bytes: u64,
+    /// Time between checkpoints, and so about the age of the oldest record in the log.
+    pub checkpoint_interval: Duration,
+    /// Mean time between merges of one shard.
+    pub merge_interval: Duration,
+    /// Least time between the starts of two group commits. An idle log commits at once.
+    pub commit_interval: Duration,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            memory_tier_bytes: 256 << 20,
+            filter_bytes: 256 << 20,
+            log_bytes: 512 << 20,
+            capacity_bytes: u64::MAX,
+            checkpoint_interval: Duration::from_secs(20),
+            merge_interval: Duration::from_secs(60),
+            commit_interval: Duration::from_millis(2),
+        }
+    }
+}

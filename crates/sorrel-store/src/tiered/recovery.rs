@@ -1,0 +1,165 @@
+//! Opens a data directory. Reads the manifest, each run's directory and the log, but no run's index
+//! or bodies, so the time depends on mailboxes and not on cells.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::rngs::ChaCha20Rng;
+
+use super::StorageKey;
+use super::context::Context;
+use super::log::frame::FrameReader;
+use super::log::record::{Record, decode_record};
+use super::log::{self, LogEpoch, LogTail};
+use super::manifest::{Checkpoint, Manifest, ShardRecord};
+use super::run::{Run, format};
+use super::state::State;
+use crate::fs::{Access, File, FileSystem};
+use crate::{LogPosition, StoreError};
+
+/// Reads the manifest, or creates an empty store if the directory holds none.
+pub(super) fn load_manifest(
+    context: &Context,
+    rng: &mut ChaCha20Rng,
+) -> Result<Manifest, StoreError> {
+    let file_system = &*context.file_system;
+    if let Some(manifest) = Manifest::read_file(file_system, &context.storage_key)? {
+        if manifest.config != context.config {
+            let stored_count = manifest.config.layout.get_shard_count();
+            let detail = format!(
+                "shard_count or digest_key differs from the directory's, which has shard_count={stored_count}"
+            );
+            return Err(StoreError::Incompatible { detail });
+        }
+        return Ok(manifest);
+    }
+    // An interrupted creation leaves at most empty log files and a temporary manifest.
+    for name in file_system.list_files()? {
+        let is_data_file =
+            name.ends_with(format::FILE_SUFFIX) || log::FILE_NAMES.contains(&name.as_str());
+        if is_data_file && file_system.open_file(&name, Access::Read)?.get_length()? > 0 {
+            return Err(StoreError::Corrupt {
+                detail: "manifest is missing".into(),
+            });
+        }
+    }
+    for name in log::FILE_NAMES {
+        file_system.create_file(name)?;
+    }
+    let manifest = Manifest {
+        config: context.config,
+        checkpoint: Checkpoint {
+            position: LogPosition(0),
+            metadata: Default::default(),
+            epochs: [0, 1].map(|file_index| LogEpoch::generate(file_index, rng)),
+        },
+        shards: Vec::new(),
+    };
+    manifest.write_file(file_system, &context.storage_key, rng.random())?;
+    Ok(manifest)
+}
+
+/// Opens the runs that `manifest` names and removes all others.
+pub(super) fn load_state(context: &Context, manifest: &Manifest) -> Result<State, StoreError> {
+    let mut state = State::new(context);
+    state.metadata = manifest.checkpoint.metadata.clone();
+    for record in &manifest.shards {
+        load_shard(context, record, &mut state).map_err(|error| match error {
+            // Without the summaries the log cannot be replayed, so the damage is not confined.
+            StoreError::CorruptShard { shard } => StoreError::Corrupt {
+                detail: format!("a run of shard={} is damaged or missing", shard.0),
+            },
+            error => error,
+        })?;
+    }
+    // After a process crash the manifest's rename may not be durable, and the runs that the
+    // previous manifest names must outlive it.
+    context.file_system.sync_directory()?;
+    let runs = manifest.shards.iter().flat_map(|record| &record.runs);
+    let used_names: BTreeSet<_> = runs.map(|run| run.id.to_file_name()).collect();
+    for name in context.file_system.list_files()? {
+        if name.ends_with(format::FILE_SUFFIX) && !used_names.contains(&name) {
+            context.file_system.remove_file(&name)?;
+        }
+    }
+    Ok(state)
+}
+
+fn load_shard(
+    context: &Context,
+    record: &ShardRecord,
+    state: &mut State,
+) -> Result<(), StoreError> {
+    let shard = &mut state.shards[usize::from(record.shard.0)];
+    for descriptor in &record.runs {
+        let (run, directory) = Run::open(
+            &*context.file_system,
+            &context.storage_key,
+            record.shard,
+            *descriptor,
+        )?;
+        for mailbox in directory {
+            shard
+                .summaries
+                .set_summary(&mailbox.mailbox_id, mailbox.summary);
+        }
+        shard.cold.runs.push(Arc::new(run));
+    }
+    shard.generations = record.generations;
+    shard.cold.generations = record.generations;
+    shard.cold.cell_count = shard.summaries.get_total().cell_count;
+    Ok(())
+}
+
+pub(super) fn open_log_file(
+    file_system: &dyn FileSystem,
+    file_index: usize,
+    access: Access,
+) -> Result<Arc<dyn File>, StoreError> {
+    let name = log::FILE_NAMES[file_index];
+    file_system
+        .open_file(name, access)
+        .map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => StoreError::Corrupt {
+                detail: format!("{name} is missing"),
+            },
+            _ => error.into(),
+        })
+}
+
+/// Visits the records of `epoch`, which starts at `position`, and returns where it ends. The second
+/// argument of `visit_record` is the offset of the record's frame.
+pub(super) fn replay_epoch(
+    file: &dyn File,
+    storage_key: &StorageKey,
+    epoch: LogEpoch,
+    mut position: LogPosition,
+    mut visit_record: impl FnMut(Record<'_>, u64),
+) -> Result<LogTail, StoreError> {
+    let mut reader = FrameReader::new(file, epoch.derive_key(storage_key))?;
+    let mut offset = 0;
+    while let Some(mut frame) = reader.read_frame()? {
+        if frame.previous_position != position {
+            let detail = format!(
+                "log ends at position={} but continues after position={}",
+                position.0, frame.previous_position.0
+            );
+            return Err(StoreError::Corrupt { detail });
+        }
+        while !frame.records.is_empty() {
+            let record = decode_record(&mut frame.records).ok_or_else(|| StoreError::Corrupt {
+                detail: format!("log record after position={} is malformed", position.0),
+            })?;
+            visit_record(record, offset);
+            position.0 += 1;
+        }
+        offset = reader.offset;
+    }
+    Ok(LogTail {
+        epoch,
+        offset,
+        position,
+    })
+}

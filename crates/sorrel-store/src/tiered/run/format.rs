@@ -1,0 +1,128 @@
+//! The layout of a run file: index pages, then cell bodies, then the mailbox directory.
+//!
+//! Every part is encrypted and authenticated, and ordered by (mailbox ID, cell ID) alone.
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::aead::{Nonce, TAG_BYTES};
+use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
+
+use crate::Summary;
+use crate::tiered::cipher::ENVELOPE_BYTES;
+use crate::tiered::marker::Marker;
+
+pub const FILE_SUFFIX: &str = ".run";
+pub const ENTRY_BYTES: usize = 20;
+pub const PAGE_ENTRIES: u32 = 100;
+pub const PAGE_BYTES: usize = PAGE_ENTRIES as usize * ENTRY_BYTES + TAG_BYTES;
+/// A body is sealed once, under its shard's key and a random nonce, so merges only copy it.
+pub const BODY_BYTES: usize = CELL_BYTES + ENVELOPE_BYTES;
+/// Entry and body indexes have 31 bits.
+pub const MAX_RUN_ENTRIES: u64 = (1 << 31) - 1;
+/// Stands for the directory in [`create_nonce`].
+pub const DIRECTORY_PAGE_INDEX: u32 = u32::MAX;
+
+const MARKER_FLAG: u32 = 1 << 31;
+const SHADOWING_FLAG: u32 = 1 << 30;
+
+/// Names a run file and selects its key. Random, so file names have no order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u128);
+
+/// What the manifest records about a run.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RunDescriptor {
+    pub id: RunId,
+    pub entry_count: u32,
+    pub cell_count: u32,
+    /// Where the bodies start. A merge knows only an upper bound of the index size when it starts,
+    /// and leaves the unused part as a hole.
+    pub body_offset: u64,
+    pub directory_bytes: u64,
+    /// Highest generation of any marker.
+    pub newest_generation: u32,
+}
+
+/// One mailbox in the directory. Its entries follow those of the mailbox before it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct DirectoryRecord {
+    pub mailbox_id: MailboxId,
+    pub entry_count: u32,
+    pub has_cells: bool,
+    /// Summary of the mailbox in this and all older runs.
+    pub summary: Summary,
+}
+
+/// The value of an index entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Entry {
+    Cell { body_index: u32 },
+    Marker(Marker),
+}
+
+/// A cell ID, big-endian, and an [`Entry`].
+pub type EncodedEntry = [u8; ENTRY_BYTES];
+
+impl RunId {
+    pub fn to_file_name(self) -> String {
+        format!("{:032x}{FILE_SUFFIX}", self.0)
+    }
+}
+
+impl RunDescriptor {
+    pub fn get_body_offset(&self, body_index: u32) -> u64 {
+        self.body_offset + u64::from(body_index) * BODY_BYTES as u64
+    }
+
+    pub fn get_directory_offset(&self) -> u64 {
+        self.get_body_offset(self.cell_count)
+    }
+
+    /// Returns the allocated size of the file.
+    pub fn get_disk_bytes(&self) -> u64 {
+        count_index_bytes(self.entry_count)
+            + u64::from(self.cell_count) * BODY_BYTES as u64
+            + self.directory_bytes
+    }
+}
+
+pub fn count_index_bytes(entry_count: u32) -> u64 {
+    u64::from(entry_count.div_ceil(PAGE_ENTRIES)) * PAGE_BYTES as u64
+}
+
+/// Each run has its own key and is written once, so a page index is a unique nonce.
+pub fn create_nonce(page_index: u32) -> Nonce {
+    let mut nonce = Nonce::default();
+    nonce[..4].copy_from_slice(&page_index.to_le_bytes());
+    nonce
+}
+
+/// Returns the associated data that binds a body to its key.
+pub fn create_body_context(mailbox_id: &MailboxId, cell_id: &CellId) -> [[u8; 16]; 2] {
+    [mailbox_id.0, cell_id.0]
+}
+
+pub fn encode_entry(key: u128, entry: Entry) -> EncodedEntry {
+    let value = match entry {
+        Entry::Cell { body_index } => body_index,
+        Entry::Marker(marker) => {
+            MARKER_FLAG | (u32::from(marker.is_shadowing) * SHADOWING_FLAG) | marker.generation
+        }
+    };
+    let mut encoded = [0; ENTRY_BYTES];
+    encoded[..16].copy_from_slice(&key.to_be_bytes());
+    encoded[16..].copy_from_slice(&value.to_le_bytes());
+    encoded
+}
+
+pub fn decode_entry(encoded: &EncodedEntry) -> (u128, Entry) {
+    let [key @ .., byte0, byte1, byte2, byte3] = *encoded;
+    let value = u32::from_le_bytes([byte0, byte1, byte2, byte3]);
+    let entry = match value & MARKER_FLAG {
+        0 => Entry::Cell { body_index: value },
+        _ => Entry::Marker(Marker {
+            generation: value & (SHADOWING_FLAG - 1),
+            is_shadowing: value & SHADOWING_FLAG != 0,
+        }),
+    };
+    (u128::from_be_bytes(key), entry)
+}

@@ -1,0 +1,171 @@
+//! The cold tier: immutable, encrypted files that each hold part of one shard, sorted by key.
+
+pub(super) mod filter;
+pub(super) mod format;
+pub(super) mod merge;
+pub(super) mod page_cache;
+pub(super) mod scanner;
+pub(super) mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use sorrel_wire::MailboxId;
+use sorrel_wire::aead::AeadKey;
+
+use self::filter::{Filter, FilterBudget};
+use self::format::{
+    DIRECTORY_PAGE_INDEX, DirectoryRecord, PAGE_BYTES, RunDescriptor, RunId, create_nonce,
+};
+use self::scanner::RunScanner;
+use super::StorageKey;
+use super::memtable::to_cell_id;
+use crate::fs::{Access, File, FileSystem};
+use crate::{DigestKey, ShardId, StoreError};
+
+/// An open run. Memory holds 20 bytes per mailbox and nothing per cell, except for a filter while
+/// the budget allows.
+pub(super) struct Run {
+    pub descriptor: RunDescriptor,
+    pub shard: ShardId,
+    pub filter: OnceLock<Filter>,
+    file: Arc<dyn File>,
+    key: AeadKey,
+    directory: Box<[DirectorySlot]>,
+}
+
+struct DirectorySlot {
+    mailbox_id: MailboxId,
+    /// The index after the mailbox's last entry, shifted left by one, plus 1 if it has a cell.
+    packed_end: u32,
+}
+
+/// One mailbox's part of a run's index.
+pub(super) struct MailboxEntries {
+    pub indexes: Range<u32>,
+    pub has_cells: bool,
+}
+
+impl StorageKey {
+    fn derive_run_key(&self, id: RunId) -> AeadKey {
+        self.derive_key("store run", &id.0.to_le_bytes())
+    }
+
+    pub(super) fn derive_body_key(&self, shard: ShardId) -> AeadKey {
+        self.derive_key("store body", &shard.0.to_le_bytes())
+    }
+}
+
+impl Run {
+    /// Opens a run and returns its directory too. Reads nothing else.
+    pub fn open(
+        file_system: &dyn FileSystem,
+        storage_key: &StorageKey,
+        shard: ShardId,
+        descriptor: RunDescriptor,
+    ) -> Result<(Self, Vec<DirectoryRecord>), StoreError> {
+        let file = match file_system.open_file(&descriptor.id.to_file_name(), Access::Read) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Err(StoreError::CorruptShard { shard });
+            }
+            result => result?,
+        };
+        let mut run = Self {
+            descriptor,
+            shard,
+            filter: OnceLock::new(),
+            file,
+            key: storage_key.derive_run_key(descriptor.id),
+            directory: Box::default(),
+        };
+        let records = run.read_directory()?;
+        run.directory = index_directory(&records);
+        Ok((run, records))
+    }
+
+    pub fn find_mailbox(&self, mailbox_id: &MailboxId) -> Option<MailboxEntries> {
+        let to_integer = |mailbox_id: &MailboxId| u128::from_be_bytes(mailbox_id.0);
+        let search = self
+            .directory
+            .binary_search_by_key(&to_integer(mailbox_id), |slot| to_integer(&slot.mailbox_id));
+        let index = search.ok()?;
+        let start = index
+            .checked_sub(1)
+            .map_or(0, |previous| self.directory[previous].packed_end >> 1);
+        let packed_end = self.directory[index].packed_end;
+        Some(MailboxEntries {
+            indexes: start..packed_end >> 1,
+            has_cells: packed_end & 1 == 1,
+        })
+    }
+
+    /// Builds the filter from the index, if the budget allows.
+    pub fn build_filter(
+        &self,
+        budget: &FilterBudget,
+        digest_key: &DigestKey,
+    ) -> Result<(), StoreError> {
+        let Some(mut filter) = budget.allocate_filter(self.descriptor.entry_count) else {
+            return Ok(());
+        };
+        let mut scanner = RunScanner::new(self);
+        for record in self.read_directory()? {
+            for _ in 0..record.entry_count {
+                let cell_id = to_cell_id(scanner.read_entry()?.0);
+                filter.insert_hash(digest_key.hash_cell(&record.mailbox_id, &cell_id));
+            }
+        }
+        self.filter.get_or_init(|| filter);
+        Ok(())
+    }
+
+    pub fn read_directory(&self) -> Result<Vec<DirectoryRecord>, StoreError> {
+        let mut buffer = vec![0; self.descriptor.directory_bytes as usize];
+        self.read_bytes(&mut buffer, self.descriptor.get_directory_offset())?;
+        let plaintext = self
+            .key
+            .open(create_nonce(DIRECTORY_PAGE_INDEX), &[], &mut buffer);
+        plaintext
+            .ok()
+            .and_then(|plaintext| postcard::from_bytes(plaintext).ok())
+            .ok_or(self.create_corruption_error())
+    }
+
+    /// Reads raw bytes. A truncated file is corruption, not an I/O failure.
+    pub fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> Result<(), StoreError> {
+        self.file
+            .read_exact_at(buffer, offset)
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => self.create_corruption_error(),
+                _ => error.into(),
+            })
+    }
+
+    /// Reads and decrypts consecutive index pages, which fill `buffer`.
+    fn read_pages(&self, buffer: &mut [u8], first_page_index: u32) -> Result<(), StoreError> {
+        self.read_bytes(buffer, u64::from(first_page_index) * PAGE_BYTES as u64)?;
+        for (page, page_index) in buffer.chunks_exact_mut(PAGE_BYTES).zip(first_page_index..) {
+            self.key
+                .open(create_nonce(page_index), &[], page)
+                .map_err(|_| self.create_corruption_error())?;
+        }
+        Ok(())
+    }
+
+    fn create_corruption_error(&self) -> StoreError {
+        StoreError::CorruptShard { shard: self.shard }
+    }
+}
+
+fn index_directory(records: &[DirectoryRecord]) -> Box<[DirectorySlot]> {
+    let mut end = 0;
+    let create_slot = |record: &DirectoryRecord| {
+        end += record.entry_count;
+        DirectorySlot {
+            mailbox_id: record.mailbox_id,
+            packed_end: end << 1 | u32::from(record.has_cells),
+        }
+    };
+    records.iter().map(create_slot).collect()
+}

@@ -1,0 +1,103 @@
+//! Point lookups in a run's index, through a small cache of decrypted pages.
+
+use std::ops::Range;
+
+use super::Run;
+use super::format::{EncodedEntry, Entry, PAGE_BYTES, PAGE_ENTRIES, RunId, decode_entry};
+use crate::StoreError;
+
+/// Enough for the drains in progress, which list, read and remove the same cells: 8 MiB.
+const SLOT_COUNT: usize = 4096;
+
+/// Pages probed by interpolation before a search falls back to bisection. Honest cell IDs are
+/// uniform, but writers choose them.
+const INTERPOLATION_PROBE_COUNT: u32 = 3;
+
+/// A direct-mapped cache.
+pub(in crate::tiered) struct PageCache {
+    slots: Vec<Slot>,
+}
+
+#[derive(Clone, Default)]
+struct Slot {
+    page: Option<(RunId, u32)>,
+    bytes: Vec<u8>,
+}
+
+impl PageCache {
+    pub fn new() -> Self {
+        Self {
+            slots: vec![Slot::default(); SLOT_COUNT],
+        }
+    }
+
+    /// Returns the entry with `key` among `indexes`, which belong to one mailbox.
+    pub fn find_entry(
+        &mut self,
+        run: &Run,
+        indexes: Range<u32>,
+        key: u128,
+    ) -> Result<Option<Entry>, StoreError> {
+        let index = self.find_lower_bound(run, indexes.clone(), key)?;
+        if index == indexes.end {
+            return Ok(None);
+        }
+        let (found_key, entry) = decode_entry(&self.read_entries(run, index..indexes.end)?[0]);
+        Ok((found_key == key).then_some(entry))
+    }
+
+    /// Returns the first of `indexes` whose key is at least `key`, or `indexes.end`.
+    pub fn find_lower_bound(
+        &mut self,
+        run: &Run,
+        mut indexes: Range<u32>,
+        key: u128,
+    ) -> Result<u32, StoreError> {
+        let to_coordinate = |key: u128| (key >> 96) as u64;
+        let (mut low, mut high) = (0, to_coordinate(u128::MAX));
+        let mut probe_count = 0;
+        while !indexes.is_empty() {
+            let length = u64::from(indexes.end - indexes.start);
+            let offset = match probe_count < INTERPOLATION_PROBE_COUNT {
+                true => length * (to_coordinate(key) - low) / (high - low + 1),
+                false => length / 2,
+            };
+            probe_count += 1;
+            let page_start = (indexes.start + offset as u32) / PAGE_ENTRIES * PAGE_ENTRIES;
+            let start = page_start.max(indexes.start);
+            let entries = self.read_entries(run, start..indexes.end)?;
+            let below_count = entries.partition_point(|entry| decode_entry(entry).0 < key);
+            if below_count == entries.len() {
+                indexes.start = start + below_count as u32;
+                low = to_coordinate(decode_entry(&entries[below_count - 1]).0);
+            } else if below_count == 0 && decode_entry(&entries[0]).0 != key {
+                indexes.end = start;
+                high = to_coordinate(decode_entry(&entries[0]).0);
+            } else {
+                return Ok(start + below_count as u32);
+            }
+        }
+        Ok(indexes.start)
+    }
+
+    /// Returns the leading entries of the nonempty range `indexes` that share one page.
+    pub fn read_entries(
+        &mut self,
+        run: &Run,
+        indexes: Range<u32>,
+    ) -> Result<&[EncodedEntry], StoreError> {
+        let page_index = indexes.start / PAGE_ENTRIES;
+        let run_id = run.descriptor.id;
+        let slot =
+            &mut self.slots[(run_id.0 as usize).wrapping_add(page_index as usize) % SLOT_COUNT];
+        if slot.page != Some((run_id, page_index)) {
+            slot.page = None;
+            slot.bytes.resize(PAGE_BYTES, 0);
+            run.read_pages(&mut slot.bytes, page_index)?;
+            slot.page = Some((run_id, page_index));
+        }
+        let page_start = page_index * PAGE_ENTRIES;
+        let end = PAGE_ENTRIES.min(indexes.end - page_start);
+        Ok(&slot.bytes.as_chunks().0[(indexes.start - page_start) as usize..end as usize])
+    }
+}

@@ -1,0 +1,104 @@
+//! Disk space accounting. Freeing space takes a flush and a merge, which need space themselves, so
+//! appends stop while that much is still free.
+
+use std::io;
+
+use super::context::Context;
+use super::log::Log;
+use super::run::format::{BODY_BYTES, ENTRY_BYTES};
+use super::shard::Shard;
+use super::state::State;
+
+/// The margin for removals and manifests is this fraction of the disk, up to the maximum.
+const MARGIN_DIVISOR: u64 = 16;
+const MAX_MARGIN_BYTES: u64 = 64 << 20;
+
+/// A cell is written to the log and then to a run.
+const APPEND_BYTES: u64 = 2 * (BODY_BYTES + ENTRY_BYTES) as u64;
+
+/// A measurement of the disk, less the appends since.
+#[derive(Default)]
+pub(super) struct DiskSpace {
+    pub used_bytes: u64,
+    pub log_bytes: u64,
+    pub free_bytes: u64,
+    /// Space to flush the memory tier and to rewrite the largest shard.
+    working_bytes: u64,
+    margin_bytes: u64,
+}
+
+impl DiskSpace {
+    /// `memory_bytes` is the size of the memory tier, which bounds what a flush writes.
+    pub fn measure_disk(
+        context: &Context,
+        state: &State,
+        log: &Log,
+        memory_bytes: usize,
+        capacity_bytes: u64,
+    ) -> io::Result<Self> {
+        let log_bytes = log.files[0].get_length()? + log.files[1].get_length()?;
+        let run_bytes: u64 = state
+            .shards
+            .iter()
+            .map(|shard| shard.cold.get_disk_bytes())
+            .sum();
+        let used_bytes = log_bytes + run_bytes;
+        let free_bytes = context
+            .file_system
+            .get_available_bytes()?
+            .min(capacity_bytes.saturating_sub(used_bytes));
+        let count_shard_bytes = |shard: &Shard| {
+            count_live_bytes(
+                shard.summaries.get_total().cell_count,
+                shard.generations.tombstone_counts,
+            )
+        };
+        let largest_shard_bytes = state
+            .shards
+            .iter()
+            .map(count_shard_bytes)
+            .max()
+            .unwrap_or(0);
+        Ok(Self {
+            used_bytes,
+            log_bytes,
+            free_bytes,
+            working_bytes: (memory_bytes + log.get_pending_bytes()) as u64 + largest_shard_bytes,
+            margin_bytes: (used_bytes.saturating_add(free_bytes) / MARGIN_DIVISOR)
+                .min(MAX_MARGIN_BYTES),
+        })
+    }
+
+    /// Returns the bytes that appends may still use.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.free_bytes
+            .saturating_sub(self.working_bytes + self.margin_bytes)
+    }
+
+    /// Returns whether the store should free space as soon as it can.
+    pub fn is_low(&self) -> bool {
+        self.get_available_bytes() < 2 * self.margin_bytes
+    }
+
+    /// Accounts for an update that appends `append_count` cells, unless they do not fit. An update
+    /// that removes as many may use half of the margin, because release depends on such updates.
+    pub fn allocate_cells(&mut self, append_count: u64, removed_count: u64) -> bool {
+        let margin_bytes = if append_count > removed_count {
+            self.margin_bytes
+        } else {
+            self.margin_bytes / 2
+        };
+        let byte_count = append_count * APPEND_BYTES;
+        let has_room = self.free_bytes >= self.working_bytes + margin_bytes + byte_count;
+        if has_room {
+            self.free_bytes -= byte_count;
+        }
+        has_room
+    }
+}
+
+/// Returns the size of a run without garbage, not counting its directory.
+pub(super) fn count_live_bytes(cell_count: u64, tombstone_counts: [u64; 2]) -> u64 {
+    cell_count * BODY_BYTES as u64
+        + (cell_count + tombstone_counts[0] + tombstone_counts[1]) * ENTRY_BYTES as u64
+}

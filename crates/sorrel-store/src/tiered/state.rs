@@ -1,0 +1,124 @@
+//! The store's contents in memory, and the mutations that both callers and log replay apply.
+
+use std::collections::BTreeMap;
+
+use sorrel_wire::{CellId, MailboxId};
+
+use super::context::Context;
+use super::log::record::{Control, Record};
+use super::marker::Generations;
+use super::shard::Shard;
+use crate::{MailboxRange, ShardId, StoreConfig};
+
+pub(super) struct State {
+    pub config: StoreConfig,
+    pub shards: Vec<Shard>,
+    pub metadata: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Memory of the active memtables.
+    pub active_bytes: usize,
+}
+
+impl State {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            config: context.config,
+            shards: context
+                .config
+                .layout
+                .list_shards()
+                .map(|id| Shard::new(context, id))
+                .collect(),
+            metadata: BTreeMap::new(),
+            active_bytes: 0,
+        }
+    }
+
+    pub fn get_shard(&self, mailbox_id: &MailboxId) -> &Shard {
+        &self.shards[usize::from(self.config.layout.get_shard(mailbox_id).0)]
+    }
+
+    /// Returns the shards that `range` overlaps, each with its part of the range.
+    pub fn split_by_shard(
+        &self,
+        range: MailboxRange,
+    ) -> impl Iterator<Item = (&Shard, MailboxRange)> {
+        let layout = self.config.layout;
+        let ids = layout.get_shard(&range.first).0..=layout.get_shard(&range.last).0;
+        ids.filter(move |_| range.first <= range.last)
+            .map(move |id| {
+                let whole = layout.get_range(ShardId(id));
+                let part = MailboxRange {
+                    first: range.first.max(whole.first),
+                    last: range.last.min(whole.last),
+                };
+                (&self.shards[usize::from(id)], part)
+            })
+    }
+
+    pub fn apply_record(&mut self, record: Record<'_>) {
+        match record {
+            Record::Update(update) => self.apply_update(
+                &update.mailbox_id,
+                update.iterate_cells(),
+                update.iterate_tombstones(),
+            ),
+            Record::Control(control) => self.apply_control(control),
+        }
+    }
+
+    /// Adds `cells`, which must be absent, and `tombstones`, each with whether its cell is live.
+    pub fn apply_update<'a>(
+        &mut self,
+        mailbox_id: &MailboxId,
+        cells: impl Iterator<Item = (CellId, &'a [u8])>,
+        tombstones: impl Iterator<Item = (CellId, bool)>,
+    ) {
+        let StoreConfig { layout, digest_key } = self.config;
+        self.edit_shard(layout.get_shard(mailbox_id), |shard| {
+            shard.edit_mailbox(
+                &digest_key,
+                mailbox_id,
+                cells,
+                tombstones,
+                shard.generations.current,
+            );
+        });
+    }
+
+    pub fn apply_control(&mut self, control: Control) {
+        let StoreConfig { layout, digest_key } = self.config;
+        match control {
+            Control::DiscardCell(key) => {
+                self.edit_shard(layout.get_shard(&key.mailbox_id), |shard| {
+                    let markers = std::iter::once((key.cell_id, true));
+                    shard.edit_mailbox(
+                        &digest_key,
+                        &key.mailbox_id,
+                        std::iter::empty(),
+                        markers,
+                        Generations::EXPIRED,
+                    );
+                })
+            }
+            Control::RotateTombstones(id) => {
+                self.edit_shard(id, |shard| shard.generations.rotate())
+            }
+            Control::DeleteShard(id) => self.edit_shard(id, |shard| shard.delete_contents(layout)),
+            Control::SetMetadata(key, Some(value)) => drop(self.metadata.insert(key, value)),
+            Control::SetMetadata(key, None) => drop(self.metadata.remove(&key)),
+        }
+    }
+
+    /// Freezes every memtable and returns their memory.
+    pub fn freeze_memtables(&mut self) -> usize {
+        self.shards.iter_mut().for_each(Shard::freeze_memtable);
+        std::mem::take(&mut self.active_bytes)
+    }
+
+    fn edit_shard(&mut self, id: ShardId, apply_edit: impl FnOnce(&mut Shard)) {
+        let shard = &mut self.shards[usize::from(id.0)];
+        self.active_bytes -= shard.active.footprint_bytes;
+        apply_edit(shard);
+        self.active_bytes += shard.active.footprint_bytes;
+    }
+}

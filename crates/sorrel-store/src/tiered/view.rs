@@ -1,0 +1,257 @@
+//! Reads of one mailbox across the tiers. The newest tier that has an entry for a cell decides.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use sorrel_wire::aead::NONCE_BYTES;
+use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
+
+use super::cipher::open_envelope;
+use super::marker::Marker;
+use super::memtable::{MailboxChanges, to_cell_id, to_sort_key};
+use super::run::Run;
+use super::run::format::{BODY_BYTES, Entry, create_body_context, decode_entry};
+use super::run::page_cache::PageCache;
+use super::shard::Shard;
+use super::state::State;
+use crate::{CellPage, DigestKey, EntryState, StoreError, Summary};
+
+/// Most unrequested bodies that one read may span, which is cheaper than a second read.
+const MAX_GAP_BODIES: u32 = 3;
+
+pub(super) struct MailboxView<'a> {
+    mailbox_id: MailboxId,
+    shard: &'a Shard,
+    digest_key: &'a DigestKey,
+    page_cache: &'a mut PageCache,
+    /// Newest first.
+    changes: [Option<&'a MailboxChanges>; 2],
+    runs: &'a [Arc<Run>],
+}
+
+enum Location<'a> {
+    Memory(&'a CellBody),
+    Run { run_index: usize, body_index: u32 },
+    Removed(Marker),
+    Absent,
+}
+
+/// A body to read from a run, and the index of its cell in the request.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct BodyRead {
+    run_index: usize,
+    body_index: u32,
+    request_index: usize,
+}
+
+/// The keys of one tier's cells in ascending order, including those that a newer tier removed.
+enum Candidates<'a> {
+    Memory(std::collections::btree_map::Range<'a, u128, CellBody>),
+    Run(&'a Run, Range<u32>),
+}
+
+impl<'a> MailboxView<'a> {
+    pub fn new(state: &'a State, mailbox_id: MailboxId, page_cache: &'a mut PageCache) -> Self {
+        let (shard, digest_key) = (state.get_shard(&mailbox_id), &state.config.digest_key);
+        let memtables = [Some(&shard.active), shard.get_visible_frozen()];
+        let changes = memtables.map(|memtable| memtable?.mailboxes.get(&mailbox_id));
+        Self {
+            mailbox_id,
+            shard,
+            digest_key,
+            page_cache,
+            changes,
+            runs: shard.get_visible_runs(),
+        }
+    }
+
+    pub fn get_summary(&self) -> Summary {
+        match self.changes[0] {
+            Some(changes) => changes.summary,
+            None => self.shard.summaries.get_summary(&self.mailbox_id),
+        }
+    }
+
+    pub fn get_state(&mut self, cell_id: &CellId) -> Result<EntryState, StoreError> {
+        Ok(match self.locate_cell(cell_id)? {
+            Location::Memory(_) | Location::Run { .. } => EntryState::Live,
+            Location::Removed(marker) if !self.shard.generations.has_expired(marker.generation) => {
+                EntryState::Tombstone
+            }
+            Location::Removed(_) | Location::Absent => EntryState::Absent,
+        })
+    }
+
+    pub fn list_cell_ids(
+        &mut self,
+        after: Option<CellId>,
+        limit: usize,
+    ) -> Result<Vec<CellId>, StoreError> {
+        let cell_count = self.get_summary().cell_count as usize;
+        let limit = limit.min(cell_count);
+        let first_key = after.map_or(Some(0), |cell_id| to_sort_key(&cell_id).checked_add(1));
+        let Some(first_key) = first_key.filter(|_| limit > 0) else {
+            return Ok(Vec::new());
+        };
+        // The common case for an online device, whose runs hold only tombstones and garbage.
+        if let Some(active) = self.changes[0].filter(|active| active.cells.len() == cell_count) {
+            return Ok(active
+                .cells
+                .range(first_key..)
+                .take(limit)
+                .map(|(key, _)| to_cell_id(*key))
+                .collect());
+        }
+        let mut tiers = self.open_candidates(first_key)?;
+        let mut cell_ids = Vec::with_capacity(limit);
+        while cell_ids.len() < limit
+            && let Some(key) = tiers.iter().filter_map(|(head, _)| *head).min()
+        {
+            for (head, candidates) in tiers.iter_mut().filter(|(head, _)| *head == Some(key)) {
+                *head = candidates.read_next_key(self.page_cache)?;
+            }
+            if self.get_state(&to_cell_id(key))? == EntryState::Live {
+                cell_ids.push(to_cell_id(key));
+            }
+        }
+        Ok(cell_ids)
+    }
+
+    pub fn read_cells(&mut self, cell_ids: &[CellId]) -> Result<CellPage, StoreError> {
+        let mut page = CellPage::default();
+        let mut bodies = vec![None; cell_ids.len()];
+        let mut reads = Vec::new();
+        for (request_index, cell_id) in cell_ids.iter().enumerate() {
+            match self.locate_cell(cell_id)? {
+                Location::Memory(body) => bodies[request_index] = Some(body.clone()),
+                Location::Run {
+                    run_index,
+                    body_index,
+                } => reads.push(BodyRead {
+                    run_index,
+                    body_index,
+                    request_index,
+                }),
+                Location::Removed(_) | Location::Absent => {}
+            }
+        }
+        reads.sort_unstable();
+        let is_adjacent = |left: &BodyRead, right: &BodyRead| {
+            left.run_index == right.run_index
+                && (1..=MAX_GAP_BODIES + 1).contains(&(right.body_index - left.body_index))
+        };
+        for span in reads.chunk_by(is_adjacent) {
+            let run = &self.runs[span[0].run_index];
+            let mut next_index = span[0].body_index;
+            let body_count = span[span.len() - 1].body_index - next_index + 1;
+            let mut buffer = BytesMut::zeroed(body_count as usize * BODY_BYTES);
+            run.read_bytes(&mut buffer, run.descriptor.get_body_offset(next_index))?;
+            for read in span {
+                let gap_bytes = (read.body_index - next_index) as usize * BODY_BYTES;
+                let envelope = buffer.split_to(gap_bytes + BODY_BYTES).split_off(gap_bytes);
+                next_index = read.body_index + 1;
+                let cell_id = &cell_ids[read.request_index];
+                bodies[read.request_index] = self.open_body(cell_id, envelope);
+                if bodies[read.request_index].is_none() {
+                    page.corrupt_cell_ids.push(*cell_id);
+                }
+            }
+        }
+        page.cells = cell_ids
+            .iter()
+            .zip(bodies)
+            .filter_map(|(&id, body)| Some(Cell { id, body: body? }))
+            .collect();
+        Ok(page)
+    }
+
+    fn open_body(&self, cell_id: &CellId, mut envelope: BytesMut) -> Option<CellBody> {
+        let body_context = create_body_context(&self.mailbox_id, cell_id);
+        open_envelope(
+            &self.shard.body_key,
+            body_context.as_flattened(),
+            &mut envelope,
+        )?;
+        envelope
+            .freeze()
+            .slice(NONCE_BYTES..NONCE_BYTES + CELL_BYTES)
+            .try_into()
+            .ok()
+    }
+
+    fn locate_cell(&mut self, cell_id: &CellId) -> Result<Location<'a>, StoreError> {
+        let key = to_sort_key(cell_id);
+        for changes in self.changes.into_iter().flatten() {
+            if let Some(body) = changes.cells.get(&key) {
+                return Ok(Location::Memory(body));
+            }
+            if let Some(marker) = changes.markers.get(&key) {
+                return Ok(Location::Removed(*marker));
+            }
+        }
+        let hash = self.digest_key.hash_cell(&self.mailbox_id, cell_id);
+        for (run_index, run) in self.runs.iter().enumerate().rev() {
+            if run
+                .filter
+                .get()
+                .is_none_or(|filter| filter.may_contain(hash))
+                && let Some(entries) = run.find_mailbox(&self.mailbox_id)
+                && let Some(entry) = self.page_cache.find_entry(run, entries.indexes, key)?
+            {
+                return Ok(match entry {
+                    Entry::Cell { body_index } => Location::Run {
+                        run_index,
+                        body_index,
+                    },
+                    Entry::Marker(marker) => Location::Removed(marker),
+                });
+            }
+        }
+        Ok(Location::Absent)
+    }
+
+    /// Returns each tier's first key from `first_key` on, and the rest.
+    fn open_candidates(
+        &mut self,
+        first_key: u128,
+    ) -> Result<Vec<(Option<u128>, Candidates<'a>)>, StoreError> {
+        let memtables = self.changes.into_iter().flatten();
+        let mut tiers: Vec<_> = memtables
+            .map(|changes| (None, Candidates::Memory(changes.cells.range(first_key..))))
+            .collect();
+        for run in self.runs {
+            if let Some(entries) = run
+                .find_mailbox(&self.mailbox_id)
+                .filter(|entries| entries.has_cells)
+            {
+                let start =
+                    self.page_cache
+                        .find_lower_bound(run, entries.indexes.clone(), first_key)?;
+                tiers.push((None, Candidates::Run(run, start..entries.indexes.end)));
+            }
+        }
+        for (head, candidates) in &mut tiers {
+            *head = candidates.read_next_key(self.page_cache)?;
+        }
+        Ok(tiers)
+    }
+}
+
+impl Candidates<'_> {
+    fn read_next_key(&mut self, page_cache: &mut PageCache) -> Result<Option<u128>, StoreError> {
+        let (run, indexes) = match self {
+            Self::Memory(cells) => return Ok(cells.next().map(|(key, _)| *key)),
+            Self::Run(run, indexes) => (run, indexes),
+        };
+        while indexes.start < indexes.end {
+            for encoded in page_cache.read_entries(run, indexes.clone())? {
+                indexes.start += 1;
+                if let (key, Entry::Cell { .. }) = decode_entry(encoded) {
+                    return Ok(Some(key));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

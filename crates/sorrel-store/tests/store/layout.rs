@@ -1,0 +1,157 @@
+//! What the tiered store's files hold, and how large they are.
+
+use sorrel_store::inspect::{Source, StoredValue, visit_entries};
+use sorrel_store::{EntryState, Store, StoreOptions, Update};
+use sorrel_wire::{CELL_BYTES, Cell, CellId};
+
+use crate::common::{create_cell, create_config, create_mailbox_id};
+use crate::node::{Node, STORAGE_KEY};
+
+/// Returns the number of cell bodies in runs and in the log that the storage key can read.
+fn count_readable_bodies(node: &Node) -> (usize, usize) {
+    let mut counts = (0, 0);
+    visit_entries(&node.disk, &STORAGE_KEY, |entry| {
+        match (entry.value, entry.source) {
+            (StoredValue::Cell(_), Source::Run { .. }) => counts.0 += 1,
+            (StoredValue::Cell(_), Source::Log { .. }) => counts.1 += 1,
+            (StoredValue::Marker { .. }, _) => {}
+        }
+    })
+    .unwrap();
+    counts
+}
+
+#[test]
+fn files_hold_no_identifier_body_or_metadata_in_the_clear() {
+    let mut node = Node::create(StoreOptions::default());
+    let metadata = [0x5a; 16];
+    node.store.set_metadata(b"key", Some(&metadata)).unwrap();
+    node.append_cells(0, 0..3).unwrap();
+    node.store.write_checkpoint().unwrap();
+    node.append_cells(0, 3..6).unwrap();
+    node.run_seconds(1);
+    assert_eq!(count_readable_bodies(&node), (3, 3));
+    // A test body repeats its cell ID.
+    let secrets: Vec<_> = (0..6)
+        .map(|index| create_cell(index).id.0)
+        .chain([create_mailbox_id(0).0, metadata])
+        .collect();
+    for (name, contents) in node.disk.read_files() {
+        assert!(
+            !contents
+                .array_windows()
+                .any(|window| secrets.contains(window)),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn log_is_trimmed_at_any_load_and_early_removals_never_reach_a_run() {
+    let mut node = Node::create(StoreOptions::default());
+    for index in 0..100 {
+        node.append_cells(0, 2 * index..2 * index + 2).unwrap();
+        node.remove_cells(0, 2 * index..2 * index + 1).unwrap();
+        node.run_seconds(1);
+        assert!(count_readable_bodies(&node).1 <= 2 * 21);
+    }
+    node.run_seconds(61);
+    assert_eq!(count_readable_bodies(&node), (100, 0));
+    let files = node.disk.read_files();
+    assert_eq!((files["log-a"].len(), files["log-b"].len()), (0, 0));
+}
+
+#[test]
+fn merged_runs_do_not_depend_on_arrival_order() {
+    let [ascending, descending] = [false, true].map(|is_descending| {
+        let mut node = Node::create(StoreOptions::default());
+        for step in 0..60 {
+            let index = if is_descending { 59 - step } else { step };
+            node.append_cells(index % 7, index..index + 1).unwrap();
+            node.run_seconds(5);
+        }
+        node.run_seconds(200);
+        let mut entries = Vec::new();
+        visit_entries(&node.disk, &STORAGE_KEY, |entry| {
+            entries.push((entry.mailbox_id, entry.cell_id))
+        })
+        .unwrap();
+        entries
+    });
+    assert!(ascending.is_sorted());
+    assert_eq!((ascending.len(), &ascending), (60, &descending));
+}
+
+#[test]
+fn disk_use_settles_near_the_live_cells_and_tombstones_expire() {
+    let mut node = Node::create(StoreOptions::default());
+    for index in 0..300 {
+        node.append_cells(index, 0..64).unwrap();
+        node.run_seconds(1);
+    }
+    for removed_count in (8..=64).step_by(8) {
+        for index in 0..300 {
+            node.remove_cells(index, removed_count - 8..removed_count)
+                .unwrap();
+        }
+        for shard in create_config().layout.list_shards() {
+            node.store.rotate_tombstones(shard).unwrap();
+            node.store.rotate_tombstones(shard).unwrap();
+        }
+        node.run_seconds(200);
+        let live_bytes = node.store.get_usage().cell_count * CELL_BYTES as u64;
+        assert!(
+            node.disk.get_used_bytes() <= live_bytes * 13 / 10 + 1024,
+            "removed_count={removed_count}"
+        );
+    }
+    assert_eq!(node.list_run_names(), [""; 0]);
+}
+
+#[test]
+fn finds_clustered_and_extreme_cell_ids_across_index_pages() {
+    let mailbox_id = create_mailbox_id(0);
+    let to_cell_id = |key: u128| CellId(key.to_be_bytes());
+    let keys: Vec<u128> = (0..500)
+        .flat_map(|index| [2 * index, (1 << 100) + 2 * index, u128::MAX - 2 * index])
+        .collect();
+    let mut node = Node::create(StoreOptions {
+        filter_bytes: 0,
+        ..StoreOptions::default()
+    });
+    for &key in &keys {
+        let cell = Cell {
+            id: to_cell_id(key),
+            ..create_cell(0)
+        };
+        node.store
+            .apply_update(Update::from_appends(mailbox_id, &[cell]))
+            .unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    for &key in &keys {
+        assert_eq!(
+            node.store.get_state(&mailbox_id, &to_cell_id(key)).unwrap(),
+            EntryState::Live
+        );
+        assert_eq!(
+            node.store
+                .get_state(&mailbox_id, &to_cell_id(key ^ 1))
+                .unwrap(),
+            EntryState::Absent
+        );
+        let expected = keys
+            .iter()
+            .copied()
+            .filter(|other| *other > key)
+            .min()
+            .map(to_cell_id);
+        assert_eq!(
+            node.store
+                .list_cell_ids(&mailbox_id, Some(to_cell_id(key)), 1)
+                .unwrap()
+                .pop(),
+            expected
+        );
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the stores through their public API.
+
+mod common;
+mod contract;
+mod faults;
+mod layout;
+mod node;

@@ -1,0 +1,105 @@
+//! A tiered store on a simulated disk, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_store::executor::{Executor, ManualExecutor};
+use sorrel_store::fs::SimulatedFileSystem;
+use sorrel_store::{
+    Applied, Environment, StorageKey, Store, StoreError, StoreOptions, TieredStore, Update,
+};
+use sorrel_wire::keys::derive_bytes;
+
+use crate::common::{create_cell, create_config, create_mailbox_id};
+
+pub const STORAGE_KEY: StorageKey = StorageKey([9; 32]);
+
+pub struct Node {
+    pub store: TieredStore,
+    pub disk: SimulatedFileSystem,
+    pub executor: ManualExecutor,
+    pub now: Duration,
+}
+
+/// Limits that a few hundred operations reach.
+pub fn create_small_options() -> StoreOptions {
+    StoreOptions {
+        memory_tier_bytes: 256 << 10,
+        log_bytes: 256 << 10,
+        ..StoreOptions::default()
+    }
+}
+
+impl Node {
+    pub fn create(options: StoreOptions) -> Self {
+        Self::open(SimulatedFileSystem::default(), options, 0).unwrap()
+    }
+
+    pub fn open(
+        disk: SimulatedFileSystem,
+        options: StoreOptions,
+        seed: u64,
+    ) -> Result<Self, StoreError> {
+        let executor = ManualExecutor::default();
+        let environment = Environment {
+            file_system: Arc::new(disk.clone()),
+            executor: Box::new(executor.clone()),
+            seed: derive_bytes("test seed", &[&seed.to_le_bytes()]),
+        };
+        let store = TieredStore::open_in(environment, create_config(), STORAGE_KEY, options)?;
+        Ok(Self {
+            store,
+            disk,
+            executor,
+            now: Duration::ZERO,
+        })
+    }
+
+    /// Advances time one second at a time, and lets the background work of each second finish
+    /// unless it is stuck on a full disk.
+    pub fn run_seconds(&mut self, second_count: u64) {
+        for _ in 0..second_count {
+            self.now += Duration::from_secs(1);
+            for _ in 0..32 {
+                self.store.run_maintenance(self.now).unwrap();
+                self.executor.wait_for_tasks();
+                self.store.poll_durable_position().unwrap();
+                if !self.store.has_background_work() {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub fn append_cells(
+        &mut self,
+        mailbox_index: u32,
+        cell_indexes: std::ops::Range<u32>,
+    ) -> Result<Applied, StoreError> {
+        let cells: Vec<_> = cell_indexes.map(create_cell).collect();
+        self.store.apply_update(Update::from_appends(
+            create_mailbox_id(mailbox_index),
+            &cells,
+        ))
+    }
+
+    pub fn remove_cells(
+        &mut self,
+        mailbox_index: u32,
+        cell_indexes: std::ops::Range<u32>,
+    ) -> Result<Applied, StoreError> {
+        let cell_ids: Vec<_> = cell_indexes.map(|index| create_cell(index).id).collect();
+        self.store.apply_update(Update::from_removals(
+            create_mailbox_id(mailbox_index),
+            &cell_ids,
+        ))
+    }
+
+    pub fn list_run_names(&self) -> Vec<String> {
+        self.disk
+            .read_files()
+            .into_keys()
+            .filter(|name| name.ends_with(".run"))
+            .collect()
+    }
+}
