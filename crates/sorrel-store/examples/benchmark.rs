@@ -1,0 +1,307 @@
+//! Measures one store under a replica's write load, then its restart, reads and settled size.
+//! Linux only: it reads `/proc/self`.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::Parser;
+use hdrhistogram::Histogram;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
+use sorrel_store::{
+    DigestKey, FjallStore, LogPosition, MailboxRange, StorageKey, Store, StoreConfig, StoreError,
+    StoreOptions, TieredStore, Update,
+};
+use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Cells are offered in one batch per tick, as a node receives them from its peers.
+const TICK: Duration = Duration::from_millis(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+const ACK_DELAY: Duration = Duration::from_millis(20);
+const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The store is created in a temporary directory below this one.
+    #[arg(long)]
+    parent_directory: PathBuf,
+    /// Cells offered per second, one per update, on an open-loop schedule.
+    #[arg(long, default_value_t = 100_000)]
+    rate: u64,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    #[arg(long, default_value_t = 16_000)]
+    mailbox_count: usize,
+    /// Share of the mailboxes whose cells are never acked.
+    #[arg(long, default_value_t = 30)]
+    dormant_percent: usize,
+    /// Evicts the store's files from the page cache every second, as if memory were scarce.
+    #[arg(long)]
+    evict_page_cache: bool,
+    /// Uses the fjall store.
+    #[arg(long)]
+    baseline: bool,
+}
+
+/// The load generator. Mailboxes below `dormant_count` are never acked.
+struct Load {
+    rng: SmallRng,
+    mailbox_ids: Vec<MailboxId>,
+    dormant_count: usize,
+    body: CellBody,
+    unconfirmed: VecDeque<(LogPosition, Duration)>,
+    unacked: VecDeque<(Duration, MailboxId, CellId)>,
+    appended_count: u64,
+    acked_count: u64,
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let directory = tempfile::tempdir_in(&arguments.parent_directory)?;
+    let config = StoreConfig {
+        layout: 64.try_into()?,
+        digest_key: DigestKey([1; 16]),
+    };
+    let open_store = || -> Result<Box<dyn Store>> {
+        let notifier = Arc::new(|| {});
+        Ok(match arguments.baseline {
+            true => Box::new(FjallStore::open(directory.path(), config, notifier)?),
+            false => Box::new(TieredStore::open(
+                directory.path(),
+                config,
+                StorageKey([2; 32]),
+                StoreOptions::default(),
+                notifier,
+            )?),
+        })
+    };
+    let mut store = open_store()?;
+    let cell_count = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| measure_writes(&mut *store, config, &arguments));
+        while arguments.evict_page_cache && !writer.is_finished() {
+            std::thread::sleep(Duration::from_secs(1));
+            evict_page_cache(directory.path());
+        }
+        writer.join().expect("the writer does not panic")
+    })?;
+    drop(store);
+
+    for kind in ["crash", "checkpoint"] {
+        evict_page_cache(directory.path());
+        let start = Instant::now();
+        let mut store = open_store()?;
+        println!("restart_after_{kind}_ms={}", start.elapsed().as_millis());
+        ensure!(
+            store.get_usage().cell_count == cell_count,
+            "the restart changed cell_count={cell_count}"
+        );
+        store.write_checkpoint()?;
+    }
+    let mut store = open_store()?;
+    let usage = store.get_usage();
+    println!(
+        "live_mib={} disk_per_live={:.2}",
+        (cell_count * CELL_BYTES as u64) >> 20,
+        usage.disk_bytes as f64 / (cell_count * CELL_BYTES as u64) as f64
+    );
+    evict_page_cache(directory.path());
+    measure_reads(&mut *store, "cold")?;
+    measure_reads(&mut *store, "warm")
+}
+
+/// Returns the number of cells that should be live.
+fn measure_writes(
+    store: &mut dyn Store,
+    config: StoreConfig,
+    arguments: &Arguments,
+) -> Result<u64> {
+    let mut load = Load::new(arguments)?;
+    let total_count = arguments.rate * arguments.seconds;
+    let mut latencies = Histogram::<u64>::new(3)?;
+    let (mut next_maintenance, mut rotation_count) = (Duration::ZERO, 0);
+    let (start, start_cpu) = (Instant::now(), get_cpu_time(ClockId::ProcessCPUTime));
+    let mut idle_cpu = Duration::ZERO;
+    while load.appended_count < total_count || !load.unconfirmed.is_empty() {
+        let now = start.elapsed();
+        match load.offer_updates(store, now, arguments.rate, total_count) {
+            Ok(()) | Err(StoreError::Busy) => {}
+            Err(error) => return Err(error.into()),
+        }
+        store.request_sync();
+        if now >= next_maintenance {
+            next_maintenance = now + MAINTENANCE_INTERVAL;
+            store.run_maintenance(now)?;
+            let shard_count = config.layout.get_shard_count() as u32;
+            while ROTATION_INTERVAL * (rotation_count + 1) / shard_count <= now {
+                store.rotate_tombstones(sorrel_store::ShardId(
+                    (rotation_count % shard_count) as u16,
+                ))?;
+                rotation_count += 1;
+            }
+        }
+        // A node's thread wakes for the network anyway, so the sleep is not the store's cost.
+        let sleep_start_cpu = get_cpu_time(ClockId::ThreadCPUTime);
+        std::thread::sleep((now + TICK).saturating_sub(start.elapsed()));
+        idle_cpu += get_cpu_time(ClockId::ThreadCPUTime) - sleep_start_cpu;
+        let (durable_position, now) = (store.poll_durable_position()?, start.elapsed());
+        while let Some((_, scheduled_time)) = load
+            .unconfirmed
+            .pop_front_if(|entry| entry.0 <= durable_position)
+        {
+            latencies.record(now.saturating_sub(scheduled_time).as_micros() as u64)?;
+        }
+    }
+    let to_per_cell = |cpu: Duration| (cpu - idle_cpu).as_secs_f64() * 1e6 / total_count as f64;
+    let to_milliseconds = |quantile| latencies.value_at_quantile(quantile) as f64 / 1e3;
+    println!(
+        "cells_per_s={:.0} cpu_us_per_cell={:.2} owner_cpu_us_per_cell={:.2} write_amplification={:.2} peak_rss_mib={}",
+        total_count as f64 / start.elapsed().as_secs_f64(),
+        to_per_cell(get_cpu_time(ClockId::ProcessCPUTime) - start_cpu),
+        to_per_cell(get_cpu_time(ClockId::ThreadCPUTime)),
+        read_process_field("io", "write_bytes:")? as f64 / (total_count * CELL_BYTES as u64) as f64,
+        read_process_field("status", "VmHWM:")? >> 10,
+    );
+    println!(
+        "confirm_ms p50={:.1} p99={:.1} p99.9={:.1} max={:.1}",
+        to_milliseconds(0.5),
+        to_milliseconds(0.99),
+        to_milliseconds(0.999),
+        to_milliseconds(1.0)
+    );
+    store.request_sync();
+    while store.poll_durable_position()? < store.get_applied_position() {
+        std::thread::sleep(TICK);
+    }
+    Ok(load.appended_count - load.acked_count)
+}
+
+impl Load {
+    fn new(arguments: &Arguments) -> Result<Self> {
+        let mut rng = SmallRng::seed_from_u64(1);
+        Ok(Self {
+            mailbox_ids: (0..arguments.mailbox_count)
+                .map(|_| MailboxId(rng.random()))
+                .collect(),
+            dormant_count: arguments.mailbox_count * arguments.dormant_percent / 100,
+            body: Bytes::from_iter((0..CELL_BYTES).map(|_| rng.random())).try_into()?,
+            rng,
+            unconfirmed: VecDeque::new(),
+            unacked: VecDeque::new(),
+            appended_count: 0,
+            acked_count: 0,
+        })
+    }
+
+    /// Applies the acks and appends that are due, at most ten ticks of them.
+    fn offer_updates(
+        &mut self,
+        store: &mut dyn Store,
+        now: Duration,
+        rate: u64,
+        total_count: u64,
+    ) -> Result<(), StoreError> {
+        while let Some(&(_, mailbox_id, cell_id)) =
+            self.unacked.front().filter(|entry| entry.0 <= now)
+        {
+            self.acked_count += store
+                .apply_update(Update::from_removals(mailbox_id, &[cell_id]))?
+                .removed_count;
+            self.unacked.pop_front();
+        }
+        let due_count = (now.as_secs_f64() * rate as f64) as u64;
+        let mut cells = [Cell {
+            id: CellId([0; 16]),
+            body: self.body.clone(),
+        }];
+        for index in self.appended_count
+            ..due_count
+                .min(total_count)
+                .min(self.appended_count + rate / 100 + 1)
+        {
+            // Squaring makes the traffic uneven, and the multiplier spreads the busy mailboxes.
+            let rank = (self.rng.random::<f64>().powi(2) * self.mailbox_ids.len() as f64) as usize;
+            let mailbox_index = rank * 1_000_003 % self.mailbox_ids.len();
+            let mailbox_id = self.mailbox_ids[mailbox_index];
+            cells[0].id = CellId(self.rng.random::<u128>().to_le_bytes());
+            let applied = store.apply_update(Update::from_appends(mailbox_id, &cells))?;
+            self.appended_count += 1;
+            self.unconfirmed.push_back((
+                applied.position,
+                Duration::from_nanos(index * 1_000_000_000 / rate),
+            ));
+            if mailbox_index >= self.dormant_count {
+                self.unacked
+                    .push_back((now + ACK_DELAY, mailbox_id, cells[0].id));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads 300 whole mailboxes in pages of 64 cells.
+fn measure_reads(store: &mut dyn Store, label: &str) -> Result<()> {
+    let mailboxes = store.list_mailboxes(MailboxRange::ALL, None, usize::MAX);
+    let mut latencies = Histogram::<u64>::new(3)?;
+    let (start, mut total_count) = (Instant::now(), 0);
+    for (mailbox_id, summary) in mailboxes.iter().step_by(mailboxes.len() / 300 + 1) {
+        let (mut after, mut read_count) = (None, 0);
+        while read_count < summary.cell_count {
+            let page_start = Instant::now();
+            let cell_ids = store.list_cell_ids(mailbox_id, after, 64)?;
+            after = Some(
+                *cell_ids
+                    .last()
+                    .context("a mailbox has fewer cells than its summary")?,
+            );
+            ensure!(
+                store.read_cells(mailbox_id, &cell_ids)?.cells.len() == cell_ids.len(),
+                "a listed cell is unreadable"
+            );
+            read_count += cell_ids.len() as u64;
+            latencies.record(page_start.elapsed().as_micros() as u64)?;
+        }
+        total_count += read_count;
+    }
+    println!(
+        "{label}_read us_per_cell={:.2} page_p50_us={} page_p99_us={}",
+        start.elapsed().as_secs_f64() * 1e6 / total_count as f64,
+        latencies.value_at_quantile(0.5),
+        latencies.value_at_quantile(0.99),
+    );
+    Ok(())
+}
+
+/// Ignores errors, because the store removes files concurrently.
+fn evict_page_cache(path: &Path) {
+    if let Ok(entries) = std::fs::read_dir(path) {
+        entries
+            .flatten()
+            .for_each(|entry| evict_page_cache(&entry.path()));
+    } else if let Ok(file) = std::fs::File::open(path) {
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+    }
+}
+
+fn get_cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock)
+        .try_into()
+        .expect("CPU time is not negative")
+}
+
+fn read_process_field(file_name: &str, field: &str) -> Result<u64> {
+    let text = std::fs::read_to_string(Path::new("/proc/self").join(file_name))?;
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+    Ok(value
+        .with_context(|| format!("field={field} is missing"))?
+        .parse()?)
+}
