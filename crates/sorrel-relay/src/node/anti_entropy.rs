@@ -77,7 +77,15 @@ impl AntiEntropy {
 
     /// Compares a heartbeat's summary, from a peer with the same map, with this node's.
     pub fn handle_summary(&mut self, context: &Context, peer_id: NodeId, summary: Summary) {
-        let is_equal = summary == summarize_shared_shards(context, peer_id);
+        let own_summary = summarize_shared_shards(context, peer_id);
+        let is_equal = summary == own_summary;
+        // A peer that returns with fewer cells pulls first, which usually leaves no difference.
+        let live_since = context.peers.get_live_since(peer_id);
+        if summary.cell_count < own_summary.cell_count
+            && live_since.is_none_or(|live_since| context.now < live_since + PULL_INTERVAL)
+        {
+            return;
+        }
         for shard in context.peers.list_shared_shards(peer_id) {
             let Some(peer) = self.find_peer(*shard, peer_id) else {
                 continue;

@@ -214,17 +214,27 @@ impl Pulls {
         let SyncQuery::Exchange { fetch, .. } = query else {
             return true;
         };
-        let (rate_limit, stop_level) = match outcome.purpose {
-            // The subscriber is about to ack these cells, and a full node must still serve reads.
+        let rate_limit = match outcome.purpose {
             Purpose::Subscription(..) => return true,
-            Purpose::Copy => (&mut self.copy_limit, SpaceLevel::AboveWatermark),
-            Purpose::AntiEntropy | Purpose::Join => (&mut self.repair_limit, SpaceLevel::Critical),
+            Purpose::Copy => &mut self.copy_limit,
+            Purpose::AntiEntropy | Purpose::Join => &mut self.repair_limit,
         };
-        if context.space.get_level() >= stop_level && !fetch.is_empty() {
+        if !fetch.is_empty() && !outcome.purpose.has_space(context) {
             fetch.clear();
             outcome.result = PullResult::OutOfSpace;
         }
         fetch.is_empty() || rate_limit.try_consume(fetch.len() as u64)
+    }
+}
+
+impl Purpose {
+    fn has_space(self, context: &Context) -> bool {
+        match self {
+            // The subscriber is about to ack these cells, and a full node must still serve reads.
+            Self::Subscription(..) => true,
+            Self::Copy => context.space.get_level() < SpaceLevel::AboveWatermark,
+            Self::AntiEntropy | Self::Join => context.space.get_level() < SpaceLevel::Critical,
+        }
     }
 }
 
@@ -272,9 +282,14 @@ impl Pull {
         context: &mut Context,
         subscriptions: &mut Subscriptions,
         mailbox_id: MailboxId,
-        cells: &[Cell],
+        mut cells: &[Cell],
         removed: &[CellId],
     ) -> Result<(), StoreError> {
+        // The responses of one window may have used up the space that existed when it was sent.
+        if !cells.is_empty() && !self.outcome.purpose.has_space(context) {
+            cells = &[];
+            self.outcome.result = PullResult::OutOfSpace;
+        }
         let update = Update {
             remove: removed,
             ..Update::from_appends(mailbox_id, cells)

@@ -11,7 +11,7 @@ use crate::node::context::Context;
 use crate::node::subscriptions::Subscriptions;
 
 /// A range with at most this many mailboxes or cells is listed instead of divided.
-const MAX_LEAF_COUNT: usize = 32;
+const MAX_LEAF_COUNT: usize = 8;
 
 /// The same when the requester lacks most of the range, so that dividing it would save nothing.
 const MAX_BULK_LEAF_COUNT: usize = 1024;

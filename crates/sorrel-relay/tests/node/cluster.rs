@@ -1,0 +1,431 @@
+//! Nodes on in-memory stores, joined by a network with a fixed delay of one step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sorrel_relay::map::{ClusterMap, MapChange};
+use sorrel_relay::message::{MailboxWrite, Operation, PeerMessage};
+use sorrel_relay::{
+    Action, ClusterConfig, GatewayEvent, GatewayId, GatewayRequest, Input, MemberConfig, Node,
+    NodeOptions, NodeStatus,
+};
+use sorrel_store::{DigestKey, MemoryStore, ShardId, Store, StoreConfig};
+use sorrel_wire::frame::{Failure, NodeId, Tag};
+use sorrel_wire::mailbox::{Ack, MAX_BATCH_CELLS, MAX_CREDIT_CELLS, WriteResponse};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, codec};
+
+pub const MAILBOX: MailboxId = MailboxId([0; 16]);
+pub const SHARD: ShardId = ShardId(0);
+pub const GATEWAY: GatewayId = GatewayId(0);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const RETENTION: Duration = Duration::from_secs(10);
+
+const STEP: Duration = Duration::from_millis(2);
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub type WriteResult = Result<WriteResponse, Failure>;
+
+pub struct Cluster {
+    pub now: Duration,
+    pub options: NodeOptions,
+    /// The control plane's map.
+    pub map: ClusterMap,
+    /// While false, proposals are dropped.
+    pub is_control_up: bool,
+    /// Messages from the first node to the second are dropped without notice.
+    pub blocked: BTreeSet<(u32, u32)>,
+    /// Drops the messages that match.
+    pub drop_filter: fn(&PeerMessage) -> bool,
+    pub sent_bytes: usize,
+    pub links: BTreeSet<(u32, u32)>,
+    /// Whether the gateway link reports its progress.
+    pub is_gateway_reading: bool,
+    initial_map: Arc<ClusterMap>,
+    nodes: BTreeMap<u32, Node<MemoryStore>>,
+    in_flight: Vec<(u32, Input)>,
+    events: BTreeMap<Tag, Vec<GatewayEvent>>,
+    next_number: u64,
+}
+
+pub fn build_member(index: u32, zone: &str) -> MemberConfig {
+    MemberConfig {
+        node_id: NodeId(index),
+        address: format!("node{index}:1"),
+        zone: zone.to_owned(),
+    }
+}
+
+pub fn build_config(node_count: u32, replication_factor: usize, shard_count: u32) -> ClusterConfig {
+    ClusterConfig {
+        replication_factor,
+        shard_count: shard_count.try_into().unwrap(),
+        nodes: (0..node_count)
+            .map(|index| build_member(index, ""))
+            .collect(),
+    }
+}
+
+/// Returns IDs that ascend with the index.
+pub fn build_ids(indexes: Range<u32>) -> Vec<CellId> {
+    let ids = indexes.map(|index| CellId(u128::from(index).to_be_bytes()));
+    ids.collect()
+}
+
+pub fn build_cells(indexes: Range<u32>) -> Vec<Cell> {
+    let body = Bytes::from_static(&[1; CELL_BYTES]);
+    let cells = build_ids(indexes).into_iter().map(|id| Cell {
+        id,
+        body: body.clone().try_into().unwrap(),
+    });
+    cells.collect()
+}
+
+/// Returns mailbox IDs that are spread over all shards.
+pub fn build_mailbox_id(index: u32) -> MailboxId {
+    MailboxId(sorrel_wire::keys::derive_bytes(
+        "test",
+        &[&index.to_le_bytes()],
+    ))
+}
+
+pub fn is_confirmed(result: &WriteResult) -> bool {
+    matches!(result, Ok(WriteResponse::Confirmed { .. }))
+}
+
+impl Cluster {
+    /// Starts nodes 0, 1 and 2 with one shard.
+    pub fn start_three() -> Self {
+        Self::start(&build_config(3, 3, 1), |_| {})
+    }
+
+    pub fn start(config: &ClusterConfig, configure: impl FnOnce(&mut NodeOptions)) -> Self {
+        let mut options = NodeOptions {
+            node_id: NodeId(0),
+            digest_key: DigestKey([3; 16]),
+            mailbox_quota_cells: 1 << 16,
+            capacity_cells: None,
+            repair_cells_per_s: 1 << 20,
+            scrub_cells_per_s: 640,
+            tombstone_retention: RETENTION,
+        };
+        configure(&mut options);
+        let map = ClusterMap::from_config(config).unwrap();
+        let mut cluster = Self {
+            now: Duration::ZERO,
+            options,
+            initial_map: Arc::new(map.clone()),
+            map,
+            is_control_up: true,
+            blocked: BTreeSet::new(),
+            drop_filter: |_| false,
+            sent_bytes: 0,
+            links: BTreeSet::new(),
+            is_gateway_reading: true,
+            nodes: BTreeMap::new(),
+            in_flight: Vec::new(),
+            events: BTreeMap::new(),
+            next_number: 0,
+        };
+        for member in &config.nodes {
+            cluster.start_empty_node(member.node_id.0);
+        }
+        cluster.wait_until_healthy();
+        cluster
+    }
+
+    pub fn start_empty_node(&mut self, index: u32) {
+        let store = MemoryStore::new(StoreConfig {
+            layout: self.map.get_layout(),
+            digest_key: self.options.digest_key,
+        });
+        self.start_node(index, store);
+    }
+
+    pub fn start_node(&mut self, index: u32, store: MemoryStore) {
+        let options = NodeOptions {
+            node_id: NodeId(index),
+            ..self.options
+        };
+        self.next_number += 1;
+        let map = Arc::clone(&self.initial_map);
+        let node = Node::new(options, map, store, self.next_number, self.now).unwrap();
+        self.nodes.insert(index, node);
+    }
+
+    pub fn add_node(&mut self, index: u32) {
+        self.commit_change(&MapChange::AddNode(build_member(index, "")));
+        self.start_empty_node(index);
+    }
+
+    /// Cuts the node's power and returns its disk.
+    pub fn kill_node(&mut self, index: u32) -> MemoryStore {
+        self.in_flight.retain(|(target, _)| *target != index);
+        for peer in self.nodes.keys().copied().collect::<Vec<_>>() {
+            if self.links.remove(&get_link(index, peer)) {
+                self.in_flight
+                    .push((peer, Input::PeerDisconnected(NodeId(index))));
+            }
+        }
+        let mut store = self.nodes.remove(&index).unwrap().into_store();
+        store.crash(0);
+        store
+    }
+
+    pub fn block_link(&mut self, left: u32, right: u32) {
+        self.blocked.extend([(left, right), (right, left)]);
+    }
+
+    pub fn isolate_node(&mut self, index: u32) {
+        for peer in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.block_link(index, peer);
+        }
+    }
+
+    /// Commits `change` and tells one running node. Gossip must do the rest.
+    pub fn commit_change(&mut self, change: &MapChange) {
+        self.map.apply_change(change).unwrap();
+        self.publish_map(*self.nodes.keys().next().unwrap());
+    }
+
+    pub fn get_node(&mut self, index: u32) -> &mut Node<MemoryStore> {
+        self.nodes.get_mut(&index).unwrap()
+    }
+
+    pub fn get_status(&self, index: u32) -> NodeStatus {
+        self.nodes[&index].get_status()
+    }
+
+    pub fn count_cells(&self, index: u32) -> u64 {
+        self.nodes[&index].get_store().get_usage().cell_count
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + TIMEOUT;
+        while !is_done(self) {
+            assert!(self.now < deadline, "condition not met within {TIMEOUT:?}");
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_until_healthy(&mut self) {
+        self.run_for(5 * STEP);
+        self.wait_until(|cluster| {
+            let mut statuses = cluster.nodes.values().map(Node::get_status);
+            cluster
+                .map
+                .list_shards()
+                .all(|(_, entry)| entry.is_stable())
+                && statuses.all(|status| {
+                    status.map_version == cluster.map.get_version()
+                        && status.synced_shard_count == status.shard_count
+                })
+        });
+    }
+
+    pub fn send_request(&mut self, index: u32, request: GatewayRequest) {
+        self.in_flight
+            .push((index, Input::Gateway(GATEWAY, request)));
+    }
+
+    pub fn start_write(&mut self, index: u32, mailbox_id: MailboxId, operation: Operation) -> Tag {
+        self.next_number += 1;
+        let tag = Tag(self.next_number);
+        let write = MailboxWrite {
+            mailbox_id,
+            operation,
+        };
+        self.send_request(index, GatewayRequest::Write(tag, write));
+        tag
+    }
+
+    pub fn start_append(&mut self, index: u32, mailbox_id: MailboxId, cells: Range<u32>) -> Tag {
+        let (append, remove) = (build_cells(cells), Vec::new());
+        self.start_write(index, mailbox_id, Operation::Update { append, remove })
+    }
+
+    pub fn finish_write(&mut self, tag: Tag) -> WriteResult {
+        self.wait_until(|cluster| !cluster.list_events(tag).is_empty());
+        match self.list_events(tag) {
+            [GatewayEvent::Response(_, response)] => Ok(response.clone()),
+            [GatewayEvent::Failure(_, failure)] => Err(*failure),
+            events => panic!("unexpected events {events:?}"),
+        }
+    }
+
+    /// Updates [`MAILBOX`] through node `index`.
+    pub fn update(&mut self, index: u32, append: Range<u32>, remove: Range<u32>) -> WriteResult {
+        let (append, remove) = (build_cells(append), build_ids(remove));
+        let tag = self.start_write(index, MAILBOX, Operation::Update { append, remove });
+        self.finish_write(tag)
+    }
+
+    pub fn append(&mut self, index: u32, mailbox_id: MailboxId, cells: Range<u32>) -> WriteResult {
+        let tag = self.start_append(index, mailbox_id, cells);
+        self.finish_write(tag)
+    }
+
+    /// Appends any number of cells, and asserts that they are confirmed.
+    #[track_caller]
+    pub fn store_cells(&mut self, index: u32, mailbox_id: MailboxId, cells: Range<u32>) {
+        for start in cells.clone().step_by(MAX_BATCH_CELLS) {
+            let end = cells.end.min(start + MAX_BATCH_CELLS as u32);
+            let result = self.append(index, mailbox_id, start..end);
+            assert!(is_confirmed(&result), "{result:?}");
+        }
+    }
+
+    /// Stores one cell in each of `mailboxes`, concurrently.
+    #[track_caller]
+    pub fn store_in_mailboxes(&mut self, index: u32, mailboxes: Range<u32>) {
+        let tags = mailboxes.map(|number| self.start_append(index, build_mailbox_id(number), 0..1));
+        for tag in tags.collect::<Vec<_>>() {
+            assert!(is_confirmed(&self.finish_write(tag)));
+        }
+    }
+
+    pub fn subscribe(&mut self, index: u32, mailbox_id: MailboxId, credit_cells: u32) -> Tag {
+        self.next_number += 1;
+        let tag = Tag(self.next_number);
+        let request = GatewayRequest::Subscribe {
+            tag,
+            mailbox_id,
+            credit_cells,
+        };
+        self.send_request(index, request);
+        tag
+    }
+
+    pub fn send_ack(&mut self, index: u32, tag: Tag, cell_ids: Vec<CellId>, credit_cells: u32) {
+        let ack = Ack {
+            cell_ids,
+            credit_cells,
+        };
+        self.send_request(index, GatewayRequest::Ack(tag, ack));
+    }
+
+    /// Returns the cells of [`MAILBOX`] that node `index` pushes before `caught_up`.
+    #[track_caller]
+    pub fn read_mailbox(&mut self, index: u32) -> Vec<CellId> {
+        let tag = self.subscribe(index, MAILBOX, MAX_CREDIT_CELLS);
+        self.wait_until(|cluster| cluster.is_caught_up(tag));
+        self.list_pushed_ids(tag)
+    }
+
+    pub fn list_events(&self, tag: Tag) -> &[GatewayEvent] {
+        self.events.get(&tag).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_caught_up(&self, tag: Tag) -> bool {
+        let mut events = self.list_events(tag).iter();
+        events.any(|event| matches!(event, GatewayEvent::Push(_, push) if push.is_caught_up))
+    }
+
+    /// Returns the pushed IDs in ascending order, with duplicates.
+    pub fn list_pushed_ids(&self, tag: Tag) -> Vec<CellId> {
+        let mut cell_ids = Vec::new();
+        for event in self.list_events(tag) {
+            if let GatewayEvent::Push(_, push) = event {
+                cell_ids.extend(push.cells.iter().map(|cell| cell.id));
+            }
+        }
+        cell_ids.sort();
+        cell_ids
+    }
+
+    fn publish_map(&mut self, index: u32) {
+        self.in_flight
+            .push((index, Input::Map(Arc::new(self.map.clone()))));
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        let mut busy = BTreeSet::new();
+        for (index, input) in std::mem::take(&mut self.in_flight) {
+            if let Some(node) = self.nodes.get_mut(&index) {
+                node.handle_input(self.now, input).unwrap();
+                busy.insert(index);
+            }
+        }
+        let mut actions = Vec::new();
+        for (index, node) in &mut self.nodes {
+            if busy.contains(index) || node.poll_timeout() <= self.now {
+                node.flush(self.now).unwrap();
+                actions.extend(std::iter::from_fn(|| Some((*index, node.poll_action()?))));
+            }
+        }
+        for (index, action) in actions {
+            self.perform_action(index, action);
+        }
+    }
+
+    fn perform_action(&mut self, index: u32, action: Action) {
+        let source_id = NodeId(index);
+        match action {
+            Action::Gateway(_, event) => self.record_event(index, event),
+            Action::Send(NodeId(peer), message) => {
+                self.sent_bytes += codec::get_encoded_size(&message);
+                if self.links.contains(&get_link(index, peer))
+                    && !self.blocked.contains(&(index, peer))
+                    && !(self.drop_filter)(&message)
+                {
+                    self.in_flight.push((peer, Input::Peer(source_id, message)));
+                }
+            }
+            Action::Connect(peer_id @ NodeId(peer), _) => {
+                if self.blocked.contains(&(index, peer))
+                    || self.blocked.contains(&(peer, index))
+                    || !self.nodes.contains_key(&peer)
+                {
+                    self.in_flight
+                        .push((index, Input::PeerDisconnected(peer_id)));
+                } else if self.links.insert(get_link(index, peer)) {
+                    self.in_flight.push((index, Input::PeerConnected(peer_id)));
+                    self.in_flight.push((peer, Input::PeerConnected(source_id)));
+                }
+            }
+            Action::Disconnect(NodeId(peer)) => {
+                if self.links.remove(&get_link(index, peer)) {
+                    self.in_flight
+                        .push((peer, Input::PeerDisconnected(source_id)));
+                }
+            }
+            Action::Propose(change) => {
+                if self.is_control_up && self.map.apply_change(&change).is_ok() {
+                    self.publish_map(index);
+                }
+            }
+        }
+    }
+
+    fn record_event(&mut self, index: u32, event: GatewayEvent) {
+        let tag = match &event {
+            GatewayEvent::Push(tag, push) => {
+                if self.is_gateway_reading {
+                    self.send_request(index, GatewayRequest::PushesSent(push.cells.len()));
+                }
+                tag
+            }
+            GatewayEvent::Response(tag, _)
+            | GatewayEvent::Failure(tag, _)
+            | GatewayEvent::Redirect(tag, _) => tag,
+            GatewayEvent::Pong => return,
+        };
+        self.events.entry(*tag).or_default().push(event);
+    }
+}
+
+fn get_link(left: u32, right: u32) -> (u32, u32) {
+    (left.min(right), left.max(right))
+}

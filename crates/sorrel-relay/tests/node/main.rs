@@ -1,0 +1,9 @@
+//! Directed tests of the node's state machine, in virtual time.
+
+mod cluster;
+mod map;
+mod membership;
+mod quota;
+mod repair;
+mod subscriptions;
+mod writes;

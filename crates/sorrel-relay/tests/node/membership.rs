@@ -1,0 +1,257 @@
+//! Shard moves, and disks that lose data.
+
+use sorrel_relay::GatewayEvent;
+use sorrel_relay::map::{Incarnation, MapChange, MovePhase, NodeState};
+use sorrel_relay::message::PeerMessage;
+use sorrel_store::MemoryStore;
+use sorrel_wire::frame::{Failure, NodeId};
+
+use crate::cluster::*;
+
+fn start_move(cluster: &mut Cluster, from: u32, to: u32) {
+    cluster.commit_change(&MapChange::StartMove {
+        shard: SHARD,
+        from: NodeId(from),
+        to: NodeId(to),
+    });
+}
+
+/// Confirms cells 0 to 9 on nodes 0 and 1 only, and returns the disk of node 2.
+fn store_without_node_2(cluster: &mut Cluster) -> MemoryStore {
+    let store = cluster.kill_node(2);
+    cluster.store_cells(0, MAILBOX, 0..10);
+    cluster.run_for(2 * SECOND);
+    store
+}
+
+#[track_caller]
+fn assert_no_service(cluster: &mut Cluster, index: u32) {
+    assert_eq!(
+        cluster.append(index, build_mailbox_id(9), 0..0),
+        Err(Failure::Unavailable)
+    );
+    let tag = cluster.subscribe(index, MAILBOX, 100);
+    cluster.run_for(5 * SECOND);
+    assert!(!cluster.is_caught_up(tag));
+}
+
+#[test]
+fn move_under_load_fails_no_write_and_empties_the_old_replica() {
+    let config = build_config(3, 3, 1);
+    let mut cluster = Cluster::start(&config, |options| options.repair_cells_per_s = 2000);
+    cluster.store_cells(0, MAILBOX, 0..1500);
+    cluster.add_node(3);
+    let tag = cluster.subscribe(2, MAILBOX, 0);
+    start_move(&mut cluster, 2, 3);
+    for index in 1500..2000 {
+        cluster.store_cells(index % 3, MAILBOX, index..index + 1);
+    }
+    assert!(cluster.map.get_shard(SHARD).is_stable());
+    cluster.wait_until_healthy();
+    assert_eq!(
+        [0, 1, 2, 3].map(|index| cluster.count_cells(index)),
+        [2000, 2000, 0, 2000]
+    );
+    assert_eq!(
+        cluster.list_events(tag),
+        [GatewayEvent::Failure(tag, Failure::Unavailable)]
+    );
+    assert!(cluster.get_status(3).counters.transferred_cells <= 2000);
+}
+
+#[test]
+fn coordinator_with_an_old_map_cannot_confirm_after_a_move() {
+    let mut cluster = Cluster::start_three();
+    cluster.add_node(3);
+    cluster.wait_until_healthy();
+    // Node 2 never learns of the move, so it coordinates and votes in the old epoch.
+    cluster.isolate_node(2);
+    start_move(&mut cluster, 2, 3);
+    cluster.wait_until(|cluster| cluster.map.get_shard(SHARD).is_stable());
+    cluster.run_for(SECOND / 10);
+    cluster.drop_filter = |message| matches!(message, PeerMessage::Map(_));
+    cluster.blocked.clear();
+    assert_eq!(cluster.append(2, MAILBOX, 0..1), Err(Failure::Unavailable));
+    assert_eq!(cluster.count_cells(1), 0);
+
+    // With gossip, the same request restarts in the new epoch.
+    let tag = cluster.start_append(2, MAILBOX, 0..1);
+    cluster.run_for(SECOND / 10);
+    cluster.drop_filter = |_| false;
+    assert!(is_confirmed(&cluster.finish_write(tag)));
+    cluster.kill_node(1);
+    assert_eq!(cluster.read_mailbox(3), build_ids(0..1));
+}
+
+#[test]
+fn join_copies_what_was_confirmed_after_the_bulk_copy() {
+    let mut cluster = Cluster::start_three();
+    cluster.add_node(3);
+    cluster.is_control_up = false;
+    start_move(&mut cluster, 2, 3);
+    cluster.run_for(5 * SECOND);
+    cluster.block_link(0, 1);
+    cluster.block_link(0, 2);
+    cluster.store_cells(1, MAILBOX, 0..1);
+    cluster.kill_node(1);
+
+    cluster.is_control_up = true;
+    cluster.wait_until(|cluster| cluster.map.get_shard(SHARD).is_stable());
+    cluster.kill_node(2);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.read_mailbox(0), build_ids(0..1));
+}
+
+#[test]
+fn wiped_node_votes_only_after_copying_from_both_other_replicas() {
+    let mut cluster = Cluster::start_three();
+    let store_2 = store_without_node_2(&mut cluster);
+    let store_0 = cluster.kill_node(0);
+    cluster.kill_node(1);
+    cluster.start_empty_node(1);
+    cluster.start_node(2, store_2);
+    cluster.run_for(20 * SECOND);
+    assert_no_service(&mut cluster, 1);
+    assert_no_service(&mut cluster, 2);
+
+    cluster.start_node(0, store_0);
+    cluster.wait_until(|cluster| cluster.get_status(1).voting_shard_count == 1);
+    cluster.kill_node(0);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.read_mailbox(2), build_ids(0..10));
+}
+
+#[test]
+fn rolled_back_node_rejoins_and_intact_node_counts_at_once() {
+    let mut cluster = Cluster::start_three();
+    let snapshot = cluster.kill_node(1);
+    cluster.start_node(1, snapshot.clone());
+    cluster.run_for(SECOND / 50);
+    assert_eq!(cluster.get_status(1).voting_shard_count, 1);
+    store_without_node_2(&mut cluster);
+    assert_eq!(cluster.get_status(1).incarnation, Incarnation::INITIAL);
+
+    // The evidence must survive a restart of the witness.
+    let store_0 = cluster.kill_node(0);
+    cluster.kill_node(1);
+    cluster.start_node(0, store_0);
+    cluster.start_node(1, snapshot);
+    cluster.run_for(5 * SECOND);
+    assert_ne!(cluster.get_status(1).incarnation, Incarnation::INITIAL);
+    assert_no_service(&mut cluster, 0);
+}
+
+#[test]
+fn disk_of_an_earlier_incarnation_rejoins() {
+    let mut cluster = Cluster::start_three();
+    cluster.kill_node(1);
+    cluster.start_empty_node(1);
+    cluster.wait_until_healthy();
+    let old_store = cluster.kill_node(1);
+    cluster.start_empty_node(1);
+    cluster.wait_until_healthy();
+    cluster.store_cells(0, MAILBOX, 0..10);
+
+    cluster.kill_node(1);
+    cluster.is_control_up = false;
+    cluster.start_node(1, old_store);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_status(1).voting_shard_count, 0);
+    cluster.is_control_up = true;
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.count_cells(1), 10);
+}
+
+#[test]
+fn shard_recovers_the_survivors_after_losing_most_or_all_disks() {
+    for (replica_count, wiped_count) in [(3, 2), (3, 3), (5, 2), (5, 4)] {
+        let mut cluster =
+            Cluster::start(&build_config(replica_count, replica_count as _, 1), |_| {});
+        cluster.store_cells(0, MAILBOX, 0..10);
+        cluster.run_for(SECOND);
+        (0..wiped_count).for_each(|index| drop(cluster.kill_node(index)));
+        (0..wiped_count).for_each(|index| cluster.start_empty_node(index));
+        cluster.wait_until_healthy();
+        cluster.store_cells(0, MAILBOX, 10..11);
+        let first_index = if wiped_count < replica_count { 0 } else { 10 };
+        assert_eq!(cluster.read_mailbox(0), build_ids(first_index..11));
+    }
+}
+
+#[test]
+fn dead_node_is_replaced_and_deletes_its_copy_when_it_returns() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..100);
+    let store = cluster.kill_node(2);
+    cluster.add_node(3);
+    start_move(&mut cluster, 2, 3);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.count_cells(3), 100);
+
+    cluster.commit_change(&MapChange::SetNodeState {
+        node_id: NodeId(2),
+        state: NodeState::Removed,
+    });
+    cluster.start_node(2, store);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.count_cells(2), 0);
+}
+
+#[test]
+fn shard_whose_majority_is_gone_for_good_recovers_once_declared_lost() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..10);
+    for (lost, replacement) in [(1, 3), (2, 4)] {
+        cluster.kill_node(lost);
+        cluster.add_node(replacement);
+        cluster.commit_change(&MapChange::SetIncarnation {
+            node_id: NodeId(lost),
+            incarnation: Incarnation::LOST,
+        });
+        start_move(&mut cluster, lost, replacement);
+    }
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.read_mailbox(4), build_ids(0..10));
+}
+
+#[test]
+fn move_to_a_node_without_room_is_cancelled() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..3000);
+    cluster.options.capacity_cells = Some(1000);
+    cluster.add_node(3);
+    start_move(&mut cluster, 2, 3);
+    cluster.wait_until_healthy();
+    assert_eq!([2, 3].map(|index| cluster.count_cells(index)), [3000, 0]);
+    assert!(cluster.get_status(3).counters.transferred_cells < 1000);
+}
+
+#[test]
+fn data_path_works_while_a_move_waits_for_the_control_plane() {
+    let mut cluster = Cluster::start_three();
+    cluster.add_node(3);
+    start_move(&mut cluster, 2, 3);
+    cluster.wait_until(|cluster| {
+        cluster
+            .map
+            .get_shard(SHARD)
+            .find_move(MovePhase::Joining)
+            .is_some()
+    });
+    cluster.is_control_up = false;
+    cluster.run_for(5 * SECOND);
+    cluster.store_cells(3, MAILBOX, 0..10);
+    assert_eq!(cluster.read_mailbox(0), build_ids(0..10));
+    assert_eq!(cluster.get_status(3).voting_shard_count, 0);
+}
+
+#[test]
+fn map_change_reaches_every_node_by_gossip() {
+    let mut cluster = Cluster::start(&build_config(200, 3, 16), |_| {});
+    cluster.run_for(SECOND);
+    cluster.add_node(200);
+    cluster.run_for(SECOND);
+    assert!(
+        (0..=200).all(|index| cluster.get_status(index).map_version == cluster.map.get_version())
+    );
+}

@@ -1,0 +1,98 @@
+//! The mailbox quota and the node watermark.
+
+use sorrel_relay::message::SpaceLevel;
+use sorrel_wire::mailbox::{RefusalReason, WriteResponse};
+
+use crate::cluster::*;
+
+const RELAY_FULL: WriteResult = Ok(WriteResponse::Refused(RefusalReason::RelayFull));
+const MAILBOX_FULL: WriteResult = Ok(WriteResponse::Refused(RefusalReason::MailboxQuota));
+
+fn build_confirmation(is_under_pressure: bool) -> WriteResult {
+    Ok(WriteResponse::Confirmed { is_under_pressure })
+}
+
+fn start_with_capacity(capacity_cells: u64) -> Cluster {
+    Cluster::start(&build_config(3, 3, 1), |options| {
+        options.capacity_cells = Some(capacity_cells);
+    })
+}
+
+#[test]
+fn mailbox_quota_refuses_only_net_growth() {
+    let config = build_config(3, 3, 1);
+    let mut cluster = Cluster::start(&config, |options| options.mailbox_quota_cells = 40);
+    assert_eq!(cluster.update(0, 0..30, 0..0), build_confirmation(false));
+    assert_eq!(cluster.update(0, 30..40, 0..0), build_confirmation(true));
+    assert_eq!(cluster.update(0, 40..41, 0..0), MAILBOX_FULL);
+    assert_eq!(cluster.update(0, 40..42, 0..1), MAILBOX_FULL);
+    // A release that matches no cell frees nothing.
+    assert_eq!(cluster.update(0, 40..41, 99..100), MAILBOX_FULL);
+    assert_eq!(cluster.update(0, 30..40, 0..0), build_confirmation(true));
+    assert_eq!(cluster.update(0, 40..42, 0..2), build_confirmation(true));
+    assert_eq!(cluster.read_mailbox(1), build_ids(2..42));
+}
+
+#[test]
+fn cluster_above_its_watermark_serves_reads_and_frees_itself() {
+    let mut cluster = start_with_capacity(1000);
+    cluster.store_cells(0, MAILBOX, 0..800);
+    assert_eq!(cluster.update(0, 800..801, 0..0), RELAY_FULL);
+    assert_eq!(cluster.read_mailbox(1), build_ids(0..800));
+
+    // The cells that carry custody shares go to nearly empty mailboxes.
+    assert_eq!(
+        cluster.append(0, build_mailbox_id(1), 0..64),
+        build_confirmation(true)
+    );
+    assert_eq!(cluster.append(0, build_mailbox_id(1), 64..65), RELAY_FULL);
+    cluster.store_cells(0, build_mailbox_id(2), 0..64);
+    assert_eq!(cluster.get_status(0).space_level, SpaceLevel::Critical);
+    assert_eq!(cluster.append(0, build_mailbox_id(3), 0..9), RELAY_FULL);
+    assert_eq!(
+        cluster.append(0, build_mailbox_id(3), 0..8),
+        build_confirmation(true)
+    );
+
+    assert!(is_confirmed(&cluster.update(0, 800..801, 0..700)));
+    cluster.run_for(SECOND / 100);
+    assert_eq!(cluster.update(0, 801..860, 0..0), build_confirmation(false));
+}
+
+#[test]
+fn one_full_replica_refuses_for_its_shard_only_while_it_is_live() {
+    let mut cluster = Cluster::start_three();
+    let store = cluster.kill_node(2);
+    cluster.options.capacity_cells = Some(1000);
+    cluster.start_node(2, store);
+    cluster.wait_until_healthy();
+    cluster.store_cells(0, MAILBOX, 0..800);
+    assert_eq!(cluster.update(0, 800..801, 0..0), RELAY_FULL);
+    assert!((0..3).all(|index| cluster.count_cells(index) == 800));
+
+    let store = cluster.kill_node(2);
+    cluster.run_for(SECOND / 100);
+    cluster.store_cells(0, MAILBOX, 800..3000);
+
+    // Repair must stop short of the capacity, and resume once there is space.
+    cluster.start_node(2, store);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.count_cells(2) < 1000, "{}", cluster.count_cells(2));
+    assert_eq!(cluster.get_status(2).synced_shard_count, 0);
+    assert!(is_confirmed(&cluster.update(0, 0..0, 0..2000)));
+    assert!(is_confirmed(&cluster.update(0, 0..0, 2000..2500)));
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.count_cells(2), 500);
+}
+
+#[test]
+fn free_disk_space_sets_the_watermark_too() {
+    let mut cluster = Cluster::start_three();
+    cluster
+        .get_node(1)
+        .get_store_mut()
+        .set_capacity(1000 * 1024);
+    cluster.store_cells(0, MAILBOX, 0..800);
+    cluster.run_for(SECOND / 5);
+    assert_eq!(cluster.update(0, 800..801, 0..0), RELAY_FULL);
+}

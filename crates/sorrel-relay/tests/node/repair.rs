@@ -1,0 +1,109 @@
+//! Anti-entropy, tombstone expiry and the scrub.
+
+use sorrel_store::CellKey;
+
+use crate::cluster::*;
+
+/// Returns the bytes on all links while node 2 catches up on the writes of `miss_writes`.
+fn measure_catch_up(cluster: &mut Cluster, miss_writes: impl FnOnce(&mut Cluster)) -> usize {
+    cluster.run_for(SECOND);
+    let store = cluster.kill_node(2);
+    cluster.run_for(SECOND);
+    miss_writes(cluster);
+    cluster.run_for(SECOND);
+    cluster.sent_bytes = 0;
+    cluster.start_node(2, store);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.count_cells(2), cluster.count_cells(0));
+    println!(
+        "cell_count={} sent_bytes={}",
+        cluster.count_cells(0),
+        cluster.sent_bytes
+    );
+    cluster.sent_bytes
+}
+
+#[test]
+fn catch_up_bytes_follow_the_difference_not_the_mailbox_count() {
+    for mailbox_count in [3000, 30_000] {
+        let mut cluster = Cluster::start(&build_config(3, 3, 4), |_| {});
+        cluster.store_in_mailboxes(0, 0..mailbox_count);
+        let sent_bytes = measure_catch_up(&mut cluster, |cluster| {
+            cluster.store_in_mailboxes(0, 100_000..100_050);
+        });
+        assert!(sent_bytes < 50 * 1024 * 5 / 2, "sent_bytes={sent_bytes}");
+    }
+}
+
+#[test]
+fn catch_up_bytes_follow_the_difference_not_the_mailbox_size() {
+    for cell_count in [5000, 50_000] {
+        let mut cluster = Cluster::start_three();
+        cluster.store_cells(0, MAILBOX, 0..cell_count);
+        let sent_bytes = measure_catch_up(&mut cluster, |cluster| {
+            assert!(is_confirmed(&cluster.update(0, 60_000..60_050, 777..778)));
+        });
+        assert!(sent_bytes < 50 * 1024 * 3 / 2, "sent_bytes={sent_bytes}");
+    }
+}
+
+#[test]
+fn repair_keeps_to_its_rate() {
+    let config = build_config(3, 3, 1);
+    let mut cluster = Cluster::start(&config, |options| options.repair_cells_per_s = 500);
+    let store = cluster.kill_node(2);
+    cluster.store_cells(0, MAILBOX, 0..5000);
+    cluster.run_for(SECOND);
+    cluster.start_node(2, store);
+    let start = cluster.now;
+    cluster.wait_until_healthy();
+    assert!((9 * SECOND..12 * SECOND).contains(&(cluster.now - start)));
+    assert_eq!(cluster.get_status(2).counters.repaired_cells, 5000);
+}
+
+#[test]
+fn tombstones_outlast_an_absent_replica_and_then_expire_everywhere() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..10);
+    let store = cluster.kill_node(2);
+    assert!(is_confirmed(&cluster.update(0, 0..0, 0..9)));
+    cluster.run_for(10 * RETENTION);
+    assert_eq!(cluster.get_status(0).tombstone_count, 9);
+
+    cluster.start_node(2, store);
+    cluster.run_for(5 * RETENTION);
+    for status in [0, 1, 2].map(|index| cluster.get_status(index)) {
+        assert_eq!((status.cell_count, status.tombstone_count), (1, 0));
+    }
+}
+
+#[test]
+fn tombstone_count_levels_off_under_steady_load() {
+    let mut cluster = Cluster::start_three();
+    for second in 0..200 {
+        assert!(is_confirmed(&cluster.update(
+            0,
+            second + 1..second + 2,
+            second..second + 1
+        )));
+        cluster.run_for(SECOND);
+        let tombstone_count = cluster.get_status(1).tombstone_count;
+        let retention_s = RETENTION.as_secs();
+        assert!(tombstone_count >= retention_s.min(second.into()).saturating_sub(1));
+        assert!(tombstone_count <= 4 * retention_s + 2);
+    }
+}
+
+#[test]
+fn scrub_finds_and_refetches_a_corrupt_cell() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..500);
+    let key = CellKey {
+        mailbox_id: MAILBOX,
+        cell_id: build_ids(400..401)[0],
+    };
+    assert!(cluster.get_node(1).get_store_mut().corrupt_cell(&key));
+    cluster.wait_until(|cluster| cluster.get_status(1).counters.repaired_cells == 1);
+    assert_eq!(cluster.get_status(1).counters.corrupt_cells, 1);
+    assert_eq!(cluster.count_cells(1), 500);
+}
