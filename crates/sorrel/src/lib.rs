@@ -1,3 +1,5 @@
 //! The `sorrel` command line, as a library so that other executables can embed its commands.
 
 pub mod cli;
+pub mod cluster;
+mod server;

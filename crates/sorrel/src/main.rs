@@ -8,9 +8,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    match sorrel::cli::Arguments::try_parse()
-        .map_or_else(|error| error.exit(), |arguments| arguments.command.run())
-    {
+    match sorrel::cli::Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

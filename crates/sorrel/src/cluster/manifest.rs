@@ -1,0 +1,58 @@
+//! `cluster.json`: what other programs need to use a local cluster and to restart its processes.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use sorrel_net::RelayUrl;
+use sorrel_net::config::write_file_atomically;
+
+const FILE_NAME: &str = "cluster.json";
+
+/// The contents of `cluster.json`. Paths are absolute.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The value for `--relay`.
+    pub url: RelayUrl,
+    /// The relay nodes, by node ID.
+    pub nodes: Vec<ProcessEntry>,
+    /// The gateways.
+    pub gateways: Vec<ProcessEntry>,
+}
+
+/// One node or gateway.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ProcessEntry {
+    /// Of the last start.
+    pub pid: u32,
+    /// A node's store. It holds no configuration or credentials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
+    /// The process appends to it.
+    pub log_file: PathBuf,
+    /// Prometheus metrics.
+    pub metrics_url: String,
+    /// Starts the process again.
+    pub command: Vec<String>,
+}
+
+impl Manifest {
+    /// Reads the manifest of the cluster in `directory`.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let text =
+            std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+        serde_json::from_str(&text).with_context(|| format!("cannot parse {path:?}"))
+    }
+
+    pub(super) fn save(&self, directory: &Path) -> Result<()> {
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        Ok(write_file_atomically(&directory.join(FILE_NAME), text)?)
+    }
+
+    pub(super) fn remove(directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        super::ignore_not_found(std::fs::remove_file(&path))
+            .with_context(|| format!("cannot delete {path:?}"))
+    }
+}

@@ -1,0 +1,110 @@
+//! `sorrel node` and `sorrel gateway`.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use sorrel_net::process::listen_for_shutdown;
+
+/// The commands that run a server process.
+#[derive(Debug, Subcommand)]
+pub enum ServerCommand {
+    /// Run a relay node until SIGINT or SIGTERM
+    Node(ServerArguments),
+
+    /// Run a gateway until SIGINT or SIGTERM; SIGHUP reloads its tokens, relay key and nodes
+    Gateway(ServerArguments),
+}
+
+/// The arguments of a [`ServerCommand`].
+#[derive(Debug, Args)]
+pub struct ServerArguments {
+    /// The TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+
+    /// Append the log to this file instead of standard error
+    #[arg(long, value_name = "FILE")]
+    log_file: Option<PathBuf>,
+
+    /// Run only on these CPUs, separated by commas (Linux)
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    cpus: Vec<usize>,
+
+    /// Exit when standard input closes, so that the process never outlives its parent
+    #[arg(long)]
+    exit_on_stdin_close: bool,
+}
+
+impl ServerCommand {
+    /// Runs the server to completion. Call it before the process starts any thread.
+    pub fn run(self) -> Result<()> {
+        let (Self::Node(arguments) | Self::Gateway(arguments)) = &self;
+        if !arguments.cpus.is_empty() {
+            set_affinity(&arguments.cpus)
+                .with_context(|| format!("cannot run on cpus={:?}", arguments.cpus))?;
+        }
+        install_logger(arguments.log_file.as_deref())?;
+        if arguments.exit_on_stdin_close {
+            std::thread::spawn(|| {
+                // An error means the same as the end of the input. Servers tolerate a sudden exit.
+                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                std::process::exit(1);
+            });
+        }
+        match &self {
+            Self::Node(_) => run_node(&arguments.config),
+            Self::Gateway(_) => run_gateway(&arguments.config),
+        }
+    }
+}
+
+fn run_node(config_file: &Path) -> Result<()> {
+    Ok(sorrel_relay::run_node(&sorrel_net::config::load_toml(
+        config_file,
+    )?)?)
+}
+
+fn run_gateway(config_file: &Path) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        Ok(sorrel_gateway::run_gateway(config_file, listen_for_shutdown()?).await?)
+    })
+}
+
+fn install_logger(log_file: Option<&Path>) -> Result<()> {
+    let builder = tracing_subscriber::fmt().with_ansi(false);
+    match log_file {
+        None => builder.with_writer(io::stderr).init(),
+        Some(path) => {
+            let file = File::options().create(true).append(true).open(path);
+            builder
+                .with_writer(file.with_context(|| format!("cannot open {path:?}"))?)
+                .init();
+        }
+    }
+    Ok(())
+}
+
+/// Threads that the caller starts later inherit the affinity.
+#[cfg(target_os = "linux")]
+fn set_affinity(cpus: &[usize]) -> io::Result<()> {
+    use rustix::thread::{CpuSet, sched_setaffinity};
+    let mut set = CpuSet::new();
+    for cpu in cpus {
+        if *cpu >= CpuSet::MAX_CPU {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        set.set(*cpu);
+    }
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_affinity(_cpus: &[usize]) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
