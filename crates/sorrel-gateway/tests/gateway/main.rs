@@ -1,0 +1,9 @@
+//! Tests of a gateway over real sockets, between scripted devices and scripted nodes.
+
+mod admission;
+mod bad_input;
+mod harness;
+mod lifecycle;
+mod slow_devices;
+mod subscriptions;
+mod writes;
