@@ -24,6 +24,10 @@ const TIE_BREAK_TIMEOUT: Duration = Duration::from_millis(200);
 /// save uploads, so they may use twice as much.
 const MAX_PENDING_BYTES: usize = 64 << 20;
 
+/// Beyond this, an answered write does not wait for a replica that is being dialed. Otherwise one
+/// unreachable replica would cause overload.
+const MAX_RETAINED_BYTES: usize = MAX_PENDING_BYTES / 8;
+
 /// The estimated memory of a pending write without its payload.
 const PENDING_OVERHEAD_BYTES: usize = 512;
 
@@ -103,7 +107,7 @@ impl Coordinator {
         if let Some(ballot) = pending.find_ballot(context, node_id) {
             *ballot = Ballot::Cast(vote);
         }
-        if pending.settle(context) {
+        if pending.settle(context, self.pending_bytes) {
             self.pending_bytes -= estimate_bytes(&pending.write);
             self.pending.remove(&request_id);
         }
@@ -149,7 +153,7 @@ impl Coordinator {
         self.pending.retain(|request_id, pending| {
             update(context, pending);
             pending.send_requests(context, *request_id);
-            let is_finished = pending.settle(context);
+            let is_finished = pending.settle(context, self.pending_bytes);
             if is_finished {
                 self.pending_bytes -= estimate_bytes(&pending.write);
             }
@@ -182,7 +186,7 @@ impl PendingWrite {
     }
 
     /// Answers the requester if the votes allow it. Returns whether the write can be forgotten.
-    fn settle(&mut self, context: &mut Context) -> bool {
+    fn settle(&mut self, context: &mut Context, pending_bytes: usize) -> bool {
         let is_expired = context.now >= self.started_at + WRITE_TIMEOUT;
         if let Some((gateway_id, tag)) = self.requester {
             let response = self.find_response(context);
@@ -204,7 +208,9 @@ impl PendingWrite {
             context.send_event(gateway_id, event);
             self.requester = None;
         }
-        is_expired || !self.has_reachable(context, |ballot| matches!(ballot, Ballot::Unsent))
+        is_expired
+            || pending_bytes > MAX_RETAINED_BYTES
+            || !self.has_reachable(context, |ballot| matches!(ballot, Ballot::Unsent))
     }
 
     fn find_response(&self, context: &Context) -> Option<WriteResponse> {

@@ -194,11 +194,7 @@ impl Context {
                 && entry.list_sources().any(|source| source == node_id)
                 && (self.is_source[index] || self.has_enough_witnesses(entry));
         }
-        let is_verified = |(shard, _)| self.is_voter(shard);
-        if !self.identity.record.is_established
-            && self.list_own_shards().any(is_verified)
-            && self.list_own_shards().all(is_verified)
-        {
+        if !self.identity.record.is_established && is_registered && self.is_history_confirmed() {
             let record = Record {
                 incarnation,
                 is_established: true,
@@ -206,6 +202,14 @@ impl Context {
             self.identity.save_record(&mut self.store, record)?;
         }
         Ok(())
+    }
+
+    /// Returns whether this node is a replica, and is verified wherever the map lets it vote.
+    fn is_history_confirmed(&self) -> bool {
+        let node_id = self.get_node_id();
+        let mut shards = self.list_own_shards().peekable();
+        shards.peek().is_some()
+            && shards.all(|(shard, entry)| self.is_voter(shard) || entry.joining.contains(&node_id))
     }
 
     /// An empty disk needs every other replica as a witness. A used one needs a majority, which a

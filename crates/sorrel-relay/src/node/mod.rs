@@ -39,7 +39,7 @@ use self::identity::Identity;
 use self::scrub::Scrubber;
 use self::space::Space;
 use self::subscriptions::Subscriptions;
-use self::sync::{Pulls, Purpose};
+use self::sync::{PullResult, Pulls, Purpose};
 use self::transfers::{PROPOSAL_INTERVAL, Transfers};
 use crate::map::{ClusterMap, MapChange};
 use crate::message::{PeerMessage, RequestId};
@@ -373,6 +373,9 @@ impl Components {
                     (self.subscriptions).handle_pull_result(context, id, number, outcome.result);
                 }
                 Purpose::AntiEntropy => {
+                    if outcome.result == PullResult::OutOfSpace {
+                        (self.subscriptions).refresh_shard(context, &mut self.pulls, outcome.shard);
+                    }
                     self.anti_entropy.handle_outcome(context, &outcome);
                     self.anti_entropy.start_pulls(context, &mut self.pulls);
                 }

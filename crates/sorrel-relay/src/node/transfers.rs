@@ -44,6 +44,8 @@ struct Transfer {
     copy_round_count: u32,
     /// The sources from which a join has pulled completely in `epoch`.
     pulled_sources: BTreeSet<NodeId>,
+    /// The sources from which a pull has ended, with any result.
+    attempted_sources: BTreeSet<NodeId>,
     /// The log position that makes the finished transfer durable.
     end_position: Option<LogPosition>,
 }
@@ -73,6 +75,7 @@ impl Transfers {
                 next_attempt_at: context.now,
                 copy_round_count: 0,
                 pulled_sources: BTreeSet::new(),
+                attempted_sources: BTreeSet::new(),
                 end_position: None,
             });
             self.transfers.insert(shard, transfer);
@@ -86,6 +89,7 @@ impl Transfers {
             return;
         };
         transfer.is_pulling = false;
+        transfer.attempted_sources.insert(outcome.peer_id);
         if outcome.result != PullResult::Complete {
             transfer.next_attempt_at = context.now + RETRY_DELAY;
         } else if outcome.purpose == Purpose::Join {
@@ -131,13 +135,16 @@ impl Transfer {
         self.purpose == purpose && self.epoch == epoch
     }
 
-    fn is_complete(&self, entry: &ShardEntry) -> bool {
+    fn is_complete(&self, context: &Context, entry: &ShardEntry) -> bool {
         if self.purpose == Purpose::Copy {
             return self.copy_round_count >= MAX_COPY_ROUNDS;
         }
         let sources = entry.list_sources();
         let pulled = sources.filter(|node_id| self.pulled_sources.contains(node_id));
+        // The sources beyond the required ones cost little, and cover a cell that one has discarded.
+        let mut live_sources = entry.list_sources().filter(|id| context.peers.is_live(*id));
         pulled.count() >= entry.get_required_source_count()
+            && live_sources.all(|node_id| self.attempted_sources.contains(&node_id))
     }
 
     fn find_proposal(&mut self, context: &mut Context, shard: ShardId) -> Option<MapChange> {
@@ -145,7 +152,7 @@ impl Transfer {
         if self.purpose == Purpose::Copy && context.space.get_level() > SpaceLevel::Normal {
             return Some(MapChange::CancelMove { shard, to: node_id });
         }
-        if self.end_position.is_none() && self.is_complete(context.map.get_shard(shard)) {
+        if self.end_position.is_none() && self.is_complete(context, context.map.get_shard(shard)) {
             let position = context.store.get_applied_position();
             self.end_position = Some(position);
             context.store.request_sync();

@@ -37,6 +37,8 @@ pub struct Cluster {
     pub is_control_up: bool,
     /// Messages from the first node to the second are dropped without notice.
     pub blocked: BTreeSet<(u32, u32)>,
+    /// A dial to one of these nodes never ends.
+    pub paused: BTreeSet<u32>,
     /// Drops the messages that match.
     pub drop_filter: fn(&PeerMessage) -> bool,
     pub sent_bytes: usize,
@@ -120,6 +122,7 @@ impl Cluster {
             map,
             is_control_up: true,
             blocked: BTreeSet::new(),
+            paused: BTreeSet::new(),
             drop_filter: |_| false,
             sent_bytes: 0,
             links: BTreeSet::new(),
@@ -384,6 +387,9 @@ impl Cluster {
                 }
             }
             Action::Connect(peer_id @ NodeId(peer), _) => {
+                if self.paused.contains(&peer) {
+                    return;
+                }
                 if self.blocked.contains(&(index, peer))
                     || self.blocked.contains(&(peer, index))
                     || !self.nodes.contains_key(&peer)

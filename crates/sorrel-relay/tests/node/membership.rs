@@ -255,3 +255,17 @@ fn map_change_reaches_every_node_by_gossip() {
         (0..=200).all(|index| cluster.get_status(index).map_version == cluster.map.get_version())
     );
 }
+
+#[test]
+fn new_node_votes_after_its_join_although_another_replica_is_dead() {
+    let mut cluster = Cluster::start(&build_config(5, 5, 1), |_| {});
+    cluster.store_cells(0, MAILBOX, 0..10);
+    cluster.kill_node(3);
+    cluster.kill_node(4);
+    cluster.add_node(5);
+    start_move(&mut cluster, 4, 5);
+    cluster.wait_until(|cluster| cluster.get_status(5).voting_shard_count == 1);
+    cluster.kill_node(0);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.read_mailbox(5), build_ids(0..10));
+}

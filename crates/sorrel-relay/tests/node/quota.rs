@@ -96,3 +96,15 @@ fn free_disk_space_sets_the_watermark_too() {
     cluster.run_for(SECOND / 5);
     assert_eq!(cluster.update(0, 800..801, 0..0), RELAY_FULL);
 }
+
+#[test]
+fn replica_without_space_for_repair_still_delivers_to_its_subscribers() {
+    let mut cluster = start_with_capacity(100);
+    cluster.store_cells(0, build_mailbox_id(1), 0..64);
+    cluster.store_cells(0, build_mailbox_id(2), 0..30);
+    let tag = cluster.subscribe(2, MAILBOX, 10);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+    cluster.block_link(0, 2);
+    cluster.store_cells(0, MAILBOX, 0..1);
+    cluster.wait_until(|cluster| cluster.list_pushed_ids(tag) == build_ids(0..1));
+}

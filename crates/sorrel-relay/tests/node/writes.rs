@@ -143,3 +143,16 @@ fn idle_links_and_traffic_per_node_are_bounded() {
     let statuses = (0..200).map(|index| cluster.get_status(index));
     assert_eq!(statuses.map(|status| status.cell_count).sum::<u64>(), 1500);
 }
+
+#[test]
+fn replica_that_is_being_dialed_causes_no_overload() {
+    let mut cluster = Cluster::start_three();
+    cluster.kill_node(2);
+    cluster.paused.insert(2);
+    for _ in 0..20 {
+        let tags = [(); 100].map(|()| cluster.start_append(0, MAILBOX, 0..64));
+        for tag in tags {
+            assert!(is_confirmed(&cluster.finish_write(tag)));
+        }
+    }
+}

@@ -1,37 +1,27 @@
 //! A loopback cluster with one thread per node, and a minimal gateway.
 
 use std::collections::VecDeque;
-use std::net::TcpListener;
 use std::thread::JoinHandle;
-use std::time::Duration;
 
-use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
-use sorrel_net::secrets::{NodeCredentials, NodeSecrets, RelayKeySeed, Secret};
-use sorrel_net::{CertificateAuthority, Role};
-use sorrel_relay::{
-    ClusterConfig, ClusterStatus, MemberConfig, NodeConfig, query_cluster_status, serve_node,
-};
+use sorrel_net::link::{LinkReader, LinkSender};
+use sorrel_relay::serve_node;
 use sorrel_wire::channel::{Channel, Context};
 use sorrel_wire::frame::{
-    DownstreamBody, Failure, GatewayLinkFrame, NodeId, NodeLinkFrame, Tag, UpstreamBody,
-    UpstreamFrame, decode_frames,
+    DownstreamBody, Failure, GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame,
+    decode_frames,
 };
 use sorrel_wire::mailbox::{
     Ack, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
 };
 use sorrel_wire::{Cell, ReadKey};
-use tempfile::TempDir;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+use crate::deployment::{Deployment, TIMEOUT};
 
 pub struct Cluster {
-    pub configs: Vec<NodeConfig>,
     running: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
-    authority: CertificateAuthority,
-    relay_key: RelayKeySeed,
-    _directory: TempDir,
+    pub deployment: Deployment,
 }
 
 pub struct Gateway {
@@ -44,58 +34,17 @@ pub struct Gateway {
 
 impl Cluster {
     pub async fn start(node_count: usize) -> Self {
-        let directory = TempDir::new().unwrap();
-        let authority = CertificateAuthority::generate().unwrap();
-        let cluster_secret = Secret::generate();
-        let relay_key = RelayKeySeed {
-            key_epoch: 1,
-            seed: Secret::generate(),
-        };
-        let listeners = (0..2 * node_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let listeners: Vec<_> = listeners.collect();
-        let get_address = |index: usize| listeners[index].local_addr().unwrap();
-        let members = (0..node_count).map(|index| MemberConfig {
-            node_id: NodeId(index as u32),
-            address: get_address(index).to_string(),
-            zone: String::new(),
-        });
-        let cluster_config = ClusterConfig::new(members.collect());
-        let configs = (0..node_count).map(|index| {
-            let config = NodeConfig::new(
-                NodeId(index as u32),
-                get_address(index),
-                get_address(node_count + index),
-                &directory.path().join(index.to_string()),
-                cluster_config.clone(),
-            );
-            let credentials = NodeCredentials {
-                tls: authority
-                    .issue_credentials(Role::Node(config.node_id))
-                    .unwrap(),
-                secrets: NodeSecrets {
-                    cluster_secret: cluster_secret.clone(),
-                    storage_key: Secret::generate(),
-                    relay_keys: vec![relay_key.clone()],
-                },
-            };
-            credentials.save(&config.credentials_directory).unwrap();
-            config
-        });
         let mut cluster = Self {
-            configs: configs.collect(),
+            deployment: Deployment::create(node_count),
             running: (0..node_count).map(|_| None).collect(),
-            authority,
-            relay_key,
-            _directory: directory,
         };
-        drop(listeners);
         (0..node_count).for_each(|index| cluster.start_node(index));
-        cluster.wait_until_healthy(0).await;
+        cluster.deployment.wait_until_healthy(0).await;
         cluster
     }
 
     pub fn start_node(&mut self, index: usize) {
-        let config = self.configs[index].clone();
+        let config = self.deployment.configs[index].clone();
         let (stop, stopped) = oneshot::channel();
         let thread = std::thread::spawn(move || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -113,40 +62,15 @@ impl Cluster {
         }
     }
 
-    pub async fn query_status(&self) -> ClusterStatus {
-        let connector = self.build_connector(Role::Operator);
-        query_cluster_status(&connector, &self.configs[0].cluster.nodes[..1]).await
-    }
-
-    pub async fn wait_until_healthy(&self, expected_cells: u64) {
-        let mut status = self.query_status().await;
-        let wait = async {
-            while !(status.healthy && status.stored_cells == expected_cells) {
-                sleep(Duration::from_millis(50)).await;
-                status = self.query_status().await;
-            }
-        };
-        let result = timeout(TIMEOUT, wait).await;
-        assert!(result.is_ok(), "expected_cells={expected_cells}: {status}");
-    }
-
     pub async fn connect_gateway(&self, index: usize) -> Gateway {
-        let config = &self.configs[index];
-        let connector = self.build_connector(Role::Gateway);
-        let link = connector.connect(config.listen_address, config.node_id);
-        let (reader, sender) = link.await.unwrap().split(1 << 20);
-        let public_key = self.relay_key.derive_private_key().get_public_key();
+        let (reader, sender) = self.deployment.connect_gateway(index).await;
         Gateway {
             reader,
             sender,
-            channel: Channel::initiate(&public_key, &mut rand::rng()).unwrap(),
+            channel: self.deployment.create_channel(),
             received: VecDeque::new(),
             tag: Tag(0),
         }
-    }
-
-    fn build_connector(&self, role: Role) -> LinkConnector {
-        LinkConnector::new(&self.authority.issue_credentials(role).unwrap()).unwrap()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Nodes with real sockets, TLS and disks, in one process. The test plays the gateway.
 
 mod cluster;
+mod deployment;
 
 use bytes::Bytes;
 use sorrel_wire::channel::Sealed;
@@ -38,16 +39,16 @@ async fn restarted_node_catches_up_and_all_survive_a_full_restart() {
         gateway.append(&READ_KEY, build_cells(10..50)).await,
         CONFIRMED
     );
-    assert!(!cluster.query_status().await.healthy);
+    assert!(!cluster.deployment.query_status().await.healthy);
     cluster.start_node(2);
-    cluster.wait_until_healthy(150).await;
+    cluster.deployment.wait_until_healthy(150).await;
 
     (0..3).for_each(|index| cluster.stop_node(index));
     (0..3).for_each(|index| cluster.start_node(index));
-    cluster.wait_until_healthy(150).await;
+    cluster.deployment.wait_until_healthy(150).await;
     let mut gateway = cluster.connect_gateway(2).await;
     assert_eq!(gateway.drain_mailbox(&READ_KEY).await, build_cells(0..50));
-    cluster.wait_until_healthy(0).await;
+    cluster.deployment.wait_until_healthy(0).await;
 }
 
 #[tokio::test]
@@ -98,5 +99,5 @@ async fn bad_input_fails_only_its_request_or_link() {
         gateway.append(&READ_KEY, build_cells(0..1)).await,
         CONFIRMED
     );
-    cluster.wait_until_healthy(3).await;
+    cluster.deployment.wait_until_healthy(3).await;
 }

@@ -131,6 +131,16 @@ impl Subscriptions {
         }
     }
 
+    /// Repeats the majority read of the subscriptions in `shard` that have caught up. It stands in
+    /// for anti-entropy, which fetches nothing on a node without space.
+    pub fn refresh_shard(&mut self, context: &mut Context, pulls: &mut Pulls, shard: ShardId) {
+        let is_selected =
+            |subscription: &Subscription| subscription.shard == shard && subscription.is_live();
+        for id in self.select_ids(is_selected) {
+            self.start_read(context, pulls, id);
+        }
+    }
+
     pub fn handle_pull_result(
         &mut self,
         context: &mut Context,

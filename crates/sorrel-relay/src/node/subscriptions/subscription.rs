@@ -157,6 +157,10 @@ impl Subscription {
         ReadProgress::Unchanged
     }
 
+    pub fn is_live(&self) -> bool {
+        matches!(self.phase, Phase::Live)
+    }
+
     pub fn has_read_failed(&self) -> bool {
         matches!(self.phase, Phase::Reading { running_count, missing_count, .. }
             if running_count < missing_count)
