@@ -1,0 +1,195 @@
+//! `sorrel cluster up` and `sorrel cluster status`.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use sorrel::cluster::{Manifest, ProcessEntry};
+use sorrel_net::metrics::fetch_page;
+use sorrel_net::secrets::NodeCredentials;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::{EXECUTABLE, wait_until, with_timeout};
+
+fn create_command(subcommand: &str, directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command
+        .args(["cluster", subcommand, "--dir"])
+        .arg(directory);
+    command.args(arguments).kill_on_drop(true);
+    command
+}
+
+async fn start_cluster(directory: &Path, arguments: &[&str]) -> (Child, Manifest) {
+    let mut command = create_command("up", directory, arguments);
+    let mut child = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let url = with_timeout(lines.next_line()).await.unwrap().unwrap();
+    let manifest = Manifest::load(directory).unwrap();
+    assert_eq!(url, manifest.url.to_string());
+    (child, manifest)
+}
+
+async fn get_failure_message(mut command: Command) -> String {
+    let output = with_timeout(command.output()).await.unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+async fn is_healthy(directory: &Path) -> bool {
+    let output = create_command("status", directory, &["--json"])
+        .output()
+        .await
+        .unwrap();
+    let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(status["stored_cells"], 0);
+    status["healthy"].as_bool().unwrap()
+}
+
+fn list_entries(manifest: &Manifest) -> impl Iterator<Item = &ProcessEntry> {
+    manifest.nodes.iter().chain(&manifest.gateways)
+}
+
+fn convert_pid(pid: u32) -> Pid {
+    Pid::from_raw(pid as i32).unwrap()
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = directory
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let expand = |path: PathBuf| {
+        if path.is_dir() {
+            list_files(&path)
+        } else {
+            vec![path]
+        }
+    };
+    paths.flat_map(expand).collect()
+}
+
+#[tokio::test]
+async fn stops_its_children_on_a_signal_and_reopens_with_the_same_ports() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut urls = Vec::new();
+    for (signal, arguments) in [
+        (Signal::TERM, ["--gateways", "2"].as_slice()),
+        (Signal::INT, &["--mailbox-quota", "1 MB"]),
+    ] {
+        let (mut child, manifest) = start_cluster(directory.path(), arguments).await;
+        assert_eq!((manifest.nodes.len(), manifest.gateways.len()), (3, 2));
+        kill_process(convert_pid(manifest.nodes[0].pid), Signal::STOP).unwrap();
+        kill_process(convert_pid(child.id().unwrap()), signal).unwrap();
+        assert!(with_timeout(child.wait()).await.unwrap().success());
+        assert!(
+            list_entries(&manifest).all(|entry| test_kill_process(convert_pid(entry.pid)).is_err())
+        );
+        urls.push((manifest.url, manifest.nodes[2].metrics_url.clone()));
+    }
+    assert_eq!(urls[0], urls[1]);
+    let config_file = directory.path().join("node-0/config.toml");
+    let config: sorrel_relay::NodeConfig = sorrel_net::config::load_toml(&config_file).unwrap();
+    assert_eq!(config.mailbox_quota.as_u64(), 1_000_000);
+    assert!(!is_healthy(directory.path()).await);
+    let message =
+        get_failure_message(create_command("up", directory.path(), &["--nodes", "5"])).await;
+    assert!(message.contains("has nodes=3, not nodes=5"), "{message}");
+}
+
+#[tokio::test]
+async fn command_in_the_manifest_restarts_a_killed_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_child, manifest) = start_cluster(directory.path(), &[]).await;
+    let node = &manifest.nodes[1];
+    kill_process(convert_pid(node.pid), Signal::KILL).unwrap();
+    wait_until(async || test_kill_process(convert_pid(node.pid)).is_err()).await;
+    assert!(!is_healthy(directory.path()).await);
+    let mut command = Command::new(&node.command[0]);
+    command
+        .args(&node.command[1..])
+        .stdin(Stdio::null())
+        .kill_on_drop(true);
+    let _node = command.spawn().unwrap();
+    wait_until(async || is_healthy(directory.path()).await).await;
+}
+
+#[tokio::test]
+async fn leaves_no_orphan_when_it_is_killed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut child, manifest) = start_cluster(directory.path(), &["--nodes", "1"]).await;
+    let message = get_failure_message(create_command("up", directory.path(), &[])).await;
+    assert!(message.contains("already running"), "{message}");
+    for entry in list_entries(&manifest) {
+        assert_eq!(
+            fetch_page(&entry.metrics_url).await.unwrap().status_code,
+            200
+        );
+    }
+    child.kill().await.unwrap();
+    for entry in list_entries(&manifest) {
+        wait_until(async || fetch_page(&entry.metrics_url).await.is_err()).await;
+    }
+}
+
+#[tokio::test]
+async fn keeps_secrets_private_and_away_from_gateways_and_data_directories() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().canonicalize().unwrap();
+    let (_child, manifest) = start_cluster(&root, &["--nodes", "1"]).await;
+    let node_secrets = NodeCredentials::load(&root.join("node-0/credentials"))
+        .unwrap()
+        .secrets;
+    let signing_key: toml::Table =
+        sorrel_net::config::load_toml(&root.join("operator/signing-key.toml")).unwrap();
+    let secrets = [
+        (
+            String::from(node_secrets.relay_keys[0].seed.clone()),
+            "node-0/credentials/secrets.toml",
+        ),
+        (
+            signing_key["seed"].as_str().unwrap().to_owned(),
+            "operator/signing-key.toml",
+        ),
+    ];
+    let data_directory = manifest.nodes[0].data_dir.as_ref().unwrap();
+    for path in list_files(&root)
+        .iter()
+        .filter(|path| !path.starts_with(data_directory))
+    {
+        let text = std::fs::read_to_string(path).unwrap();
+        for (secret, expected_path) in &secrets {
+            assert_eq!(
+                text.contains(secret),
+                path.ends_with(expected_path),
+                "{path:?}"
+            );
+        }
+        let mode = path.metadata().unwrap().permissions().mode();
+        assert!(
+            mode & 0o077 == 0 || path.ends_with("process.log"),
+            "{path:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn names_the_cause_of_a_failure() {
+    let directory = tempfile::tempdir().unwrap();
+    for (subcommand, arguments, expected) in [
+        ("status", [].as_slice(), "holds no cluster"),
+        ("up", &["--nodes", "0"], "nodes=0 is outside"),
+        ("up", &["--replicas", "5"], "replicas=5 must be"),
+        ("up", &["--mailbox-quota", "lots"], "--mailbox-quota"),
+    ] {
+        let message =
+            get_failure_message(create_command(subcommand, directory.path(), arguments)).await;
+        assert!(message.contains(expected), "{message}");
+    }
+}

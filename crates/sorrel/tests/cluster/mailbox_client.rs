@@ -1,0 +1,152 @@
+//! A client of the mailbox protocol without the device protocol above it.
+
+use rand::{CryptoRng, RngExt};
+use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector, MessageSocket};
+use sorrel_wire::aead::Nonce;
+use sorrel_wire::channel::{Channel, Context, Sealed};
+use sorrel_wire::frame::*;
+use sorrel_wire::mailbox::*;
+use sorrel_wire::relay_key::RelayPublicKey;
+use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, ReadKey, codec};
+
+/// A mailbox and a channel to it.
+pub struct Mailbox {
+    read_key: ReadKey,
+    channel: Channel,
+}
+
+/// The state of an open subscription.
+pub struct Subscription {
+    pub tag: Tag,
+    request_nonce: Nonce,
+    push_count: u64,
+}
+
+/// Connects, waiting as long as the gateway asks for, and returns the verified relay key.
+pub async fn connect(connector: &GatewayConnector) -> (MessageSocket, RelayPublicKey) {
+    let options = ConnectOptions {
+        timeout: std::time::Duration::from_secs(60),
+        ..ConnectOptions::default()
+    };
+    let mut socket = loop {
+        match connector.connect(options).await {
+            Err(ConnectError::Overloaded { retry_after }) => tokio::time::sleep(retry_after).await,
+            result => break result.unwrap(),
+        }
+    };
+    let message = socket.receive_message().await.unwrap();
+    let GatewayFrame::RelayKey(key) = codec::decode(&message).unwrap() else {
+        panic!("the first frame is not the relay key");
+    };
+    (
+        socket,
+        key.verify(&connector.get_url().verifying_key).unwrap(),
+    )
+}
+
+/// Queues `frames` as one message.
+pub fn send_frames(socket: &mut MessageSocket, frames: impl IntoIterator<Item = UpstreamFrame>) {
+    let mut message = Vec::new();
+    for frame in frames {
+        codec::encode_into(&DeviceFrame::Forward(frame), &mut message);
+    }
+    socket.queue_message(message.into()).unwrap();
+}
+
+/// Returns the frames of the next message. Cancel safe.
+pub async fn receive_frames(socket: &mut MessageSocket) -> Vec<DownstreamFrame> {
+    let message = socket.receive_message().await.unwrap();
+    let frames = decode_frames(&message).map(|frame| match frame.unwrap() {
+        GatewayFrame::Forward(frame) => frame,
+        frame => panic!("unexpected {frame:?}"),
+    });
+    frames.collect()
+}
+
+pub fn generate_cells(cell_count: usize, rng: &mut impl CryptoRng) -> Vec<Cell> {
+    let generate_cell = |_| Cell {
+        id: CellId(rng.random()),
+        body: CellBody::try_from(bytes::Bytes::from(vec![rng.random(); CELL_BYTES])).unwrap(),
+    };
+    (0..cell_count).map(generate_cell).collect()
+}
+
+impl Mailbox {
+    pub fn new(read_key: ReadKey, relay_key: &RelayPublicKey, rng: &mut impl CryptoRng) -> Self {
+        let channel = Channel::initiate(relay_key, rng).unwrap();
+        Self { read_key, channel }
+    }
+
+    /// Returns the frame, and the nonce for [`Self::open_response`].
+    pub fn seal_append(
+        &self,
+        tag: Tag,
+        cells: Vec<Cell>,
+        rng: &mut impl CryptoRng,
+    ) -> (UpstreamFrame, Nonce) {
+        let request = WriteRequest {
+            write_key: self.read_key.derive_write_key(),
+            operation: WriteOperation::Update {
+                append: cells,
+                release: Vec::new(),
+            },
+        };
+        let sealed = self.channel.seal(Context::Write, &request, rng);
+        let nonce = sealed.nonce;
+        let body = UpstreamBody::Write(self.channel.get_header(), sealed);
+        (UpstreamFrame { tag, body }, nonce)
+    }
+
+    pub fn open_response(&self, request_nonce: Nonce, sealed: Sealed) -> WriteResponse {
+        self.channel
+            .open(Context::Response { request_nonce }, sealed)
+            .unwrap()
+    }
+
+    pub fn seal_subscribe(
+        &self,
+        tag: Tag,
+        rng: &mut impl CryptoRng,
+    ) -> (UpstreamFrame, Subscription) {
+        let request = SubscribeRequest {
+            read_key: self.read_key.clone(),
+            credit_cells: MAX_CREDIT_CELLS,
+        };
+        let sealed = self.channel.seal(Context::Subscribe, &request, rng);
+        let subscription = Subscription {
+            tag,
+            request_nonce: sealed.nonce,
+            push_count: 0,
+        };
+        let body = UpstreamBody::Subscribe(self.channel.get_header(), sealed);
+        (UpstreamFrame { tag, body }, subscription)
+    }
+
+    /// Returns the push and the frame that acks its cells.
+    pub fn open_push(
+        &self,
+        subscription: &mut Subscription,
+        sealed: Sealed,
+        rng: &mut impl CryptoRng,
+    ) -> (Push, UpstreamFrame) {
+        let request_nonce = subscription.request_nonce;
+        let context = Context::Push {
+            request_nonce,
+            push_index: subscription.push_count,
+        };
+        subscription.push_count += 1;
+        let push: Push = self.channel.open(context, sealed).unwrap();
+        let ack = Ack {
+            cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
+            credit_cells: push.cells.len() as u32,
+        };
+        let body = UpstreamBody::Ack(self.channel.seal(Context::Ack { request_nonce }, &ack, rng));
+        (
+            push,
+            UpstreamFrame {
+                tag: subscription.tag,
+                body,
+            },
+        )
+    }
+}

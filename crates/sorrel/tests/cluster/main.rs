@@ -1,0 +1,25 @@
+//! Tests of `sorrel cluster` and `LocalCluster` with real node and gateway processes.
+
+mod command_line;
+mod faults;
+mod mailbox_client;
+
+use std::time::Duration;
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_sorrel");
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+async fn with_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIMEOUT, future)
+        .await
+        .expect("timed out")
+}
+
+async fn wait_until(mut is_done: impl AsyncFnMut() -> bool) {
+    with_timeout(async {
+        while !is_done().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
