@@ -33,7 +33,7 @@ pub(super) struct Origin {
     pub device_tag: Tag,
 }
 
-/// Maps a device's tags to link tags. It has at most 128 entries, and usually one.
+/// Maps a device's tags to link tags, in arrival order. It has at most 128 entries, and usually one.
 #[derive(Default)]
 pub(super) struct TagMap(Vec<(Tag, Tag)>);
 
@@ -43,6 +43,8 @@ pub(super) struct Connection {
     pub subscriptions: TagMap,
     /// Memory held by `writes`.
     pub request_bytes: usize,
+    /// Counts the device's messages.
+    pub message_index: u64,
     close_reason: Option<CloseReason>,
     output: MessageQueue,
     output_bytes: usize,
@@ -51,14 +53,14 @@ pub(super) struct Connection {
     input_at: Instant,
     frame_bucket: TokenBucket,
     byte_bucket: TokenBucket,
-    is_throttled: bool,
+    is_deferred: bool,
     waker: Option<Waker>,
 }
 
 pub(super) struct ConnectionTable {
     connections: Slab<Connection>,
-    /// Connections that wait for their rate limit. Each tick wakes them.
-    throttled_ids: Vec<ConnectionId>,
+    /// Connections that the next tick wakes: they are above a rate limit or have deferred output.
+    deferred_ids: Vec<ConnectionId>,
     output_bytes: usize,
     limits: Limits,
     is_draining: bool,
@@ -68,7 +70,7 @@ impl ConnectionTable {
     pub fn new(limits: Limits) -> Self {
         Self {
             connections: Slab::new(),
-            throttled_ids: Vec::new(),
+            deferred_ids: Vec::new(),
             output_bytes: 0,
             limits,
             is_draining: false,
@@ -82,6 +84,7 @@ impl ConnectionTable {
             writes: TagMap::default(),
             subscriptions: TagMap::default(),
             request_bytes: 0,
+            message_index: 0,
             close_reason: None,
             output: MessageQueue::default(),
             output_bytes: 0,
@@ -89,7 +92,7 @@ impl ConnectionTable {
             input_at: now,
             frame_bucket: create_bucket(self.limits.connection_frames_per_s.get().into()),
             byte_bucket: create_bucket(self.limits.connection_bytes_per_s.as_u64() as f64),
-            is_throttled: false,
+            is_deferred: false,
             waker: None,
         }))
     }
@@ -114,6 +117,23 @@ impl ConnectionTable {
 
     /// Queues `frame`. It never waits: a connection whose queue is full is closed.
     pub fn send(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
+        self.queue_frame(id, frame, now);
+        self.connections[id.0].wake();
+    }
+
+    /// Like [`Self::send`], but `frame` waits until the next tick for others to share a write with.
+    pub fn send_deferred(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
+        self.queue_frame(id, frame, now);
+        self.defer_wake(id);
+    }
+
+    fn defer_wake(&mut self, id: ConnectionId) {
+        if !std::mem::replace(&mut self.connections[id.0].is_deferred, true) {
+            self.deferred_ids.push(id);
+        }
+    }
+
+    fn queue_frame(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
         let connection = &mut self.connections[id.0];
         let frame_bytes = codec::get_encoded_size(frame);
         let max_bytes = self.limits.connection_output_bytes.as_u64();
@@ -126,7 +146,6 @@ impl ConnectionTable {
             connection.output.push_frame(frame);
             connection.output_bytes += frame_bytes;
             self.output_bytes += frame_bytes;
-            connection.wake();
         }
     }
 
@@ -169,9 +188,7 @@ impl ConnectionTable {
         } else if connection.frame_bucket.get_tokens(now) < 0.0
             || connection.byte_bucket.get_tokens(now) < 0.0
         {
-            if !std::mem::replace(&mut connection.is_throttled, true) {
-                self.throttled_ids.push(id);
-            }
+            self.defer_wake(id);
             Directive::Pause
         } else {
             Directive::Read
@@ -186,10 +203,10 @@ impl ConnectionTable {
         }
     }
 
-    pub fn wake_throttled(&mut self) {
-        for id in self.throttled_ids.drain(..) {
+    pub fn wake_deferred(&mut self) {
+        for id in self.deferred_ids.drain(..) {
             if let Some(connection) = self.connections.get_mut(id.0) {
-                connection.is_throttled = false;
+                connection.is_deferred = false;
                 connection.wake();
             }
         }
@@ -227,6 +244,7 @@ impl Connection {
     /// Charges a message against the rate limits. One without frames counts as one frame.
     pub fn record_input(&mut self, frame_count: usize, message_bytes: usize, now: Instant) {
         self.input_at = now;
+        self.message_index += 1;
         self.frame_bucket.take(frame_count.max(1) as f64, now);
         self.byte_bucket.take(message_bytes as f64, now);
     }
@@ -253,6 +271,14 @@ impl TagMap {
         if self.0.is_empty() {
             self.0.shrink_to(4);
         }
+    }
+
+    /// Returns the link tags of the entries just before and after that of `device_tag`.
+    pub fn find_neighbors(&self, device_tag: Tag) -> impl Iterator<Item = Tag> {
+        self.0.windows(2).filter_map(move |pair| match *pair {
+            [own, other] | [other, own] if own.0 == device_tag => Some(other.1),
+            _ => None,
+        })
     }
 
     pub fn list_link_tags(&self) -> Vec<Tag> {

@@ -43,6 +43,9 @@ const OVERLOADED: Failure = Failure::Overloaded {
 /// An answer that takes longer tells admission control that the nodes are not keeping up.
 const CONGESTED_LATENCY: Duration = Duration::from_millis(200);
 
+/// Each check scans all open writes, which costs less than a timer per write.
+const WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Router {
@@ -63,6 +66,7 @@ pub(crate) struct Router {
     reported_bytes: [i64; 2],
     rng: ThreadRng,
     ticked_at: Instant,
+    writes_checked_at: Instant,
     idle_checked_at: Instant,
 }
 
@@ -84,6 +88,7 @@ impl Router {
             reported_bytes: [0; 2],
             rng: rand::rng(),
             ticked_at: now,
+            writes_checked_at: now,
             idle_checked_at: now,
         }
     }
@@ -198,8 +203,12 @@ impl Router {
         for node_id in self.nodes.advance(now, elapsed, &self.timeouts) {
             self.fail_over_subscriptions(node_id, now);
         }
-        self.advance_writes(now);
-        self.connections.wake_throttled();
+        self.hedge_silent_writes(now);
+        if now - self.writes_checked_at >= WRITE_CHECK_INTERVAL {
+            self.writes_checked_at = now;
+            self.check_write_timeouts(now);
+        }
+        self.connections.wake_deferred();
         self.connections.enforce_output_limit();
         if now - self.idle_checked_at >= IDLE_CHECK_INTERVAL {
             self.idle_checked_at = now;

@@ -78,6 +78,13 @@ impl NodeTable {
         })
     }
 
+    /// Returns whether a silent node has open writes while another node is responsive.
+    pub fn has_reroutable_writes(&self) -> bool {
+        let is_responsive = |node: &Node| node.get_liveness() == Liveness::Responsive;
+        let is_blocking = |node: &Node| node.write_count > 0 && !is_responsive(node);
+        self.nodes.iter().any(is_blocking) && self.nodes.iter().any(is_responsive)
+    }
+
     /// Returns the best node for `channel` that is not `excluded` and no worse than `worst`.
     pub fn choose_for_channel(
         &self,

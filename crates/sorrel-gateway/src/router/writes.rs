@@ -7,10 +7,14 @@ use std::time::Instant;
 
 use arrayvec::ArrayVec;
 use sorrel_wire::channel::{ChannelHeader, Sealed};
-use sorrel_wire::frame::{DownstreamBody, Failure, MAX_OPEN_REQUESTS, NodeId, Tag, UpstreamBody};
+use sorrel_wire::frame::{
+    DownstreamBody, DownstreamFrame, Failure, GatewayFrame, MAX_OPEN_REQUESTS, NodeId, Tag,
+    UpstreamBody,
+};
 
 use super::connections::Origin;
 use super::{OVERLOADED, Router};
+use crate::config::Timeouts;
 use crate::failure_detector::Liveness;
 use crate::token_bucket::TokenBucket;
 
@@ -33,6 +37,8 @@ const RETRY_RESERVE_BYTES: f64 = (6 << 20) as f64;
 
 pub(super) struct Write {
     origin: Origin,
+    /// The message of the device that carried the write.
+    message_index: u64,
     channel: ChannelHeader,
     sealed: Sealed,
     started_at: Instant,
@@ -66,6 +72,7 @@ impl Router {
         self.metrics.writes.inc();
         let write = Write {
             origin,
+            message_index: self.connections.get_mut(origin.connection_id).message_index,
             channel,
             sealed,
             started_at: now,
@@ -148,20 +155,38 @@ impl Router {
         }
     }
 
-    /// Fails writes past their deadline, and hedges those whose nodes are silent or slow.
-    pub(super) fn advance_writes(&mut self, now: Instant) {
-        for tag in self.list_writes(|write| now - write.started_at >= self.timeouts.write) {
-            let failure = self.writes[&tag].failure;
-            self.finish_write(tag, DownstreamBody::Failure(failure), now);
+    /// Hedges the writes whose nodes are all silent.
+    pub(super) fn hedge_silent_writes(&mut self, now: Instant) {
+        if !self.nodes.has_reroutable_writes() {
+            return;
         }
         let is_silent =
             |node_id: &NodeId| self.nodes.get_liveness(*node_id) != Liveness::Responsive;
-        let silent_tags = self.list_writes(|write| write.pending_nodes.iter().all(is_silent));
-        for tag in silent_tags {
-            self.retry_write(tag, "silent", 0.0, now);
+        for tag in self.list_writes(|write| write.pending_nodes.iter().all(is_silent)) {
+            if !self.retry_write(tag, "silent", 0.0, now) {
+                break;
+            }
         }
-        for tag in self.list_writes(|write| now - write.attempted_at >= self.timeouts.hedge) {
-            self.retry_write(tag, "slow", RETRY_RESERVE_BYTES, now);
+    }
+
+    /// Fails the writes that are past their deadline, and hedges the slow ones.
+    pub(super) fn check_write_timeouts(&mut self, now: Instant) {
+        let Timeouts {
+            write: write_timeout,
+            hedge: hedge_delay,
+            ..
+        } = self.timeouts;
+        let is_expired = |write: &Write| now - write.started_at >= write_timeout;
+        let mut has_budget = true;
+        for tag in
+            self.list_writes(|write| is_expired(write) || now - write.attempted_at >= hedge_delay)
+        {
+            let write = &self.writes[&tag];
+            if is_expired(write) {
+                self.finish_write(tag, DownstreamBody::Failure(write.failure), now);
+            } else if has_budget {
+                has_budget = self.retry_write(tag, "slow", RETRY_RESERVE_BYTES, now);
+            }
         }
         // Scans take time in proportion to the capacity.
         self.writes.shrink_to((4 * self.writes.len()).max(1024));
@@ -180,14 +205,22 @@ impl Router {
         write
     }
 
-    /// Sends the write to a further responsive node if that leaves `reserve_bytes` of the budget.
-    fn retry_write(&mut self, tag: Tag, reason: &'static str, reserve_bytes: f64, now: Instant) {
+    /// Sends the write to a further responsive node, if there is one. Returns false instead if
+    /// that would leave less than `reserve_bytes` of the budget.
+    fn retry_write(
+        &mut self,
+        tag: Tag,
+        reason: &'static str,
+        reserve_bytes: f64,
+        now: Instant,
+    ) -> bool {
         let cost = self.writes[&tag].get_bytes() as f64;
-        let is_allowed = self.retry_budget.get_tokens(now) >= cost + reserve_bytes;
-        if is_allowed && self.attempt_write(tag, Liveness::Responsive, now) {
+        let has_budget = self.retry_budget.get_tokens(now) >= cost + reserve_bytes;
+        if has_budget && self.attempt_write(tag, Liveness::Responsive, now) {
             self.retry_budget.take(cost, now);
             self.metrics.write_retries.increment(reason);
         }
+        has_budget
     }
 
     /// Sends the write to the next node that is no worse than `worst`. Returns whether it did.
@@ -236,11 +269,30 @@ impl Router {
     }
 
     fn finish_write(&mut self, tag: Tag, body: DownstreamBody, now: Instant) {
+        let is_deferred = matches!(body, DownstreamBody::Response(_)) && self.has_open_sibling(tag);
         let write = self.remove_write(tag);
         let duration = now - write.started_at;
         self.metrics.write_duration.observe(duration.as_secs_f64());
         self.record_answer(write.started_at, super::is_overload(&body), now);
-        self.send_downstream(write.origin, body, now);
+        if is_deferred {
+            let Origin {
+                connection_id,
+                device_tag: tag,
+            } = write.origin;
+            let frame = GatewayFrame::Forward(DownstreamFrame { tag, body });
+            self.connections.send_deferred(connection_id, &frame, now);
+        } else {
+            self.send_downstream(write.origin, body, now);
+        }
+    }
+
+    /// Returns whether another write of the same message is open. Those are usually the copies of
+    /// one blob, which is sent only once all are confirmed, so their responses share a socket write.
+    fn has_open_sibling(&mut self, tag: Tag) -> bool {
+        let write = &self.writes[&tag];
+        let connection = self.connections.get_mut(write.origin.connection_id);
+        let mut neighbors = connection.writes.find_neighbors(write.origin.device_tag);
+        neighbors.any(|tag| self.writes[&tag].message_index == write.message_index)
     }
 
     fn list_writes(&self, predicate: impl Fn(&Write) -> bool) -> Vec<Tag> {

@@ -197,3 +197,15 @@ async fn limits_retries_to_the_budget() {
     let max_retry_count = ((7 << 20) + refill_bytes) / WRITE_BYTES + WRITE_COUNT / 10 + 1;
     assert!((WRITE_COUNT + 70..=WRITE_COUNT + max_retry_count).contains(&attempt_count));
 }
+
+#[tokio::test]
+async fn forwards_a_response_while_another_write_of_its_message_stays_open() {
+    let mut harness = Harness::start(|_| {}).await;
+    let mut device = harness.connect().await;
+    let frames = [1, 2].map(|tag| encode_request(tag, create_write(0, 10)));
+    device.send_bytes(frames.concat()).await;
+    for tag in [1, 2] {
+        harness.receive_request().await.answer(create_response(1));
+        assert_eq!(device.receive().await, (tag, create_response(1)));
+    }
+}

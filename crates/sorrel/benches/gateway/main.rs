@@ -55,6 +55,10 @@ struct Arguments {
     #[arg(long)]
     batch: Option<humantime::Duration>,
 
+    /// The `sorrel` executable, to compare builds
+    #[arg(long, default_value = env!("CARGO_BIN_EXE_sorrel"))]
+    executable: std::path::PathBuf,
+
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
@@ -65,7 +69,7 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     sorrel_net::process::raise_open_file_limit()?;
     let directory = tempfile::tempdir()?;
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_sorrel"));
+    let options = ClusterOptions::new(&arguments.executable);
     let mut cluster = LocalCluster::start(&directory, options).await?;
     configure_gateway(&mut cluster, &arguments).await?;
     let pid = cluster.get_pid(GATEWAY).context("the gateway has ended")?;
