@@ -30,14 +30,20 @@ pub struct Summary {
 impl DigestKey {
     /// Returns the summary of the set that holds only this cell.
     pub fn summarize_cell(&self, mailbox_id: &MailboxId, cell_id: &CellId) -> Summary {
-        Summary {
-            cell_count: 1,
-            digest: Digest(self.hash_cell(mailbox_id, cell_id)),
-        }
+        Summary::from_hash(self.hash_cell(mailbox_id, cell_id))
     }
 
     pub(crate) fn hash_cell(&self, mailbox_id: &MailboxId, cell_id: &CellId) -> u64 {
         SipHasher13::new_with_key(&self.0).hash([mailbox_id.0, cell_id.0].as_flattened())
+    }
+}
+
+impl Summary {
+    pub(crate) fn from_hash(hash: u64) -> Self {
+        Self {
+            cell_count: 1,
+            digest: Digest(hash),
+        }
     }
 }
 

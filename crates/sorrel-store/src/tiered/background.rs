@@ -12,10 +12,12 @@ use rand::RngExt;
 use super::TieredStore;
 use super::checkpoint::Phase;
 use super::context::Context;
+use super::memtable::{Body, Memtable};
 use super::policy::select_merge_start;
 use super::run::Run;
 use super::run::format::RunId;
 use super::run::merge::Merge;
+use super::shard::Flushed;
 use super::space::{DiskSpace, count_live_bytes};
 use crate::StoreError;
 use crate::executor::Lane;
@@ -26,8 +28,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The result of a job.
 pub(super) enum Event {
-    Flushed(Result<Vec<Option<Run>>, StoreError>),
-    MemtablesFreed,
+    Flushed(Result<Vec<Flushed>, StoreError>),
+    MemtablesCleared {
+        memtables: Vec<Memtable>,
+        bodies: Vec<Body>,
+    },
     /// On success, the log file of the manifest's first epoch.
     ManifestWritten {
         result: Result<usize, StoreError>,
@@ -132,7 +137,17 @@ impl TieredStore {
     fn apply_event(&mut self, event: Event) -> Result<(), StoreError> {
         match event {
             Event::Flushed(result) => self.finish_flush(result)?,
-            Event::MemtablesFreed => self.frozen_bytes = 0,
+            Event::MemtablesCleared {
+                memtables,
+                mut bodies,
+            } => {
+                for (shard, memtable) in self.state.shards.iter_mut().zip(memtables) {
+                    shard.spare = memtable;
+                }
+                bodies.append(&mut self.state.spare_bodies);
+                self.state.spare_bodies = bodies;
+                self.frozen_bytes = 0;
+            }
             Event::ManifestWritten {
                 result,
                 mut obsolete_runs,

@@ -12,11 +12,13 @@ use super::context::Context;
 use super::log::LogEpoch;
 use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::marker::Generations;
+use super::memtable::{Body, Memtable};
 use super::run::Run;
 use super::run::writer::flush_memtable;
-use super::shard::{Frozen, Shard};
+use super::shard::{Flushed, Frozen, Shard};
+use super::summaries::list_changed_rows;
 use crate::executor::Lane;
-use crate::{LogPosition, ShardId, StoreError};
+use crate::{LogPosition, MailboxRange, StoreError};
 
 /// The checkpoint interval is divided by this while a checkpoint would free needed space.
 const URGENT_INTERVAL_DIVISOR: u32 = 20;
@@ -126,27 +128,27 @@ impl TieredStore {
 
     pub(super) fn finish_flush(
         &mut self,
-        result: Result<Vec<Option<Run>>, StoreError>,
+        result: Result<Vec<Flushed>, StoreError>,
     ) -> Result<(), StoreError> {
         let Phase::Flushing(checkpoint) = std::mem::replace(&mut self.phase, Phase::Committing)
         else {
             unreachable!("a flush runs only in Phase::Flushing");
         };
-        let runs = match result {
-            Ok(runs) => runs,
+        let flushed_shards = match result {
+            Ok(flushed_shards) => flushed_shards,
             Err(error) => {
                 self.phase = Phase::Frozen(checkpoint);
                 return Err(error);
             }
         };
-        let shards = self.state.shards.iter_mut().zip(runs);
+        let shards = self.state.shards.iter_mut().zip(flushed_shards);
         let memtables: Vec<_> = shards
-            .map(|(shard, run)| shard.install_flush(run, &mut self.manifest.obsolete_runs))
+            .map(|(shard, flushed)| shard.install_flush(flushed, &mut self.manifest.obsolete_runs))
             .collect();
-        // Freeing many small allocations takes milliseconds, which the owner's thread cannot spare.
+        // This takes milliseconds, which the owner's thread cannot spare.
+        let unused_bodies = std::mem::take(&mut self.state.spare_bodies);
         self.spawn_job(Lane::Checkpoint, move |_| {
-            drop(memtables);
-            Event::MemtablesFreed
+            clear_memtables(memtables, unused_bodies)
         });
         self.checkpoint = checkpoint;
         self.manifest.is_stale = true;
@@ -230,24 +232,37 @@ fn flush_shards(
     context: &Context,
     frozen_shards: Vec<Frozen>,
     rng: &mut ChaCha20Rng,
-) -> Result<Vec<Option<Run>>, StoreError> {
-    let mut runs = Vec::new();
-    for (index, frozen) in frozen_shards.into_iter().enumerate() {
-        match flush_memtable(
-            context,
-            ShardId(index as u16),
-            &frozen.memtable,
-            frozen.generations,
-            rng,
-        ) {
-            Ok(run) => runs.push(run),
+) -> Result<Vec<Flushed>, StoreError> {
+    let mut flushed_shards: Vec<Flushed> = Vec::new();
+    for (shard, frozen) in context.config.layout.list_shards().zip(frozen_shards) {
+        let summaries = frozen
+            .previous_summaries
+            .apply_rows(list_changed_rows(&frozen.memtable, MailboxRange::ALL));
+        match flush_memtable(context, shard, &frozen.memtable, frozen.generations, rng) {
+            Ok(run) => flushed_shards.push(Flushed { run, summaries }),
             Err(error) => {
-                return remove_runs(context, runs.into_iter().flatten().map(Arc::new))
-                    .and(Err(error));
+                let runs = flushed_shards
+                    .into_iter()
+                    .filter_map(|flushed| flushed.run.map(Arc::new));
+                return remove_runs(context, runs).and(Err(error));
             }
         }
     }
-    Ok(runs)
+    Ok(flushed_shards)
+}
+
+/// Keeps at most half again as many body buffers as `memtables` used, so memory follows the load.
+fn clear_memtables(memtables: Vec<Arc<Memtable>>, mut unused_bodies: Vec<Body>) -> Event {
+    let mut bodies = Vec::new();
+    let clear_memtable = |memtable| {
+        let mut memtable: Memtable = Arc::into_inner(memtable).expect("the flush has finished");
+        memtable.clear_for_reuse(&mut bodies);
+        memtable
+    };
+    let memtables = memtables.into_iter().map(clear_memtable).collect();
+    unused_bodies.truncate(bodies.len() / 2);
+    bodies.append(&mut unused_bodies);
+    Event::MemtablesCleared { memtables, bodies }
 }
 
 fn remove_runs(context: &Context, runs: impl Iterator<Item = Arc<Run>>) -> Result<(), StoreError> {

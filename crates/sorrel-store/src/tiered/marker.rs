@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A tombstone, or after its generation expires, a record that the cell is absent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Marker {
     pub generation: u32,
     /// An older run may hold the cell, so the marker must stay, even if expired, until a merge

@@ -20,7 +20,7 @@ mod run;
 mod shard;
 mod space;
 mod state;
-mod summary_table;
+mod summaries;
 mod view;
 
 use std::sync::Arc;
@@ -154,7 +154,7 @@ impl Store for TieredStore {
         let mailbox_id = &update.mailbox_id;
         let mut view = MailboxView::new(&self.state, *mailbox_id, &mut self.page_cache);
         self.plan
-            .compute(&update, view.get_summary().cell_count, |cell_id| {
+            .compute(&update, view.get_cell_count(), |cell_id| {
                 view.get_state(cell_id)
             })?;
         if !self.plan.is_empty() {
@@ -246,16 +246,13 @@ impl Store for TieredStore {
     }
 
     fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary {
-        self.state
-            .get_shard(mailbox_id)
-            .summaries
-            .get_summary(mailbox_id)
+        self.state.get_shard(mailbox_id).get_summary(mailbox_id)
     }
 
     fn summarize_range(&self, range: MailboxRange) -> Summary {
         self.state
             .split_by_shard(range)
-            .map(|(shard, part)| shard.summaries.summarize_range(part))
+            .map(|(shard, part)| shard.summarize_range(part))
             .sum()
     }
 
@@ -268,7 +265,8 @@ impl Store for TieredStore {
         let first = after.map_or(range.first, |after| after.max(range.first));
         self.state
             .split_by_shard(MailboxRange { first, ..range })
-            .flat_map(|(shard, part)| shard.summaries.iterate_mailboxes(part))
+            .flat_map(|(shard, part)| shard.iterate_mailboxes(part))
+            .map(|(key, summary)| (MailboxId(key.to_be_bytes()), summary))
             .filter(|(mailbox_id, _)| Some(*mailbox_id) != after)
             .take(limit)
             .collect()
@@ -316,8 +314,8 @@ impl Store for TieredStore {
             ..Usage::default()
         };
         for shard in &self.state.shards {
-            usage.cell_count += shard.summaries.get_total().cell_count;
-            usage.mailbox_count += shard.summaries.get_mailbox_count();
+            usage.cell_count += shard.totals.summary.cell_count;
+            usage.mailbox_count += shard.totals.mailbox_count;
             usage.tombstone_count += shard.generations.tombstone_counts.iter().sum::<u64>();
         }
         usage

@@ -33,7 +33,7 @@ impl Default for StoreOptions {
             capacity_bytes: u64::MAX,
             checkpoint_interval: Duration::from_secs(20),
             merge_interval: Duration::from_secs(60),
-            commit_interval: Duration::from_millis(2),
+            commit_interval: Duration::from_millis(4),
         }
     }
 }

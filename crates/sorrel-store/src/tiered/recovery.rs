@@ -17,7 +17,7 @@ use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::run::{Run, format};
 use super::state::State;
 use crate::fs::{Access, File, FileSystem};
-use crate::{LogPosition, StoreError};
+use crate::{LogPosition, MailboxRange, StoreError, Summary};
 
 /// Reads the manifest, or creates an empty store if the directory holds none.
 pub(super) fn load_manifest(
@@ -100,16 +100,20 @@ fn load_shard(
             record.shard,
             *descriptor,
         )?;
-        for mailbox in directory {
-            shard
-                .summaries
-                .set_summary(&mailbox.mailbox_id, mailbox.summary);
-        }
+        let rows = directory
+            .iter()
+            .map(|mailbox| (u128::from_be_bytes(mailbox.mailbox_id.0), mailbox.summary));
+        shard.cold.summaries = shard.cold.summaries.apply_rows(rows.collect());
         shard.cold.runs.push(Arc::new(run));
+    }
+    for (key, summary) in shard.cold.summaries.select_rows(MailboxRange::ALL) {
+        shard
+            .totals
+            .replace_summary(*key, Summary::default(), *summary);
     }
     shard.generations = record.generations;
     shard.cold.generations = record.generations;
-    shard.cold.cell_count = shard.summaries.get_total().cell_count;
+    shard.cold.cell_count = shard.totals.summary.cell_count;
     Ok(())
 }
 

@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sorrel_wire::aead::AeadKey;
-use sorrel_wire::{CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
 use super::context::Context;
 use super::marker::Generations;
-use super::memtable::Memtable;
+use super::memtable::{Body, HashedKey, Memtable};
 use super::run::Run;
-use super::summary_table::SummaryTable;
-use crate::{DigestKey, ShardId, ShardLayout};
+use super::summaries::{ShardTotals, SummaryRow, SummaryTable, list_changed_rows, overlay_rows};
+use crate::{DigestKey, MailboxRange, ShardId, ShardLayout, Summary};
 
 pub(super) struct Shard {
-    pub summaries: SummaryTable,
+    pub totals: ShardTotals,
     pub generations: Generations,
     pub active: Memtable,
     pub frozen: Option<Frozen>,
+    /// An emptied memtable, which becomes active at the next checkpoint.
+    pub spare: Memtable,
     pub cold: ColdTier,
     pub body_key: AeadKey,
 }
@@ -28,12 +30,21 @@ pub(super) struct Frozen {
     pub memtable: Arc<Memtable>,
     pub generations: Generations,
     cell_count: u64,
+    /// The summaries that `memtable` changes.
+    pub previous_summaries: SummaryTable,
+}
+
+/// The result of flushing a [`Frozen`] shard.
+pub(super) struct Flushed {
+    pub run: Option<Run>,
+    pub summaries: SummaryTable,
 }
 
 /// A shard at the position of the last checkpoint, which is what the manifest records.
 pub(super) struct ColdTier {
     /// Oldest first.
     pub runs: Vec<Arc<Run>>,
+    pub summaries: SummaryTable,
     pub generations: Generations,
     /// Live cells. The other bodies in `runs` are garbage.
     pub cell_count: u64,
@@ -47,12 +58,14 @@ pub(super) struct ColdTier {
 impl Shard {
     pub fn new(context: &Context, id: ShardId) -> Self {
         Self {
-            summaries: SummaryTable::new(context.config.layout),
+            totals: ShardTotals::new(context.config.layout),
             generations: Generations::INITIAL,
             active: Memtable::default(),
             frozen: None,
+            spare: Memtable::default(),
             cold: ColdTier {
                 runs: Vec::new(),
+                summaries: SummaryTable::default(),
                 generations: Generations::INITIAL,
                 cell_count: 0,
                 is_corrupt: false,
@@ -72,33 +85,72 @@ impl Shard {
         cells: impl Iterator<Item = (CellId, &'a [u8])>,
         markers: impl Iterator<Item = (CellId, bool)>,
         generation: u32,
+        spare_bodies: &mut Vec<Body>,
     ) {
+        let (frozen, cold) = (self.frozen.as_ref(), &self.cold);
+        let is_after_deletion = self.active.is_after_deletion;
         let mut editor = self
             .active
-            .edit_mailbox(*mailbox_id, || self.summaries.get_summary(mailbox_id));
-        for (cell_id, body) in cells {
-            editor.insert_cell(&cell_id, body);
-            editor.changes.summary += digest_key.summarize_cell(mailbox_id, &cell_id);
+            .edit_mailbox(*mailbox_id, || match is_after_deletion {
+                true => Summary::default(),
+                false => get_older_summary(frozen, cold, mailbox_id),
+            });
+        let previous_summary = editor.changes.summary;
+        for (cell_id, bytes) in cells {
+            // A copy, because a slice of a network buffer would keep the whole buffer allocated.
+            let mut body = spare_bodies
+                .pop()
+                .unwrap_or_else(|| Box::new([0; CELL_BYTES]));
+            body.copy_from_slice(bytes);
+            editor.insert_cell(HashedKey::new(digest_key, *mailbox_id, cell_id), body);
         }
         for (cell_id, was_live) in markers {
-            editor.insert_marker(&cell_id, generation, was_live);
+            let key = HashedKey::new(digest_key, *mailbox_id, cell_id);
+            spare_bodies.extend(editor.insert_marker(key, generation, was_live));
             self.generations.tombstone_counts[0] += u64::from(generation != Generations::EXPIRED);
-            if was_live {
-                editor.changes.summary -= digest_key.summarize_cell(mailbox_id, &cell_id);
-            }
         }
-        self.summaries
-            .set_summary(mailbox_id, editor.changes.summary);
+        self.totals.replace_summary(
+            u128::from_be_bytes(mailbox_id.0),
+            previous_summary,
+            editor.changes.summary,
+        );
     }
 
     /// Hides everything at once. The next checkpoint removes the files.
     pub fn delete_contents(&mut self, layout: ShardLayout) {
-        self.summaries = SummaryTable::new(layout);
+        self.totals = ShardTotals::new(layout);
         self.generations = Generations::INITIAL;
-        self.active = Memtable {
-            is_after_deletion: true,
-            ..Memtable::default()
+        self.active = Memtable::default();
+        self.active.is_after_deletion = true;
+    }
+
+    pub fn get_summary(&self, mailbox_id: &MailboxId) -> Summary {
+        match self.active.mailboxes.get(mailbox_id) {
+            Some(changes) => changes.summary,
+            None if self.active.is_after_deletion => Summary::default(),
+            None => get_older_summary(self.frozen.as_ref(), &self.cold, mailbox_id),
+        }
+    }
+
+    /// `range` must be nonempty and within the shard.
+    pub fn summarize_range(&self, range: MailboxRange) -> Summary {
+        self.totals
+            .summarize_buckets(range)
+            .unwrap_or_else(|| self.iterate_mailboxes(range).map(|row| row.1).sum())
+    }
+
+    /// Returns the nonempty mailboxes in `range`. Starting costs a pass over the memtables' mailboxes.
+    pub fn iterate_mailboxes(&self, range: MailboxRange) -> impl Iterator<Item = SummaryRow> {
+        let cold_rows = if self.is_deletion_pending() {
+            &[]
+        } else {
+            self.cold.summaries.select_rows(range)
         };
+        let frozen_rows = self
+            .get_visible_frozen()
+            .map(|frozen| list_changed_rows(frozen, range));
+        let older_rows = overlay_rows(cold_rows.iter().copied(), frozen_rows.unwrap_or_default());
+        overlay_rows(older_rows, list_changed_rows(&self.active, range))
     }
 
     /// Returns the frozen memtable, unless a deletion hides it.
@@ -127,17 +179,22 @@ impl Shard {
     }
 
     pub fn freeze_memtable(&mut self) {
+        let memtable = std::mem::replace(&mut self.active, std::mem::take(&mut self.spare));
         self.frozen = Some(Frozen {
-            memtable: Arc::new(std::mem::take(&mut self.active)),
+            previous_summaries: match memtable.is_after_deletion {
+                true => SummaryTable::default(),
+                false => self.cold.summaries.clone(),
+            },
+            memtable: Arc::new(memtable),
             generations: self.generations,
-            cell_count: self.summaries.get_total().cell_count,
+            cell_count: self.totals.summary.cell_count,
         });
     }
 
-    /// Replaces the frozen memtable with its `run`. Moves deleted runs to `obsolete_runs`.
+    /// Replaces the frozen memtable with its run, and returns it. Moves deleted runs to `obsolete_runs`.
     pub fn install_flush(
         &mut self,
-        run: Option<Run>,
+        flushed: Flushed,
         obsolete_runs: &mut Vec<Arc<Run>>,
     ) -> Arc<Memtable> {
         let frozen = self
@@ -148,7 +205,8 @@ impl Shard {
             obsolete_runs.append(&mut self.cold.runs);
             self.cold.is_corrupt = false;
         }
-        if let Some(run) = run {
+        self.cold.summaries = flushed.summaries;
+        if let Some(run) = flushed.run {
             self.cold.runs.push(Arc::new(run));
             self.cold.idle_interval_count = 0;
         }
@@ -189,5 +247,16 @@ impl ColdTier {
             None => obsolete_runs.extend(output),
         }
         self.idle_interval_count = 0;
+    }
+}
+
+/// Returns a mailbox's summary before the active memtable.
+fn get_older_summary(frozen: Option<&Frozen>, cold: &ColdTier, mailbox_id: &MailboxId) -> Summary {
+    match frozen {
+        Some(frozen) => match frozen.memtable.mailboxes.get(mailbox_id) {
+            Some(changes) => changes.summary,
+            None => frozen.previous_summaries.get_summary(mailbox_id),
+        },
+        None => cold.summaries.get_summary(mailbox_id),
     }
 }

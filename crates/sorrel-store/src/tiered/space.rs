@@ -49,7 +49,7 @@ impl DiskSpace {
             .min(capacity_bytes.saturating_sub(used_bytes));
         let count_shard_bytes = |shard: &Shard| {
             count_live_bytes(
-                shard.summaries.get_total().cell_count,
+                shard.totals.summary.cell_count,
                 shard.generations.tombstone_counts,
             )
         };

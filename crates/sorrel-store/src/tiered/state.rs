@@ -7,6 +7,7 @@ use sorrel_wire::{CellId, MailboxId};
 use super::context::Context;
 use super::log::record::{Control, Record};
 use super::marker::Generations;
+use super::memtable::Body;
 use super::shard::Shard;
 use crate::{MailboxRange, ShardId, StoreConfig};
 
@@ -16,6 +17,8 @@ pub(super) struct State {
     pub metadata: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Memory of the active memtables.
     pub active_bytes: usize,
+    /// Body buffers for reuse. The last was freed most recently, so it may still be in a cache.
+    pub spare_bodies: Vec<Body>,
 }
 
 impl State {
@@ -30,6 +33,7 @@ impl State {
                 .collect(),
             metadata: BTreeMap::new(),
             active_bytes: 0,
+            spare_bodies: Vec::new(),
         }
     }
 
@@ -74,13 +78,14 @@ impl State {
         tombstones: impl Iterator<Item = (CellId, bool)>,
     ) {
         let StoreConfig { layout, digest_key } = self.config;
-        self.edit_shard(layout.get_shard(mailbox_id), |shard| {
+        self.edit_shard(layout.get_shard(mailbox_id), |shard, spare_bodies| {
             shard.edit_mailbox(
                 &digest_key,
                 mailbox_id,
                 cells,
                 tombstones,
                 shard.generations.current,
+                spare_bodies,
             );
         });
     }
@@ -89,7 +94,7 @@ impl State {
         let StoreConfig { layout, digest_key } = self.config;
         match control {
             Control::DiscardCell(key) => {
-                self.edit_shard(layout.get_shard(&key.mailbox_id), |shard| {
+                self.edit_shard(layout.get_shard(&key.mailbox_id), |shard, spare_bodies| {
                     let markers = std::iter::once((key.cell_id, true));
                     shard.edit_mailbox(
                         &digest_key,
@@ -97,13 +102,16 @@ impl State {
                         std::iter::empty(),
                         markers,
                         Generations::EXPIRED,
+                        spare_bodies,
                     );
                 })
             }
             Control::RotateTombstones(id) => {
-                self.edit_shard(id, |shard| shard.generations.rotate())
+                self.edit_shard(id, |shard, _| shard.generations.rotate())
             }
-            Control::DeleteShard(id) => self.edit_shard(id, |shard| shard.delete_contents(layout)),
+            Control::DeleteShard(id) => {
+                self.edit_shard(id, |shard, _| shard.delete_contents(layout))
+            }
             Control::SetMetadata(key, Some(value)) => drop(self.metadata.insert(key, value)),
             Control::SetMetadata(key, None) => drop(self.metadata.remove(&key)),
         }
@@ -115,10 +123,10 @@ impl State {
         std::mem::take(&mut self.active_bytes)
     }
 
-    fn edit_shard(&mut self, id: ShardId, apply_edit: impl FnOnce(&mut Shard)) {
+    fn edit_shard(&mut self, id: ShardId, apply_edit: impl FnOnce(&mut Shard, &mut Vec<Body>)) {
         let shard = &mut self.shards[usize::from(id.0)];
-        self.active_bytes -= shard.active.footprint_bytes;
-        apply_edit(shard);
-        self.active_bytes += shard.active.footprint_bytes;
+        self.active_bytes -= shard.active.get_footprint_bytes();
+        apply_edit(shard, &mut self.spare_bodies);
+        self.active_bytes += shard.active.get_footprint_bytes();
     }
 }

@@ -1,21 +1,23 @@
 //! Reads of one mailbox across the tiers. The newest tier that has an entry for a cell decides.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use sorrel_wire::aead::NONCE_BYTES;
 use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
 
 use super::cipher::open_envelope;
 use super::marker::Marker;
-use super::memtable::{MailboxChanges, to_cell_id, to_sort_key};
+use super::memtable::{HashedKey, Memtable, to_cell_id, to_sort_key};
 use super::run::Run;
 use super::run::format::{BODY_BYTES, Entry, create_body_context, decode_entry};
 use super::run::page_cache::PageCache;
 use super::shard::Shard;
 use super::state::State;
-use crate::{CellPage, DigestKey, EntryState, StoreError, Summary};
+use crate::{CellPage, DigestKey, EntryState, StoreError};
 
 /// Most unrequested bodies that one read may span, which is cheaper than a second read.
 const MAX_GAP_BODIES: u32 = 3;
@@ -26,12 +28,12 @@ pub(super) struct MailboxView<'a> {
     digest_key: &'a DigestKey,
     page_cache: &'a mut PageCache,
     /// Newest first.
-    changes: [Option<&'a MailboxChanges>; 2],
+    memtables: [Option<&'a Memtable>; 2],
     runs: &'a [Arc<Run>],
 }
 
 enum Location<'a> {
-    Memory(&'a CellBody),
+    Memory(&'a [u8; CELL_BYTES]),
     Run { run_index: usize, body_index: u32 },
     Removed(Marker),
     Absent,
@@ -47,7 +49,7 @@ struct BodyRead {
 
 /// The keys of one tier's cells in ascending order, including those that a newer tier removed.
 enum Candidates<'a> {
-    Memory(std::collections::btree_map::Range<'a, u128, CellBody>),
+    Memory(BinaryHeap<Reverse<u128>>),
     Run(&'a Run, Range<u32>),
 }
 
@@ -55,22 +57,18 @@ impl<'a> MailboxView<'a> {
     pub fn new(state: &'a State, mailbox_id: MailboxId, page_cache: &'a mut PageCache) -> Self {
         let (shard, digest_key) = (state.get_shard(&mailbox_id), &state.config.digest_key);
         let memtables = [Some(&shard.active), shard.get_visible_frozen()];
-        let changes = memtables.map(|memtable| memtable?.mailboxes.get(&mailbox_id));
         Self {
             mailbox_id,
             shard,
             digest_key,
             page_cache,
-            changes,
+            memtables,
             runs: shard.get_visible_runs(),
         }
     }
 
-    pub fn get_summary(&self) -> Summary {
-        match self.changes[0] {
-            Some(changes) => changes.summary,
-            None => self.shard.summaries.get_summary(&self.mailbox_id),
-        }
+    pub fn get_cell_count(&self) -> u64 {
+        self.shard.get_summary(&self.mailbox_id).cell_count
     }
 
     pub fn get_state(&mut self, cell_id: &CellId) -> Result<EntryState, StoreError> {
@@ -88,21 +86,11 @@ impl<'a> MailboxView<'a> {
         after: Option<CellId>,
         limit: usize,
     ) -> Result<Vec<CellId>, StoreError> {
-        let cell_count = self.get_summary().cell_count as usize;
-        let limit = limit.min(cell_count);
+        let limit = limit.min(self.get_cell_count() as usize);
         let first_key = after.map_or(Some(0), |cell_id| to_sort_key(&cell_id).checked_add(1));
         let Some(first_key) = first_key.filter(|_| limit > 0) else {
             return Ok(Vec::new());
         };
-        // The common case for an online device, whose runs hold only tombstones and garbage.
-        if let Some(active) = self.changes[0].filter(|active| active.cells.len() == cell_count) {
-            return Ok(active
-                .cells
-                .range(first_key..)
-                .take(limit)
-                .map(|(key, _)| to_cell_id(*key))
-                .collect());
-        }
         let mut tiers = self.open_candidates(first_key)?;
         let mut cell_ids = Vec::with_capacity(limit);
         while cell_ids.len() < limit
@@ -124,7 +112,9 @@ impl<'a> MailboxView<'a> {
         let mut reads = Vec::new();
         for (request_index, cell_id) in cell_ids.iter().enumerate() {
             match self.locate_cell(cell_id)? {
-                Location::Memory(body) => bodies[request_index] = Some(body.clone()),
+                Location::Memory(body) => {
+                    bodies[request_index] = Bytes::copy_from_slice(body).try_into().ok()
+                }
                 Location::Run {
                     run_index,
                     body_index,
@@ -181,23 +171,24 @@ impl<'a> MailboxView<'a> {
     }
 
     fn locate_cell(&mut self, cell_id: &CellId) -> Result<Location<'a>, StoreError> {
-        let key = to_sort_key(cell_id);
-        for changes in self.changes.into_iter().flatten() {
-            if let Some(body) = changes.cells.get(&key) {
-                return Ok(Location::Memory(body));
-            }
-            if let Some(marker) = changes.markers.get(&key) {
-                return Ok(Location::Removed(*marker));
+        let key = HashedKey::new(self.digest_key, self.mailbox_id, *cell_id);
+        for memtable in self.memtables.iter().flatten() {
+            if let Some(entry) = memtable.find_entry(&key) {
+                return Ok(entry
+                    .body
+                    .as_deref()
+                    .map_or(Location::Removed(entry.marker), Location::Memory));
             }
         }
-        let hash = self.digest_key.hash_cell(&self.mailbox_id, cell_id);
         for (run_index, run) in self.runs.iter().enumerate().rev() {
             if run
                 .filter
                 .get()
-                .is_none_or(|filter| filter.may_contain(hash))
+                .is_none_or(|filter| filter.may_contain(key.hash))
                 && let Some(entries) = run.find_mailbox(&self.mailbox_id)
-                && let Some(entry) = self.page_cache.find_entry(run, entries.indexes, key)?
+                && let Some(entry) =
+                    self.page_cache
+                        .find_entry(run, entries.indexes, to_sort_key(cell_id))?
             {
                 return Ok(match entry {
                     Entry::Cell { body_index } => Location::Run {
@@ -216,11 +207,22 @@ impl<'a> MailboxView<'a> {
         &mut self,
         first_key: u128,
     ) -> Result<Vec<(Option<u128>, Candidates<'a>)>, StoreError> {
-        let memtables = self.changes.into_iter().flatten();
-        let mut tiers: Vec<_> = memtables
-            .map(|changes| (None, Candidates::Memory(changes.cells.range(first_key..))))
-            .collect();
-        for run in self.runs {
+        let mut tiers = Vec::new();
+        let mut runs = self.runs;
+        for (age, memtable) in self.memtables.into_iter().flatten().enumerate() {
+            if let Some(changes) = memtable.mailboxes.get(&self.mailbox_id) {
+                let keys = memtable
+                    .iterate_cell_keys(changes)
+                    .filter(|key| *key >= first_key);
+                tiers.push((None, Candidates::Memory(keys.map(Reverse).collect())));
+                // The common case for an online device: its runs hold only tombstones and garbage.
+                if age == 0 && u64::from(changes.cell_count) == changes.summary.cell_count {
+                    runs = &[];
+                    break;
+                }
+            }
+        }
+        for run in runs {
             if let Some(entries) = run
                 .find_mailbox(&self.mailbox_id)
                 .filter(|entries| entries.has_cells)
@@ -241,7 +243,7 @@ impl<'a> MailboxView<'a> {
 impl Candidates<'_> {
     fn read_next_key(&mut self, page_cache: &mut PageCache) -> Result<Option<u128>, StoreError> {
         let (run, indexes) = match self {
-            Self::Memory(cells) => return Ok(cells.next().map(|(key, _)| *key)),
+            Self::Memory(keys) => return Ok(keys.pop().map(|key| key.0)),
             Self::Run(run, indexes) => (run, indexes),
         };
         while indexes.start < indexes.end {

@@ -41,8 +41,10 @@ pub(super) struct Log {
     queue: Arc<Mutex<Queue>>,
     writer: Arc<Mutex<LogWriter>>,
     position: LogPosition,
-    /// Unwritten bytes, as of the last access to the queue.
-    pending_bytes: usize,
+    /// Records since the last handover to the queue. Appending to it takes no lock.
+    buffer: Vec<u8>,
+    /// Bytes in the queue at the last access.
+    queued_bytes: usize,
     /// Position of the last call of [`Self::seal_idle_tail`], and whether it has been sealed.
     idle_tail: (LogPosition, bool),
 }
@@ -70,8 +72,9 @@ pub(super) struct LogProgress {
 struct Queue {
     /// Batches of finished epochs, then the open batch. Never empty.
     batches: VecDeque<Batch>,
-    spare_buffer: Vec<u8>,
-    requested_position: LogPosition,
+    /// Bytes in `batches` and in the batch that is being written.
+    byte_count: usize,
+    spare_buffers: Vec<Vec<u8>>,
     is_empty_frame_requested: bool,
     is_writer_scheduled: bool,
     progress: LogProgress,
@@ -82,7 +85,7 @@ struct Queue {
 /// The records of one future frame.
 #[derive(Default)]
 struct Batch {
-    records: Vec<u8>,
+    buffers: Vec<Vec<u8>>,
     last_position: LogPosition,
     /// The batch ends its epoch, and this one follows.
     next_epoch: Option<LogEpoch>,
@@ -133,7 +136,8 @@ impl Log {
             files,
             queue: Arc::new(Mutex::new(queue)),
             position: tail.position,
-            pending_bytes: 0,
+            buffer: Vec::new(),
+            queued_bytes: 0,
             idle_tail: (tail.position, tail.offset == 0),
         })
     }
@@ -143,27 +147,25 @@ impl Log {
     }
 
     pub fn get_pending_bytes(&self) -> usize {
-        self.pending_bytes
+        self.queued_bytes + self.buffer.len()
     }
 
     pub fn is_full(&self) -> bool {
-        self.pending_bytes >= MAX_PENDING_BYTES
+        self.get_pending_bytes() >= MAX_PENDING_BYTES
     }
 
     /// Buffers the one record that `encode_record` appends to its argument.
     pub fn append_record(&mut self, encode_record: impl FnOnce(&mut Vec<u8>)) -> LogPosition {
+        encode_record(&mut self.buffer);
         self.position.0 += 1;
-        let mut queue = lock_mutex(&self.queue);
-        let batch = queue.get_open_batch();
-        encode_record(&mut batch.records);
-        batch.last_position = self.position;
-        self.pending_bytes = queue.count_pending_bytes();
         self.position
     }
 
     /// Sends the following records to `epoch`, whose file must be free.
     pub fn start_epoch(&mut self, epoch: LogEpoch) {
         let mut queue = lock_mutex(&self.queue);
+        queue.accept_buffer(&mut self.buffer, self.position);
+        self.queued_bytes = queue.byte_count;
         queue.get_open_batch().next_epoch = Some(epoch);
         queue.batches.push_back(Batch {
             last_position: self.position,
@@ -188,7 +190,8 @@ impl Log {
 
     pub fn request_sync(&mut self, executor: &dyn Executor) {
         let mut queue = lock_mutex(&self.queue);
-        queue.requested_position = self.position;
+        queue.accept_buffer(&mut self.buffer, self.position);
+        self.queued_bytes = queue.byte_count;
         if queue.has_work() && !queue.is_writer_scheduled && queue.failure.is_none() {
             queue.is_writer_scheduled = true;
             drop(queue);
@@ -202,7 +205,7 @@ impl Log {
 
     pub fn poll_progress(&mut self) -> io::Result<LogProgress> {
         let queue = lock_mutex(&self.queue);
-        self.pending_bytes = queue.count_pending_bytes();
+        self.queued_bytes = queue.byte_count;
         match &queue.failure {
             Some(message) => Err(io::Error::other(message.clone())),
             None => Ok(queue.progress),
@@ -217,13 +220,18 @@ impl Queue {
             .expect("the queue has an open batch")
     }
 
-    fn count_pending_bytes(&self) -> usize {
-        self.batches.iter().map(|batch| batch.records.len()).sum()
+    /// Takes the records in `buffer`, which end at `position`, and leaves it empty.
+    fn accept_buffer(&mut self, buffer: &mut Vec<u8>, position: LogPosition) {
+        if !buffer.is_empty() {
+            self.byte_count += buffer.len();
+            let buffer = std::mem::replace(buffer, self.spare_buffers.pop().unwrap_or_default());
+            let batch = self.get_open_batch();
+            batch.buffers.push(buffer);
+            batch.last_position = position;
+        }
     }
 
     fn has_work(&self) -> bool {
-        self.requested_position > self.progress.durable_position
-            || self.batches.len() > 1
-            || self.is_empty_frame_requested
+        self.byte_count > 0 || self.batches.len() > 1 || self.is_empty_frame_requested
     }
 }

@@ -17,8 +17,8 @@ use crate::tiered::StorageKey;
 /// Most zeros written ahead of the last frame. Few commits then have to extend the file.
 const MAX_PREALLOCATION_BYTES: usize = 1 << 20;
 
-/// A larger buffer is freed after its batch, so that a burst does not hold memory.
-const MAX_SPARE_BUFFER_BYTES: usize = 4 << 20;
+/// Written buffers are kept for reuse up to this total capacity.
+const MAX_SPARE_BYTES: usize = 8 << 20;
 
 pub(super) struct LogWriter {
     files: [Arc<dyn File>; 2],
@@ -61,16 +61,14 @@ impl LogWriter {
             queue.is_writer_scheduled = false;
             return false;
         }
-        let mut batch = queue
+        let batch = queue
             .batches
             .pop_front()
             .expect("the queue has an open batch");
         if queue.batches.is_empty() {
-            let records = std::mem::take(&mut queue.spare_buffer);
             queue.batches.push_back(Batch {
-                records,
                 last_position: batch.last_position,
-                next_epoch: None,
+                ..Batch::default()
             });
         }
         queue.is_empty_frame_requested = false;
@@ -87,9 +85,14 @@ impl LogWriter {
                 queue.progress.used_bytes[written_file_index] = used_bytes;
                 queue.progress.used_bytes[self.file_index] = self.offset;
                 queue.progress.file_index = self.file_index;
-                if batch.records.capacity() <= MAX_SPARE_BUFFER_BYTES {
-                    batch.records.clear();
-                    queue.spare_buffer = batch.records;
+                let mut spare_bytes: usize = queue.spare_buffers.iter().map(Vec::capacity).sum();
+                for mut buffer in batch.buffers {
+                    queue.byte_count -= buffer.len();
+                    spare_bytes += buffer.capacity();
+                    if spare_bytes <= MAX_SPARE_BYTES {
+                        buffer.clear();
+                        queue.spare_buffers.push(buffer);
+                    }
                 }
                 return true;
             }
@@ -104,7 +107,7 @@ impl LogWriter {
     /// Returns the bytes that the batch's epoch has used.
     fn write_batch(&mut self, batch: &Batch) -> io::Result<u64> {
         // An epoch ends without an empty frame, so that a checkpoint needs no log space.
-        if !batch.records.is_empty() || (batch.next_epoch.is_none() && self.offset > 0) {
+        if !batch.buffers.is_empty() || (batch.next_epoch.is_none() && self.offset > 0) {
             self.write_frame(batch)?;
         }
         let used_bytes = self.offset;
@@ -115,9 +118,13 @@ impl LogWriter {
     }
 
     fn write_frame(&mut self, batch: &Batch) -> io::Result<()> {
-        let record_bytes = batch.records.len();
+        let record_bytes = batch.buffers.iter().map(Vec::len).sum();
         let frame = self.frame.get_slice(count_frame_bytes(record_bytes));
-        frame[PREFIX_BYTES..][..record_bytes].copy_from_slice(&batch.records);
+        let mut offset = PREFIX_BYTES;
+        for buffer in &batch.buffers {
+            frame[offset..][..buffer.len()].copy_from_slice(buffer);
+            offset += buffer.len();
+        }
         seal_frame(
             &self.key,
             self.rng.random(),

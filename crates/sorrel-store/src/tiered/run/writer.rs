@@ -18,7 +18,7 @@ use crate::fs::{File, sync_or_fail};
 use crate::tiered::cipher::seal_envelope;
 use crate::tiered::context::Context;
 use crate::tiered::marker::{Generations, Marker};
-use crate::tiered::memtable::{MailboxChanges, Memtable, to_cell_id};
+use crate::tiered::memtable::{Memtable, to_cell_id, to_sort_key};
 use crate::{ShardId, StoreError, Summary};
 
 /// Buffered bytes per write. Small enough to stay in the L2 cache.
@@ -66,47 +66,50 @@ pub(in crate::tiered) fn flush_memtable(
     generations: Generations,
     rng: &mut ChaCha20Rng,
 ) -> Result<Option<Run>, StoreError> {
-    let mut mailboxes: Vec<_> = memtable.mailboxes.iter().collect();
-    mailboxes.sort_unstable_by_key(|(mailbox_id, _)| u128::from_be_bytes(mailbox_id.0));
-    let count_entries =
-        |changes: &MailboxChanges| (changes.cells.len() + changes.markers.len()) as u32;
-    let entry_count = memtable.mailboxes.values().map(count_entries).sum();
-    if entry_count == 0 {
+    if memtable.entries.is_empty() {
         return Ok(None);
     }
+    let mut entries: Vec<_> = memtable
+        .entries
+        .iter()
+        .map(|entry| {
+            (
+                (
+                    u128::from_be_bytes(entry.key.mailbox_id.0),
+                    to_sort_key(&entry.key.cell_id),
+                ),
+                entry,
+            )
+        })
+        .collect();
+    entries.sort_unstable_by_key(|(sort_key, _)| *sort_key);
     let body_key = context.storage_key.derive_body_key(shard);
     let mut writer = RunWriter::create(
         context,
         shard,
         RunId(rng.random()),
-        entry_count,
+        entries.len() as u32,
         generations,
     )?;
-    for (mailbox_id, changes) in mailboxes {
-        let mut markers = changes.markers.iter().peekable();
-        for (&key, body) in &changes.cells {
-            while let Some((&marker_key, &marker)) =
-                markers.next_if(|(marker_key, _)| **marker_key <= key)
-            {
-                if marker_key < key {
-                    writer.add_marker(mailbox_id, marker_key, marker)?;
-                }
-            }
-            let mut envelope = [0; BODY_BYTES];
-            envelope[NONCE_BYTES..][..CELL_BYTES].copy_from_slice(body.as_ref());
-            let body_context = create_body_context(mailbox_id, &to_cell_id(key));
+    let mut envelope = [0; BODY_BYTES];
+    for mailbox_entries in entries.chunk_by(|left, right| left.0.0 == right.0.0) {
+        let mailbox_id = mailbox_entries[0].1.key.mailbox_id;
+        for ((_, key), entry) in mailbox_entries {
+            let Some(body) = &entry.body else {
+                writer.add_marker(&mailbox_id, *key, entry.marker)?;
+                continue;
+            };
+            envelope[NONCE_BYTES..][..CELL_BYTES].copy_from_slice(&**body);
+            let body_context = create_body_context(&mailbox_id, &entry.key.cell_id);
             seal_envelope(
                 &body_key,
                 rng.random(),
                 body_context.as_flattened(),
                 &mut envelope,
             );
-            writer.add_cell(mailbox_id, key, &envelope)?;
+            writer.add_cell(&mailbox_id, *key, &envelope)?;
         }
-        for (&key, &marker) in markers {
-            writer.add_marker(mailbox_id, key, marker)?;
-        }
-        writer.finish_mailbox(*mailbox_id, changes.summary);
+        writer.finish_mailbox(mailbox_id, memtable.mailboxes[&mailbox_id].summary);
     }
     writer.finish_run()
 }
