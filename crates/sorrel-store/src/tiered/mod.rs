@@ -7,6 +7,7 @@ mod background;
 mod checkpoint;
 mod cipher;
 mod context;
+mod flat_table;
 pub mod inspect;
 mod log;
 mod manifest;
@@ -152,6 +153,7 @@ impl TieredStore {
 impl Store for TieredStore {
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
         let mailbox_id = &update.mailbox_id;
+        self.state.prefetch_update(&update);
         let mut view = MailboxView::new(&self.state, *mailbox_id, &mut self.page_cache);
         self.plan
             .compute(&update, view.get_cell_count(), |cell_id| {

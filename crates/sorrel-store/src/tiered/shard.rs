@@ -8,10 +8,13 @@ use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
 use super::context::Context;
 use super::marker::Generations;
-use super::memtable::{Body, HashedKey, Memtable};
+use super::memtable::{Body, Memtable};
 use super::run::Run;
 use super::summaries::{ShardTotals, SummaryRow, SummaryTable, list_changed_rows, overlay_rows};
-use crate::{DigestKey, MailboxRange, ShardId, ShardLayout, Summary};
+use crate::{DigestKey, MailboxRange, ShardId, ShardLayout, Summary, Update};
+
+/// More would evict each other before they are used.
+const MAX_PREFETCH_CELLS: usize = 256;
 
 pub(super) struct Shard {
     pub totals: ShardTotals,
@@ -89,12 +92,12 @@ impl Shard {
     ) {
         let (frozen, cold) = (self.frozen.as_ref(), &self.cold);
         let is_after_deletion = self.active.is_after_deletion;
-        let mut editor = self
-            .active
-            .edit_mailbox(*mailbox_id, || match is_after_deletion {
-                true => Summary::default(),
-                false => get_older_summary(frozen, cold, mailbox_id),
-            });
+        let mut editor =
+            self.active
+                .edit_mailbox(digest_key, *mailbox_id, || match is_after_deletion {
+                    true => Summary::default(),
+                    false => get_older_summary(frozen, cold, mailbox_id),
+                });
         let previous_summary = editor.changes.summary;
         for (cell_id, bytes) in cells {
             // A copy, because a slice of a network buffer would keep the whole buffer allocated.
@@ -102,11 +105,10 @@ impl Shard {
                 .pop()
                 .unwrap_or_else(|| Box::new([0; CELL_BYTES]));
             body.copy_from_slice(bytes);
-            editor.insert_cell(HashedKey::new(digest_key, *mailbox_id, cell_id), body);
+            editor.insert_cell(cell_id, body);
         }
         for (cell_id, was_live) in markers {
-            let key = HashedKey::new(digest_key, *mailbox_id, cell_id);
-            spare_bodies.extend(editor.insert_marker(key, generation, was_live));
+            spare_bodies.extend(editor.insert_marker(cell_id, generation, was_live));
             self.generations.tombstone_counts[0] += u64::from(generation != Generations::EXPIRED);
         }
         self.totals.replace_summary(
@@ -114,6 +116,30 @@ impl Shard {
             previous_summary,
             editor.changes.summary,
         );
+    }
+
+    /// Starts the cache misses of `update` together, so that it waits for one instead of for each.
+    #[inline]
+    pub fn prefetch_update(&self, digest_key: &DigestKey, update: &Update<'_>) {
+        let mailbox_id = &update.mailbox_id;
+        self.active.prefetch_mailbox(mailbox_id);
+        self.totals
+            .prefetch_bucket(u128::from_be_bytes(mailbox_id.0));
+        for cell_id in update.remove.iter().take(MAX_PREFETCH_CELLS) {
+            self.active
+                .entries
+                .prefetch_slot(digest_key.hash_cell(mailbox_id, cell_id));
+        }
+        for cell in update.append {
+            let hash = digest_key.hash_cell(mailbox_id, &cell.id);
+            self.active.entries.prefetch_slot(hash);
+            if let Some(frozen) = &self.frozen {
+                frozen.memtable.entries.prefetch_slot(hash);
+            }
+            for filter in self.cold.runs.iter().filter_map(|run| run.filter.get()) {
+                filter.prefetch_block(hash);
+            }
+        }
     }
 
     /// Hides everything at once. The next checkpoint removes the files.
@@ -125,7 +151,7 @@ impl Shard {
     }
 
     pub fn get_summary(&self, mailbox_id: &MailboxId) -> Summary {
-        match self.active.mailboxes.get(mailbox_id) {
+        match self.active.find_mailbox(mailbox_id) {
             Some(changes) => changes.summary,
             None if self.active.is_after_deletion => Summary::default(),
             None => get_older_summary(self.frozen.as_ref(), &self.cold, mailbox_id),
@@ -253,7 +279,7 @@ impl ColdTier {
 /// Returns a mailbox's summary before the active memtable.
 fn get_older_summary(frozen: Option<&Frozen>, cold: &ColdTier, mailbox_id: &MailboxId) -> Summary {
     match frozen {
-        Some(frozen) => match frozen.memtable.mailboxes.get(mailbox_id) {
+        Some(frozen) => match frozen.memtable.find_mailbox(mailbox_id) {
             Some(changes) => changes.summary,
             None => frozen.previous_summaries.get_summary(mailbox_id),
         },

@@ -9,7 +9,7 @@ use super::log::record::{Control, Record};
 use super::marker::Generations;
 use super::memtable::Body;
 use super::shard::Shard;
-use crate::{MailboxRange, ShardId, StoreConfig};
+use crate::{MailboxRange, ShardId, StoreConfig, Update};
 
 pub(super) struct State {
     pub config: StoreConfig,
@@ -57,6 +57,11 @@ impl State {
                 };
                 (&self.shards[usize::from(id)], part)
             })
+    }
+
+    pub fn prefetch_update(&self, update: &Update<'_>) {
+        self.get_shard(&update.mailbox_id)
+            .prefetch_update(&self.config.digest_key, update);
     }
 
     pub fn apply_record(&mut self, record: Record<'_>) {

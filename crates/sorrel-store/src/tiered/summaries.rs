@@ -56,7 +56,7 @@ pub(super) fn list_changed_rows(memtable: &Memtable, range: MailboxRange) -> Vec
     let (first, last) = range.to_integers();
     let rows = memtable
         .mailboxes
-        .iter()
+        .iterate_entries()
         .map(|(mailbox_id, changes)| (u128::from_be_bytes(mailbox_id.0), changes.summary));
     let mut rows: Vec<_> = rows.filter(|row| (first..=last).contains(&row.0)).collect();
     rows.sort_unstable_by_key(|row| row.0);
@@ -81,6 +81,15 @@ impl ShardTotals {
             suffix_bits: u128::BITS - u32::from(layout.get_bit_count()) - BUCKET_BITS,
             buckets: Vec::new(),
         }
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(&self, key: u128) {
+        std::hint::black_box(
+            self.buckets
+                .get(self.get_bucket_index(key))
+                .map_or(0, |bucket| bucket.cell_count),
+        );
     }
 
     /// Records that the summary of the mailbox `key` changed from `previous` to `summary`.

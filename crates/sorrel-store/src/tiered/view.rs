@@ -11,13 +11,13 @@ use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
 
 use super::cipher::open_envelope;
 use super::marker::Marker;
-use super::memtable::{HashedKey, Memtable, to_cell_id, to_sort_key};
+use super::memtable::{Memtable, to_cell_id, to_sort_key};
 use super::run::Run;
 use super::run::format::{BODY_BYTES, Entry, create_body_context, decode_entry};
 use super::run::page_cache::PageCache;
 use super::shard::Shard;
 use super::state::State;
-use crate::{CellPage, DigestKey, EntryState, StoreError};
+use crate::{CellKey, CellPage, DigestKey, EntryState, StoreError};
 
 /// Most unrequested bodies that one read may span, which is cheaper than a second read.
 const MAX_GAP_BODIES: u32 = 3;
@@ -47,7 +47,7 @@ struct BodyRead {
     request_index: usize,
 }
 
-/// The keys of one tier's cells in ascending order, including those that a newer tier removed.
+/// The keys of one tier's cells in ascending order, including removed ones. In a memtable a key may repeat.
 enum Candidates<'a> {
     Memory(BinaryHeap<Reverse<u128>>),
     Run(&'a Run, Range<u32>),
@@ -96,8 +96,10 @@ impl<'a> MailboxView<'a> {
         while cell_ids.len() < limit
             && let Some(key) = tiers.iter().filter_map(|(head, _)| *head).min()
         {
-            for (head, candidates) in tiers.iter_mut().filter(|(head, _)| *head == Some(key)) {
-                *head = candidates.read_next_key(self.page_cache)?;
+            for (head, candidates) in &mut tiers {
+                while *head == Some(key) {
+                    *head = candidates.read_next_key(self.page_cache)?;
+                }
             }
             if self.get_state(&to_cell_id(key))? == EntryState::Live {
                 cell_ids.push(to_cell_id(key));
@@ -171,9 +173,13 @@ impl<'a> MailboxView<'a> {
     }
 
     fn locate_cell(&mut self, cell_id: &CellId) -> Result<Location<'a>, StoreError> {
-        let key = HashedKey::new(self.digest_key, self.mailbox_id, *cell_id);
+        let key = CellKey {
+            mailbox_id: self.mailbox_id,
+            cell_id: *cell_id,
+        };
+        let hash = self.digest_key.hash_cell(&self.mailbox_id, cell_id);
         for memtable in self.memtables.iter().flatten() {
-            if let Some(entry) = memtable.find_entry(&key) {
+            if let Some(entry) = memtable.entries.find_value(hash, &key) {
                 return Ok(entry
                     .body
                     .as_deref()
@@ -184,7 +190,7 @@ impl<'a> MailboxView<'a> {
             if run
                 .filter
                 .get()
-                .is_none_or(|filter| filter.may_contain(key.hash))
+                .is_none_or(|filter| filter.may_contain(hash))
                 && let Some(entries) = run.find_mailbox(&self.mailbox_id)
                 && let Some(entry) =
                     self.page_cache
@@ -210,7 +216,7 @@ impl<'a> MailboxView<'a> {
         let mut tiers = Vec::new();
         let mut runs = self.runs;
         for (age, memtable) in self.memtables.into_iter().flatten().enumerate() {
-            if let Some(changes) = memtable.mailboxes.get(&self.mailbox_id) {
+            if let Some(changes) = memtable.find_mailbox(&self.mailbox_id) {
                 let keys = memtable
                     .iterate_cell_keys(changes)
                     .filter(|key| *key >= first_key);

@@ -48,6 +48,11 @@ impl Filter {
     }
 
     #[inline]
+    pub fn prefetch_block(&self, hash: u64) {
+        std::hint::black_box(self.blocks[self.get_block_index(hash)]);
+    }
+
+    #[inline]
     pub fn may_contain(&self, hash: u64) -> bool {
         let mask = compute_mask(hash);
         self.blocks[self.get_block_index(hash)] & mask == mask

@@ -66,17 +66,17 @@ pub(in crate::tiered) fn flush_memtable(
     generations: Generations,
     rng: &mut ChaCha20Rng,
 ) -> Result<Option<Run>, StoreError> {
-    if memtable.entries.is_empty() {
+    if memtable.entries.get_entry_count() == 0 {
         return Ok(None);
     }
     let mut entries: Vec<_> = memtable
         .entries
-        .iter()
-        .map(|entry| {
+        .iterate_entries()
+        .map(|(key, entry)| {
             (
                 (
-                    u128::from_be_bytes(entry.key.mailbox_id.0),
-                    to_sort_key(&entry.key.cell_id),
+                    u128::from_be_bytes(key.mailbox_id.0),
+                    to_sort_key(&key.cell_id),
                 ),
                 entry,
             )
@@ -93,14 +93,14 @@ pub(in crate::tiered) fn flush_memtable(
     )?;
     let mut envelope = [0; BODY_BYTES];
     for mailbox_entries in entries.chunk_by(|left, right| left.0.0 == right.0.0) {
-        let mailbox_id = mailbox_entries[0].1.key.mailbox_id;
+        let mailbox_id = MailboxId(mailbox_entries[0].0.0.to_be_bytes());
         for ((_, key), entry) in mailbox_entries {
             let Some(body) = &entry.body else {
                 writer.add_marker(&mailbox_id, *key, entry.marker)?;
                 continue;
             };
             envelope[NONCE_BYTES..][..CELL_BYTES].copy_from_slice(&**body);
-            let body_context = create_body_context(&mailbox_id, &entry.key.cell_id);
+            let body_context = create_body_context(&mailbox_id, &to_cell_id(*key));
             seal_envelope(
                 &body_key,
                 rng.random(),
@@ -109,7 +109,10 @@ pub(in crate::tiered) fn flush_memtable(
             );
             writer.add_cell(&mailbox_id, *key, &envelope)?;
         }
-        writer.finish_mailbox(mailbox_id, memtable.mailboxes[&mailbox_id].summary);
+        let changes = memtable
+            .find_mailbox(&mailbox_id)
+            .expect("each entry's mailbox has changes");
+        writer.finish_mailbox(mailbox_id, changes.summary);
     }
     writer.finish_run()
 }
