@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::slice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,13 +18,17 @@ use sorrel_store::{
     DigestKey, FjallStore, LogPosition, MailboxRange, StorageKey, Store, StoreConfig, StoreError,
     StoreOptions, TieredStore, Update,
 };
-use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Cells are offered in one batch per tick, as a node receives them from its peers.
 const TICK: Duration = Duration::from_millis(1);
+/// Updates that are prefetched together.
+const BATCH_UPDATES: usize = 16;
+/// Spreads consecutive integers evenly over the mailbox IDs.
+const GOLDEN_RATIO: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 const ACK_DELAY: Duration = Duration::from_millis(20);
 const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
@@ -54,9 +59,10 @@ struct Arguments {
 /// The load generator. Mailboxes below `dormant_count` are never acked.
 struct Load {
     rng: SmallRng,
-    mailbox_ids: Vec<MailboxId>,
+    mailbox_count: usize,
     dormant_count: usize,
-    body: CellBody,
+    /// Mailbox, whether it is dormant, and cell of each update of a batch.
+    batch: Vec<(MailboxId, bool, Cell)>,
     unconfirmed: VecDeque<(LogPosition, Duration)>,
     unacked: VecDeque<(Duration, MailboxId, CellId)>,
     appended_count: u64,
@@ -186,12 +192,21 @@ fn measure_writes(
 impl Load {
     fn new(arguments: &Arguments) -> Result<Self> {
         let mut rng = SmallRng::seed_from_u64(1);
+        let body = Bytes::from_iter((0..CELL_BYTES).map(|_| rng.random())).try_into()?;
         Ok(Self {
-            mailbox_ids: (0..arguments.mailbox_count)
-                .map(|_| MailboxId(rng.random()))
-                .collect(),
+            mailbox_count: arguments.mailbox_count,
             dormant_count: arguments.mailbox_count * arguments.dormant_percent / 100,
-            body: Bytes::from_iter((0..CELL_BYTES).map(|_| rng.random())).try_into()?,
+            batch: vec![
+                (
+                    MailboxId([0; 16]),
+                    false,
+                    Cell {
+                        id: CellId([0; 16]),
+                        body
+                    }
+                );
+                BATCH_UPDATES
+            ],
             rng,
             unconfirmed: VecDeque::new(),
             unacked: VecDeque::new(),
@@ -208,39 +223,64 @@ impl Load {
         rate: u64,
         total_count: u64,
     ) -> Result<(), StoreError> {
-        while let Some(&(_, mailbox_id, cell_id)) =
-            self.unacked.front().filter(|entry| entry.0 <= now)
-        {
-            self.acked_count += store
-                .apply_update(Update::from_removals(mailbox_id, &[cell_id]))?
-                .removed_count;
-            self.unacked.pop_front();
-        }
-        let due_count = (now.as_secs_f64() * rate as f64) as u64;
-        let mut cells = [Cell {
-            id: CellId([0; 16]),
-            body: self.body.clone(),
-        }];
-        for index in self.appended_count
-            ..due_count
-                .min(total_count)
-                .min(self.appended_count + rate / 100 + 1)
-        {
-            // Squaring makes the traffic uneven, and the multiplier spreads the busy mailboxes.
-            let rank = (self.rng.random::<f64>().powi(2) * self.mailbox_ids.len() as f64) as usize;
-            let mailbox_index = rank * 1_000_003 % self.mailbox_ids.len();
-            let mailbox_id = self.mailbox_ids[mailbox_index];
-            cells[0].id = CellId(self.rng.random::<u128>().to_le_bytes());
-            let applied = store.apply_update(Update::from_appends(mailbox_id, &cells))?;
-            self.appended_count += 1;
-            self.unconfirmed.push_back((
-                applied.position,
-                Duration::from_nanos(index * 1_000_000_000 / rate),
-            ));
-            if mailbox_index >= self.dormant_count {
-                self.unacked
-                    .push_back((now + ACK_DELAY, mailbox_id, cells[0].id));
+        while self.unacked.front().is_some_and(|entry| entry.0 <= now) {
+            let batch = self
+                .unacked
+                .iter()
+                .take(BATCH_UPDATES)
+                .take_while(|entry| entry.0 <= now);
+            let batch_size = batch
+                .map(|(_, mailbox_id, cell_id)| {
+                    store.prefetch_update(Update::from_removals(
+                        *mailbox_id,
+                        slice::from_ref(cell_id),
+                    ))
+                })
+                .count();
+            for _ in 0..batch_size {
+                let (_, mailbox_id, cell_id) = self.unacked[0];
+                self.acked_count += store
+                    .apply_update(Update::from_removals(mailbox_id, &[cell_id]))?
+                    .removed_count;
+                self.unacked.pop_front();
             }
+        }
+        let due_count = ((now.as_secs_f64() * rate as f64) as u64)
+            .min(total_count)
+            .min(self.appended_count + rate / 100 + 1);
+        while self.appended_count < due_count {
+            let batch_size = BATCH_UPDATES.min((due_count - self.appended_count) as usize);
+            let mut batch = std::mem::take(&mut self.batch);
+            for (mailbox_id, is_dormant, cell) in &mut batch[..batch_size] {
+                // Squaring makes the traffic uneven, and the multiplier spreads the busy mailboxes.
+                let rank = (self.rng.random::<f64>().powi(2) * self.mailbox_count as f64) as usize;
+                let index = rank * 1_000_003 % self.mailbox_count;
+                *mailbox_id = MailboxId((index as u128).wrapping_mul(GOLDEN_RATIO).to_be_bytes());
+                *is_dormant = index < self.dormant_count;
+                cell.id = CellId(self.rng.random::<u128>().to_le_bytes());
+                store.prefetch_update(Update::from_appends(*mailbox_id, slice::from_ref(cell)));
+            }
+            let result =
+                batch[..batch_size]
+                    .iter()
+                    .try_for_each(|(mailbox_id, is_dormant, cell)| {
+                        let applied = store.apply_update(Update::from_appends(
+                            *mailbox_id,
+                            slice::from_ref(cell),
+                        ))?;
+                        self.unconfirmed.push_back((
+                            applied.position,
+                            Duration::from_nanos(self.appended_count * 1_000_000_000 / rate),
+                        ));
+                        self.appended_count += 1;
+                        if !is_dormant {
+                            self.unacked
+                                .push_back((now + ACK_DELAY, *mailbox_id, cell.id));
+                        }
+                        Ok::<_, StoreError>(())
+                    });
+            self.batch = batch;
+            result?;
         }
         Ok(())
     }

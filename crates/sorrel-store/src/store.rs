@@ -22,6 +22,10 @@ pub trait Store: Send {
     /// Applies `update` atomically.
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError>;
 
+    /// Hints that `update` follows soon. Calling this for the next several updates overlaps their
+    /// cache misses.
+    fn prefetch_update(&self, _update: Update<'_>) {}
+
     /// Makes a live cell absent, without a tombstone, so that an append or anti-entropy can store
     /// it again. For a cell whose body failed its checksum. Does nothing in any other state.
     fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError>;
@@ -97,7 +101,8 @@ pub trait Store: Send {
         cell_ids: &[CellId],
     ) -> Result<CellPage, StoreError>;
 
-    /// Verifies about `cell_budget` stored cells, continuing where the last call stopped.
+    /// Verifies about `cell_budget` more stored cells. The work may happen in the background, in
+    /// which case a later call reports it.
     fn scrub_cells(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError>;
 
     /// Returns aggregate sizes.
@@ -191,11 +196,11 @@ pub struct CellPage {
 /// The result of [`Store::scrub_cells`].
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ScrubReport {
-    /// Number of cells verified by this call.
+    /// Number of cells verified since the previous report.
     pub checked_count: u64,
     /// Live cells whose body failed its checksum.
     pub corrupt_cells: Vec<CellKey>,
-    /// This call finished a pass over the store; the next one starts another.
+    /// A pass over the store has finished; the next call starts another.
     pub is_pass_complete: bool,
 }
 

@@ -19,9 +19,9 @@ use super::run::format::RunId;
 use super::run::merge::Merge;
 use super::shard::Flushed;
 use super::space::{DiskSpace, count_live_bytes};
-use crate::StoreError;
 use crate::executor::Lane;
 use crate::fs::is_disk_full;
+use crate::{ScrubReport, StoreError};
 
 /// Time before jobs start again after one of them found the disk full.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -42,6 +42,10 @@ pub(super) enum Event {
     Merged {
         inputs: Vec<Arc<Run>>,
         result: Result<Option<Box<Run>>, StoreError>,
+    },
+    Scrubbed {
+        run: Arc<Run>,
+        result: Result<ScrubReport, StoreError>,
     },
     FilterBuilt {
         run: Arc<Run>,
@@ -102,13 +106,7 @@ impl TieredStore {
 
     pub(super) fn measure_space(&mut self) -> Result<(), StoreError> {
         let memory_bytes = self.state.active_bytes + self.frozen_bytes;
-        self.space = DiskSpace::measure_disk(
-            &self.context,
-            &self.state,
-            &self.log,
-            memory_bytes,
-            self.options.capacity_bytes,
-        )?;
+        self.space = DiskSpace::measure_disk(&self.context, &self.state, &self.log, memory_bytes)?;
         Ok(())
     }
 
@@ -162,7 +160,8 @@ impl TieredStore {
                 result?;
             }
             Event::Merged { inputs, result } => {
-                if let Some(output) = self.finish_merge_job(&inputs[0], result)? {
+                self.is_merge_lane_busy = false;
+                if let Some(output) = self.confine_corruption(&inputs[0], result)? {
                     let cold = &mut self.state.shards[usize::from(inputs[0].shard.0)].cold;
                     cold.install_merge(
                         &inputs,
@@ -172,18 +171,21 @@ impl TieredStore {
                     self.manifest.is_stale = true;
                 }
             }
-            Event::FilterBuilt { run, result } => drop(self.finish_merge_job(&run, result)?),
+            Event::FilterBuilt { run, result } => {
+                self.is_merge_lane_busy = false;
+                self.confine_corruption(&run, result)?;
+            }
+            Event::Scrubbed { run, result } => self.finish_scrub_job(&run, result)?,
         }
         Ok(())
     }
 
     /// Confines corruption to the shard of `input`, which the scrub then reports.
-    fn finish_merge_job<T>(
+    pub(super) fn confine_corruption<T>(
         &mut self,
         input: &Arc<Run>,
         result: Result<T, StoreError>,
     ) -> Result<Option<T>, StoreError> {
-        self.is_merge_lane_busy = false;
         match result {
             Err(StoreError::CorruptShard { shard }) => {
                 let cold = &mut self.state.shards[usize::from(shard.0)].cold;

@@ -4,7 +4,7 @@
 //! sequence. Here the hash alone gives the address, so the misses of all tables that an update
 //! needs can overlap.
 
-use std::hint::black_box;
+use prefetch_index::prefetch_index;
 
 const MIN_SLOT_COUNT: usize = 16;
 
@@ -31,14 +31,12 @@ impl<K: Eq, V> FlatTable<K, V> {
         self.entry_count
     }
 
-    /// Starts loading the slot of `hash` into the cache. No later instruction depends on the load.
+    /// Starts loading the slot of `hash` into the cache, with the next slot, which a probe often needs.
     #[inline]
     pub fn prefetch_slot(&self, hash: u64) {
-        black_box(
-            self.slots
-                .get(self.get_home_index(hash))
-                .is_some_and(Option::is_some),
-        );
+        let index = self.get_home_index(hash);
+        prefetch_index(&self.slots, index);
+        prefetch_index(&self.slots, index.wrapping_add(1));
     }
 
     #[inline]

@@ -3,16 +3,16 @@
 use sorrel_wire::{CellId, MailboxId};
 
 use super::StorageKey;
-use super::cipher::open_envelope;
+
 use super::log::record::Record;
 use super::manifest::Manifest;
-use super::memtable::to_cell_id;
+
 use super::recovery::{open_log_file, replay_epoch};
 use super::run::Run;
-use super::run::format::{BODY_BYTES, Entry, create_body_context};
-use super::run::scanner::RunScanner;
+
+use super::run::scanner::{VerifiedEntry, visit_run};
 use crate::fs::{Access, FileSystem};
-use crate::{ShardId, StoreError};
+use crate::{CellKey, MailboxRange, ShardId, StoreError};
 
 /// A cell or a removal, as a file holds it.
 #[derive(Debug, Clone, Copy)]
@@ -69,39 +69,36 @@ pub fn visit_entries(
     for record in &manifest.shards {
         let body_key = storage_key.derive_body_key(record.shard);
         for descriptor in &record.runs {
-            let (run, directory) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
+            let (run, _) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
             let file_name = descriptor.id.to_file_name();
             let source = Source::Run {
                 shard: record.shard,
                 file_name: &file_name,
             };
-            let mut scanner = RunScanner::new(&run);
-            let mut envelope = [0; BODY_BYTES];
-            for mailbox_id in directory.iter().flat_map(|mailbox| {
-                std::iter::repeat_n(mailbox.mailbox_id, mailbox.entry_count as usize)
-            }) {
-                let (key, entry) = scanner.read_entry()?;
-                let cell_id = to_cell_id(key);
-                let value = match entry {
-                    Entry::Marker(marker) => Some(StoredValue::Marker {
-                        generation_age: Some(record.generations.current - marker.generation),
-                    }),
-                    Entry::Cell { body_index } => {
-                        envelope.copy_from_slice(scanner.read_sealed_body(body_index)?);
-                        let body_context = create_body_context(&mailbox_id, &cell_id);
-                        open_envelope(&body_key, body_context.as_flattened(), &mut envelope)
-                            .map(|body| StoredValue::Cell(body))
-                    }
-                };
-                if let Some(value) = value {
+            visit_run(
+                &run,
+                &body_key,
+                MailboxRange::ALL,
+                |CellKey {
+                     mailbox_id,
+                     cell_id,
+                 },
+                 entry| {
+                    let value = match entry {
+                        VerifiedEntry::Cell(body) => StoredValue::Cell(body),
+                        VerifiedEntry::Marker(marker) => StoredValue::Marker {
+                            generation_age: Some(record.generations.current - marker.generation),
+                        },
+                        VerifiedEntry::CorruptCell => return,
+                    };
                     visit_entry(StoredEntry {
                         source,
                         mailbox_id,
                         cell_id,
                         value,
                     });
-                }
-            }
+                },
+            )?;
         }
     }
     visit_log(file_system, storage_key, &manifest, visit_entry)?;

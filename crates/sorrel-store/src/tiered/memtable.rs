@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
+use prefetch_index::prefetch_index;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
 use super::flat_table::FlatTable;
@@ -64,6 +65,13 @@ pub(super) struct MailboxEditor<'a> {
 
 /// Ends a list of appends.
 const NO_INDEX: u32 = u32::MAX;
+
+/// Starts loading `body` into the cache.
+pub(super) fn prefetch_body(body: &Body) {
+    (0..CELL_BYTES)
+        .step_by(64)
+        .for_each(|offset| prefetch_index(body.as_slice(), offset));
+}
 
 /// Returns a cell ID as an integer with the same order, which compares faster.
 pub(super) fn to_sort_key(cell_id: &CellId) -> u128 {

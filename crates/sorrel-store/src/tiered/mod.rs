@@ -18,6 +18,7 @@ mod options;
 mod policy;
 mod recovery;
 mod run;
+mod scrub;
 mod shard;
 mod space;
 mod state;
@@ -42,11 +43,12 @@ use self::manifest::Checkpoint;
 pub use self::open::Environment;
 pub use self::options::StoreOptions;
 use self::run::page_cache::PageCache;
+use self::scrub::Scrub;
 use self::space::DiskSpace;
 use self::state::State;
 use self::view::MailboxView;
 use crate::executor::Executor;
-use crate::store::{scrub_by_reading, select_by_prefix};
+use crate::store::select_by_prefix;
 use crate::update::UpdatePlan;
 use crate::{
     Applied, CellKey, CellPage, EntryState, LogPosition, MailboxRange, ScrubReport, ShardId, Store,
@@ -63,7 +65,7 @@ pub struct TieredStore {
     state: State,
     page_cache: PageCache,
     plan: UpdatePlan,
-    scrub_cursor: Option<CellKey>,
+    scrub: Scrub,
     space: DiskSpace,
 
     log: Log,
@@ -182,6 +184,10 @@ impl Store for TieredStore {
         Ok(self.plan.to_applied(self.log.get_position()))
     }
 
+    fn prefetch_update(&self, update: Update<'_>) {
+        self.state.prefetch_update(&update);
+    }
+
     fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError> {
         if self.get_state(&key.mailbox_id, &key.cell_id)? == EntryState::Live {
             self.append_control(Control::DiscardCell(*key));
@@ -292,21 +298,8 @@ impl Store for TieredStore {
     }
 
     fn scrub_cells(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError> {
-        let mut shards = self
-            .state
-            .config
-            .layout
-            .list_shards()
-            .zip(&self.state.shards);
-        if let Some((shard, _)) =
-            shards.find(|(_, shard)| shard.cold.is_corrupt && !shard.is_deletion_pending())
-        {
-            return Err(StoreError::CorruptShard { shard });
-        }
-        let cursor = self.scrub_cursor;
-        let (report, cursor) = scrub_by_reading(self, cursor, cell_budget)?;
-        self.scrub_cursor = cursor;
-        Ok(report)
+        self.poll_background()?;
+        self.advance_scrub(cell_budget)
     }
 
     fn get_usage(&self) -> Usage {

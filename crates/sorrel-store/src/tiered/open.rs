@@ -14,6 +14,7 @@ use super::log::{Log, LogTail};
 use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch};
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
+use super::scrub::Scrub;
 use super::space::DiskSpace;
 use super::{StorageKey, StoreOptions, TieredStore};
 use crate::executor::{Executor, ThreadExecutor};
@@ -96,7 +97,7 @@ impl TieredStore {
             state,
             page_cache: PageCache::new(),
             plan: UpdatePlan::default(),
-            scrub_cursor: None,
+            scrub: Scrub::default(),
             space: DiskSpace::default(),
             log_progress: log.poll_progress()?,
             log,

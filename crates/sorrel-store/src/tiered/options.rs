@@ -14,8 +14,6 @@ pub struct StoreOptions {
     /// Log size at which a checkpoint starts. Updates fail with [`crate::StoreError::Busy`] at twice
     /// this size, which bounds the replay after a crash.
     pub log_bytes: u64,
-    /// Most disk space that the store may use, if that is less than the file system has.
-    pub capacity_bytes: u64,
     /// Time between checkpoints, and so about the age of the oldest record in the log.
     pub checkpoint_interval: Duration,
     /// Mean time between merges of one shard.
@@ -30,7 +28,7 @@ impl Default for StoreOptions {
             memory_tier_bytes: 256 << 20,
             filter_bytes: 256 << 20,
             log_bytes: 512 << 20,
-            capacity_bytes: u64::MAX,
+
             checkpoint_interval: Duration::from_secs(20),
             merge_interval: Duration::from_secs(60),
             commit_interval: Duration::from_millis(4),

@@ -8,7 +8,7 @@ use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
 use super::context::Context;
 use super::marker::Generations;
-use super::memtable::{Body, Memtable};
+use super::memtable::{Body, Memtable, prefetch_body};
 use super::run::Run;
 use super::summaries::{ShardTotals, SummaryRow, SummaryTable, list_changed_rows, overlay_rows};
 use crate::{DigestKey, MailboxRange, ShardId, ShardLayout, Summary, Update};
@@ -104,6 +104,9 @@ impl Shard {
             let mut body = spare_bodies
                 .pop()
                 .unwrap_or_else(|| Box::new([0; CELL_BYTES]));
+            spare_bodies
+                .last()
+                .inspect(|next_body| prefetch_body(next_body));
             body.copy_from_slice(bytes);
             editor.insert_cell(cell_id, body);
         }

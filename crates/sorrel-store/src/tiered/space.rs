@@ -34,7 +34,6 @@ impl DiskSpace {
         state: &State,
         log: &Log,
         memory_bytes: usize,
-        capacity_bytes: u64,
     ) -> io::Result<Self> {
         let log_bytes = log.files[0].get_length()? + log.files[1].get_length()?;
         let run_bytes: u64 = state
@@ -43,10 +42,7 @@ impl DiskSpace {
             .map(|shard| shard.cold.get_disk_bytes())
             .sum();
         let used_bytes = log_bytes + run_bytes;
-        let free_bytes = context
-            .file_system
-            .get_available_bytes()?
-            .min(capacity_bytes.saturating_sub(used_bytes));
+        let free_bytes = context.file_system.get_available_bytes()?;
         let count_shard_bytes = |shard: &Shard| {
             count_live_bytes(
                 shard.totals.summary.cell_count,

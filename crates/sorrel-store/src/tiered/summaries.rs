@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
+use prefetch_index::prefetch_index;
 use sorrel_wire::MailboxId;
 
 use super::memtable::Memtable;
@@ -85,11 +86,7 @@ impl ShardTotals {
 
     #[inline]
     pub fn prefetch_bucket(&self, key: u128) {
-        std::hint::black_box(
-            self.buckets
-                .get(self.get_bucket_index(key))
-                .map_or(0, |bucket| bucket.cell_count),
-        );
+        prefetch_index(&self.buckets, self.get_bucket_index(key));
     }
 
     /// Records that the summary of the mailbox `key` changed from `previous` to `summary`.

@@ -281,9 +281,9 @@ fn discarded_cell_can_be_stored_again(mut fixture: impl Fixture) {
 fn paged_scan_and_scrub_visit_every_cell_once(mut fixture: impl Fixture) {
     let store = fixture.get_store();
     let mut expected = Vec::new();
-    for index in 0..40 {
+    for index in 0..600 {
         let mailbox_id = create_mailbox_id(index);
-        let cells: Vec<_> = (0..index).map(create_cell).collect();
+        let cells: Vec<_> = (0..index % 64).map(create_cell).collect();
         store
             .apply_update(Update::from_appends(mailbox_id, &cells))
             .unwrap();

@@ -284,13 +284,7 @@ fn corrupt_body_survives_a_merge_is_found_by_the_scrub_and_can_be_replaced() {
     node.run_seconds(200);
     assert_eq!(node.list_run_names().len(), 1);
 
-    let [key]: [CellKey; 1] = node
-        .store
-        .scrub_cells(100)
-        .unwrap()
-        .corrupt_cells
-        .try_into()
-        .unwrap();
+    let [key]: [CellKey; 1] = node.run_scrub().unwrap().corrupt_cells.try_into().unwrap();
     node.store.discard_cell(&key).unwrap();
     assert_eq!(
         node.append_cells(0, 0..40)
@@ -300,8 +294,9 @@ fn corrupt_body_survives_a_merge_is_found_by_the_scrub_and_can_be_replaced() {
         1
     );
     node.store.write_checkpoint().unwrap();
-    let report = node.store.scrub_cells(100).unwrap();
-    assert_eq!((report.checked_count, report.corrupt_cells), (40, vec![]));
+    let report = node.run_scrub().unwrap();
+    // The damaged body remains as garbage until the next merge.
+    assert_eq!((report.checked_count, report.corrupt_cells), (41, vec![]));
 }
 
 #[test]
@@ -312,7 +307,7 @@ fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
         .find(|index| layout.get_shard(&create_mailbox_id(*index)) != shard)
         .unwrap();
     let mut node = Node::create(create_small_options());
-    // Only a merge reads a run that holds nothing but tombstones.
+
     node.remove_cells(0, 0..20).unwrap();
     node.store.write_checkpoint().unwrap();
     assert!(node.disk.flip_bit(&node.list_run_names()[0], 0));
@@ -320,7 +315,7 @@ fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
     node.append_cells(other_index, 0..5).unwrap();
     node.run_seconds(200);
     assert!(
-        matches!(node.store.scrub_cells(100), Err(StoreError::CorruptShard { shard: reported }) if reported == shard)
+        matches!(node.run_scrub(), Err(StoreError::CorruptShard { shard: reported }) if reported == shard)
     );
     assert_eq!(
         node.store
@@ -333,7 +328,7 @@ fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
     node.store.delete_shard(shard).unwrap();
     node.append_cells(0, 0..20).unwrap();
     node.run_seconds(3);
-    assert_eq!(node.store.scrub_cells(100).unwrap().checked_count, 25);
+    assert_eq!(node.run_scrub().unwrap().checked_count, 25);
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::time::Duration;
 use sorrel_store::executor::{Executor, ManualExecutor};
 use sorrel_store::fs::SimulatedFileSystem;
 use sorrel_store::{
-    Applied, Environment, StorageKey, Store, StoreError, StoreOptions, TieredStore, Update,
+    Applied, Environment, ScrubReport, StorageKey, Store, StoreError, StoreOptions, TieredStore,
+    Update,
 };
 use sorrel_wire::keys::derive_bytes;
 
@@ -93,6 +94,19 @@ impl Node {
             create_mailbox_id(mailbox_index),
             &cell_ids,
         ))
+    }
+
+    /// Runs the scrub to the end of its pass.
+    pub fn run_scrub(&mut self) -> Result<ScrubReport, StoreError> {
+        let mut total = ScrubReport::default();
+        while !total.is_pass_complete {
+            let report = self.store.scrub_cells(100)?;
+            total.checked_count += report.checked_count;
+            total.corrupt_cells.extend(report.corrupt_cells);
+            total.is_pass_complete = report.is_pass_complete;
+            self.executor.wait_for_tasks();
+        }
+        Ok(total)
     }
 
     pub fn list_run_names(&self) -> Vec<String> {

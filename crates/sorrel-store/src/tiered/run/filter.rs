@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use prefetch_index::prefetch_index;
+
 /// With 16 bytes per block this gives about 0.2% false positives.
 const ENTRIES_PER_BLOCK: usize = 8;
 
@@ -49,7 +51,7 @@ impl Filter {
 
     #[inline]
     pub fn prefetch_block(&self, hash: u64) {
-        std::hint::black_box(self.blocks[self.get_block_index(hash)]);
+        prefetch_index(&self.blocks, self.get_block_index(hash));
     }
 
     #[inline]

@@ -22,7 +22,7 @@ use self::scanner::RunScanner;
 use super::StorageKey;
 use super::memtable::to_cell_id;
 use crate::fs::{Access, File, FileSystem};
-use crate::{DigestKey, ShardId, StoreError};
+use crate::{DigestKey, MailboxRange, ShardId, StoreError};
 
 /// An open run. Memory holds 20 bytes per mailbox and nothing per cell, except for a filter while
 /// the budget allows.
@@ -85,19 +85,42 @@ impl Run {
     }
 
     pub fn find_mailbox(&self, mailbox_id: &MailboxId) -> Option<MailboxEntries> {
-        let to_integer = |mailbox_id: &MailboxId| u128::from_be_bytes(mailbox_id.0);
-        let search = self
+        let (found_id, entries) = self.iterate_mailboxes(mailbox_id).next()?;
+        (found_id == *mailbox_id).then_some(entries)
+    }
+
+    /// Returns the mailboxes from `first` on, in ID order.
+    pub fn iterate_mailboxes(
+        &self,
+        first: &MailboxId,
+    ) -> impl Iterator<Item = (MailboxId, MailboxEntries)> + use<'_> {
+        let first = u128::from_be_bytes(first.0);
+        let first_index = self
             .directory
-            .binary_search_by_key(&to_integer(mailbox_id), |slot| to_integer(&slot.mailbox_id));
-        let index = search.ok()?;
-        let start = index
+            .partition_point(|slot| u128::from_be_bytes(slot.mailbox_id.0) < first);
+        let mut end = first_index
             .checked_sub(1)
-            .map_or(0, |previous| self.directory[previous].packed_end >> 1);
-        let packed_end = self.directory[index].packed_end;
-        Some(MailboxEntries {
-            indexes: start..packed_end >> 1,
-            has_cells: packed_end & 1 == 1,
+            .map_or(0, |index| self.directory[index].packed_end >> 1);
+        self.directory[first_index..].iter().map(move |slot| {
+            let start = std::mem::replace(&mut end, slot.packed_end >> 1);
+            (
+                slot.mailbox_id,
+                MailboxEntries {
+                    indexes: start..end,
+                    has_cells: slot.packed_end & 1 == 1,
+                },
+            )
         })
+    }
+
+    /// Returns the mailbox at which those from `first` on reach `entry_count` entries, if they do.
+    pub fn find_slice_end(&self, first: &MailboxId, entry_count: u32) -> Option<MailboxId> {
+        let mut total_count = 0;
+        self.iterate_mailboxes(first)
+            .find_map(|(mailbox_id, entries)| {
+                total_count += entries.indexes.len();
+                (total_count >= entry_count as usize).then_some(mailbox_id)
+            })
     }
 
     /// Builds the filter from the index, if the budget allows.
@@ -110,10 +133,10 @@ impl Run {
             return Ok(());
         };
         let mut scanner = RunScanner::new(self);
-        for record in self.read_directory()? {
-            for _ in 0..record.entry_count {
+        for (mailbox_id, entries) in self.iterate_mailboxes(&MailboxRange::ALL.first) {
+            for _ in entries.indexes {
                 let cell_id = to_cell_id(scanner.read_entry()?.0);
-                filter.insert_hash(digest_key.hash_cell(&record.mailbox_id, &cell_id));
+                filter.insert_hash(digest_key.hash_cell(&mailbox_id, &cell_id));
             }
         }
         self.filter.get_or_init(|| filter);

@@ -18,7 +18,7 @@ use crate::fs::{File, sync_or_fail};
 use crate::tiered::cipher::seal_envelope;
 use crate::tiered::context::Context;
 use crate::tiered::marker::{Generations, Marker};
-use crate::tiered::memtable::{Memtable, to_cell_id, to_sort_key};
+use crate::tiered::memtable::{Memtable, prefetch_body, to_cell_id, to_sort_key};
 use crate::{ShardId, StoreError, Summary};
 
 /// Buffered bytes per write. Small enough to stay in the L2 cache.
@@ -78,11 +78,12 @@ pub(in crate::tiered) fn flush_memtable(
                     u128::from_be_bytes(key.mailbox_id.0),
                     to_sort_key(&key.cell_id),
                 ),
-                entry,
+                entry.body.as_ref(),
+                entry.marker,
             )
         })
         .collect();
-    entries.sort_unstable_by_key(|(sort_key, _)| *sort_key);
+    entries.sort_unstable_by_key(|(sort_key, ..)| *sort_key);
     let body_key = context.storage_key.derive_body_key(shard);
     let mut writer = RunWriter::create(
         context,
@@ -91,15 +92,17 @@ pub(in crate::tiered) fn flush_memtable(
         entries.len() as u32,
         generations,
     )?;
+    let mut upcoming_bodies = entries.iter().filter_map(|entry| entry.1).skip(2);
     let mut envelope = [0; BODY_BYTES];
     for mailbox_entries in entries.chunk_by(|left, right| left.0.0 == right.0.0) {
         let mailbox_id = MailboxId(mailbox_entries[0].0.0.to_be_bytes());
-        for ((_, key), entry) in mailbox_entries {
-            let Some(body) = &entry.body else {
-                writer.add_marker(&mailbox_id, *key, entry.marker)?;
+        for ((_, key), body, marker) in mailbox_entries {
+            let Some(body) = body else {
+                writer.add_marker(&mailbox_id, *key, *marker)?;
                 continue;
             };
-            envelope[NONCE_BYTES..][..CELL_BYTES].copy_from_slice(&**body);
+            upcoming_bodies.next().inspect(|body| prefetch_body(body));
+            envelope[NONCE_BYTES..][..CELL_BYTES].copy_from_slice(&body[..]);
             let body_context = create_body_context(&mailbox_id, &to_cell_id(*key));
             seal_envelope(
                 &body_key,
