@@ -17,8 +17,9 @@ pub const MAX_MESSAGE_BYTES: usize = 128 * 1024;
 /// Most write requests that a device connection has open at once.
 pub const MAX_OPEN_REQUESTS: usize = 128;
 
-/// Most subscriptions that a device connection has open at once.
-pub const MAX_OPEN_SUBSCRIPTIONS: usize = 8;
+/// Most subscriptions that a device connection has open at once. A device usually has one; during
+/// mailbox moves it has at most two for each other member.
+pub const MAX_OPEN_SUBSCRIPTIONS: usize = 128;
 
 /// Names an open request or subscription on one connection. The requesting side chooses it and
 /// does not reuse it on that connection.

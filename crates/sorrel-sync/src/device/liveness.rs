@@ -1,0 +1,187 @@
+//! What a device does about a peer that does not answer.
+//!
+//! While an answer is due, a slow timer probes the peer's mailbox. Cells that are still stored mean
+//! that the peer is asleep, and nothing is sent. Otherwise the relay or the peer has lost something,
+//! and it is sent again. Reconnecting does not probe.
+
+use std::time::Duration;
+
+use sorrel_wire::mailbox::{CellState, WriteOperation};
+
+use super::Device;
+use super::control::{ControlQueue, ControlRequest, Effect};
+use super::release::CellRange;
+use crate::identity::DeviceId;
+use crate::peer::{HomeCopy, Standing};
+use crate::storage::{Storage, StorageError};
+
+/// Most status cells, and most record cells, in one probe. Successive probes cover the other records.
+const MAX_PROBED_CELLS: usize = 512;
+
+impl<S: Storage> Device<S> {
+    /// Records that a cell from `peer_id` has arrived.
+    pub(super) fn record_sign_of_life(&mut self, peer_id: DeviceId, is_data: bool) {
+        let now = self.timers.now;
+        let peer = self.state.get_peer_mut(peer_id);
+        (peer.liveness.heard_at, peer.liveness.silent_since) = (now, None);
+        if std::mem::take(&mut peer.liveness.probe_count) > 0 {
+            peer.liveness.probe_due = None;
+        }
+        if is_data {
+            if let Some(open) = &mut peer.repair.request {
+                open.progressed_at = now;
+            }
+            // Also for a duplicate or an incomplete record: the sender may have missed the last
+            // acknowledgment, or be waiting for room in the mailbox.
+            self.schedule_ack(peer_id);
+        }
+        if let Some(lane) = self.lanes.get_mut(&peer_id) {
+            lane.retry_refused();
+        }
+    }
+
+    /// Records that `peer_id` has acknowledged more own records.
+    pub(super) fn record_ack_progress(&mut self, peer_id: DeviceId) {
+        let roster_length = self.state.get_roster_length();
+        let peer = self.state.get_peer_mut(peer_id);
+        peer.custody.release_due = None;
+        if !peer.is_reply_pending(roster_length) {
+            peer.liveness.probe_due = None;
+        }
+    }
+
+    /// Starts or stops each peer's probe timer, and erases the keys whose time is up.
+    pub(super) fn update_liveness(&mut self) {
+        let (now, timing, roster_length) = (
+            self.timers.now,
+            self.get_timing(),
+            self.state.get_roster_length(),
+        );
+        let is_member = self.is_member();
+        let should_flush = std::mem::take(&mut self.should_flush_acknowledgments);
+        let own_branch = &self.state.streams[&self.identity.device_id].branches[0];
+        for (&peer_id, peer) in &mut self.state.peers {
+            if let Standing::Removed { since } = peer.standing
+                && self.timers.is_due(since + timing.release_after)
+            {
+                peer.standing = Standing::Retired;
+                peer.link.erase_all_keys();
+                self.keyring.clear();
+            }
+            if peer.link.has_expired_key(&self.timers, timing) {
+                peer.link.erase_expired_keys(&self.timers, timing);
+                self.keyring.clear();
+            }
+            if !peer.is_recipient() || !is_member {
+                continue;
+            }
+            if should_flush && peer.exchange.ack_due.or(peer.exchange.status_due).is_some() {
+                peer.exchange.status_due = Some(now);
+            }
+
+            let attempted_seq = if peer.outbox.refusal.is_some() {
+                own_branch.head.seq
+            } else {
+                peer.outbox.confirmed_seq
+            };
+            let is_answer_due = peer.is_reply_pending(roster_length)
+                || own_branch.get_marks(peer_id).get_settled_seq() < attempted_seq;
+            let liveness = &peer.liveness;
+            if is_answer_due && (liveness.silent_since.is_none() || liveness.probe_due.is_none()) {
+                let delay = timing.draw_probe_delay(liveness.probe_count, &mut self.rng);
+                peer.liveness.silent_since.get_or_insert(now);
+                self.timers
+                    .wake_at(*peer.liveness.probe_due.get_or_insert(now + delay));
+            } else if !is_answer_due
+                && liveness.probe_due.is_some()
+                && peer.exchange.status_due.is_none()
+            {
+                (peer.liveness.silent_since, peer.liveness.probe_due) = (None, None);
+            }
+        }
+    }
+
+    pub(super) fn is_probe_due(&self, peer_id: DeviceId) -> bool {
+        self.timers
+            .has_expired(self.state.peers[&peer_id].liveness.probe_due)
+    }
+
+    pub(super) fn plan_probe(
+        &mut self,
+        peer_id: DeviceId,
+        queue: &mut ControlQueue,
+    ) -> Result<(), StorageError> {
+        let (write_key, mailbox_id) = self.get_mailbox_of(peer_id);
+        let peer = &self.state.peers[&peer_id];
+        let is_reply_pending = peer.is_reply_pending(self.state.get_roster_length());
+        let parcels = peer
+            .exchange
+            .stored_parcels
+            .iter()
+            .filter(|_| is_reply_pending);
+        let status_keys = parcels.flat_map(|(_, keys)| keys.iterate_release_keys(&mailbox_id));
+        let mut keys: Vec<_> = status_keys.take(MAX_PROBED_CELLS).collect();
+        let status_cell_count = keys.len();
+
+        let confirmed_seq = peer.outbox.confirmed_seq;
+        let after_seq = self
+            .get_own_marks(peer_id)
+            .get_settled_seq()
+            .max(peer.liveness.probed_seq % confirmed_seq.max(1));
+        let mut range = CellRange::new(self.get_own_branch_id(), after_seq, confirmed_seq);
+        self.collect_release_keys(
+            &mut range,
+            &mailbox_id,
+            status_cell_count + MAX_PROBED_CELLS,
+            &mut keys,
+        )?;
+
+        let liveness = &mut self.state.get_peer_mut(peer_id).liveness;
+        liveness.probed_seq = range.get_started_seq().min(confirmed_seq);
+        liveness.probe_count = liveness.probe_count.saturating_add(1);
+        liveness.probe_due = None;
+        if is_reply_pending && status_cell_count == 0 {
+            self.schedule_status(peer_id, Duration::ZERO);
+        } else if !keys.is_empty() {
+            let cell_ids = keys
+                .iter()
+                .map(|key| key.derive_cell_id(&mailbox_id))
+                .collect();
+            let operation = WriteOperation::Probe { cell_ids };
+            queue.push_request(ControlRequest {
+                write_key,
+                operation,
+                effects: vec![Effect::Probed { status_cell_count }],
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_probe_result(
+        &mut self,
+        peer_id: DeviceId,
+        status_states: &[CellState],
+        record_states: &[CellState],
+    ) {
+        let peer = self.state.get_peer_mut(peer_id);
+        if record_states.contains(&CellState::Unknown) {
+            // The upload starts again after the last settled record, and probes before it appends.
+            (peer.outbox.confirmed_seq, peer.outbox.partial_upload) = (0, None);
+        }
+        let is_status_gone = status_states
+            .iter()
+            .any(|&state| state != CellState::Stored);
+        let is_unread = !is_status_gone && !status_states.is_empty();
+        let tries_home = is_unread && peer.exchange.home_copy == HomeCopy::IfUnread;
+        peer.exchange.is_introduction_due |= is_status_gone;
+        if tries_home {
+            peer.exchange.home_copy = HomeCopy::Due;
+        }
+        // A removed record cell proves nothing, and appending it again would hit its tombstone. The
+        // poll names the head, so a peer that lacks the record fetches it under fresh cell IDs.
+        if is_status_gone || tries_home || record_states.contains(&CellState::Removed) && !is_unread
+        {
+            self.poll_peer(peer_id);
+        }
+    }
+}

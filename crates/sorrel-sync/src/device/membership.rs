@@ -1,0 +1,465 @@
+//! Roster changes: writing them, merging those of others, and their effects on peers and streams.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Device;
+use crate::database::Cached;
+use crate::error::DeviceError;
+use crate::identity::{DeviceId, LinkCode, Secret};
+use crate::link::Link;
+use crate::message::MailboxAddress;
+use crate::peer::{Custody, HomeCopy, Obligation, Outbox, Peer, Repair, Standing};
+use crate::record::Position;
+use crate::roster::{Change, Cutoff, Entry, EntryId, MAX_GROUP_DEVICES, Membership, Roster};
+use crate::state::JoinProgress;
+use crate::storage::{Storage, StorageError};
+use crate::stream::{CutoffChain, Marks};
+
+/// Most runs of orphans whose ends a removal names.
+const MAX_CUTOFF_HEADS: usize = 64;
+
+impl<S: Storage> Device<S> {
+    /// Adds the device that shows `code`. Neither device need be online, and the new one gets every
+    /// blob that this one has not pruned. Adding a member again changes nothing.
+    pub fn add_device(&mut self, code: &LinkCode) -> Result<DeviceId, DeviceError> {
+        self.transact(|device| {
+            device.require_membership()?;
+            let device_id = code.get_device_id();
+            let peer = device.state.peers.get(&device_id);
+            let is_leaving = peer.is_some_and(|peer| peer.standing == Standing::Leaving);
+            match device.state.roster.get_membership(device_id) {
+                Some(Membership::Member) if !is_leaving => return Ok(device_id),
+                Some(Membership::Member | Membership::Removed) => {
+                    return Err(DeviceError::DeviceWasRemoved { device_id });
+                }
+                Some(Membership::Void) | None => {}
+            }
+            if device.state.iterate_recipients().count() + 1 >= MAX_GROUP_DEVICES {
+                return Err(DeviceError::GroupFull);
+            }
+            device.require_roster_room()?;
+            device.write_entry(Change::Add(code.0.clone()));
+            Ok(device_id)
+        })
+    }
+
+    /// Removes a member. This device stops sending to it at once, and tells the group after the next
+    /// drain of its mailbox. Removing it again changes nothing.
+    pub fn remove_device(&mut self, device_id: DeviceId) -> Result<(), DeviceError> {
+        self.transact(|device| {
+            device.require_membership()?;
+            if device_id == device.identity.device_id {
+                return Err(DeviceError::SelfRemoval);
+            }
+            let peer = device.state.peers.get(&device_id);
+            if peer
+                .ok_or(DeviceError::UnknownDevice { device_id })?
+                .is_recipient()
+            {
+                device.require_roster_room()?;
+                device.state.get_peer_mut(device_id).standing = Standing::Leaving;
+                device.request_drain();
+                device.is_idle = false;
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn create_group(&mut self) {
+        self.state.core.progress = JoinProgress::Joined;
+        self.write_entry(Change::Create(self.identity.card.clone()));
+    }
+
+    /// Merges all deferred roster entries, with those in cells that the new entries make readable.
+    ///
+    /// Their effects follow only at the end, so an entry that a removal in the same backlog voids is
+    /// never accepted.
+    pub(super) fn merge_deferred_entries(&mut self) -> Result<(), StorageError> {
+        let mut accepted_ids: Option<BTreeSet<EntryId>> = None;
+        let mut has_changed = false;
+        while let Some(entries) = self.take_deferred_entries() {
+            let roster = &self.state.roster;
+            accepted_ids
+                .get_or_insert_with(|| roster.iterate_valid_entries().map(|(id, _)| id).collect());
+            if self.merge_entries(entries) {
+                has_changed = true;
+                self.create_peers();
+                self.retry_undecryptable()?;
+            }
+        }
+        if let (true, Some(accepted_ids)) = (has_changed, accepted_ids) {
+            self.keep_accepted_entries(&accepted_ids);
+            self.apply_roster_change(accepted_ids.is_empty());
+        }
+        Ok(())
+    }
+
+    /// Writes the entries of the app's removals. The mailbox is drained, so each keeps every record
+    /// that its device had sent by then.
+    pub(super) fn finish_removals(&mut self) -> Result<(), StorageError> {
+        let peers = self.state.peers.iter();
+        let leaving_ids: Vec<_> = (peers.filter(|(_, peer)| peer.standing == Standing::Leaving))
+            .map(|(&peer_id, _)| peer_id)
+            .collect();
+        for &target in &leaving_ids {
+            let mut cutoff = self.build_cutoff(target, |_| true);
+            cutoff.heads.extend(self.list_orphan_run_ends(target)?);
+            self.state.get_peer_mut(target).exchange.owes_notice = true;
+            self.write_entry(Change::Remove(cutoff));
+        }
+        for (&peer_id, peer) in self
+            .state
+            .peers
+            .iter_mut()
+            .filter(|_| !leaving_ids.is_empty())
+        {
+            // This device turned out to be removed itself. Its entry counts only against its
+            // remover, and it sends no statuses that could carry it.
+            let roster = &self.state.roster;
+            if !roster.is_member(self.identity.device_id) && roster.is_member(peer_id) {
+                peer.exchange.owes_notice = true;
+            }
+            if peer.standing == Standing::Leaving {
+                peer.standing = Standing::Member;
+            }
+        }
+        if !leaving_ids.is_empty() {
+            self.apply_unchecked_orphans()?;
+        }
+        Ok(())
+    }
+
+    /// Writes a `Keep` entry if this device has applied records of `author` that its removal voids.
+    /// The app has seen them, so every other member must get them too.
+    pub(super) fn keep_accepted_records(&mut self, author: DeviceId) -> Result<(), StorageError> {
+        let stream = &self.state.streams[&author];
+        let (Some(chains), true) = (&stream.cutoffs, self.may_keep_for(author)) else {
+            return Ok(());
+        };
+        // While a chain is incomplete, a head that a remover held without a gap is taken to cover
+        // lower ones. This runs again when the chain completes.
+        let is_incomplete = chains.iter().any(|chain| chain.missing.is_some());
+        let contiguous_seqs = self
+            .iterate_cutoffs(author)
+            .map(|cutoff| cutoff.contiguous_seq);
+        let presumed_seq = contiguous_seqs.max().filter(|_| is_incomplete).unwrap_or(0);
+        let mut kept = Vec::new();
+        for chain in chains {
+            let index = stream.find_branch(&mut self.database, chain.head)?;
+            kept.extend(index.map(|index| (index, chain.head.seq)));
+        }
+        let is_covered = stream.iterate_branches().all(|(id, branch)| {
+            let kept_seqs = kept
+                .iter()
+                .map(|&(index, seq)| stream.count_shared_records(id.index, index).min(seq));
+            branch.head.seq <= kept_seqs.fold(presumed_seq, u64::max)
+        });
+        if !is_covered {
+            self.write_entry(Change::Keep(self.build_cutoff(author, |_| false)));
+        }
+        Ok(())
+    }
+
+    fn require_roster_room(&self) -> Result<(), DeviceError> {
+        let has_room = self.state.roster.has_room_for(self.identity.device_id);
+        has_room
+            .then_some(())
+            .ok_or(DeviceError::TooManyRosterChanges)
+    }
+
+    fn may_keep_for(&self, author: DeviceId) -> bool {
+        self.is_member() && self.state.roster.get_membership(author) == Some(Membership::Removed)
+    }
+
+    fn write_entry(&mut self, change: Change) {
+        if self
+            .state
+            .roster
+            .merge_entries([Entry::sign(&self.identity, change)])
+        {
+            self.create_peers();
+            self.apply_roster_change(true);
+        }
+    }
+
+    /// Returns the deferred entries, if there are any, without those that are not to be trusted.
+    fn take_deferred_entries(&mut self) -> Option<Vec<Entry>> {
+        let deferred = &self.state.deferred;
+        if deferred.introduced_entries.is_empty()
+            && deferred
+                .statuses
+                .iter()
+                .all(|(_, status)| status.roster_entries.is_empty())
+        {
+            return None;
+        }
+        let (roster, peers) = (&self.state.roster, &self.state.peers);
+        // A member passes on every entry, so that all rosters become equal. From anyone else, the
+        // only entry taken of a device that is known to be removed is a timely removal of its own.
+        let is_admissible = |entry: &Entry| match roster.get_membership(entry.author) {
+            None | Some(Membership::Member) => true,
+            Some(Membership::Removed | Membership::Void) => {
+                let is_timely = peers
+                    .get(&entry.author)
+                    .is_some_and(|peer| peer.standing != Standing::Retired);
+                entry.get_removed_id().is_some() && is_timely
+            }
+        };
+        let deferred = &mut *self.state.deferred;
+        let mut entries: Vec<_> = deferred
+            .introduced_entries
+            .drain(..)
+            .filter(is_admissible)
+            .collect();
+        for (sender, status) in &mut deferred.statuses {
+            let is_trusted = roster.is_member(*sender);
+            entries.extend(
+                status
+                    .roster_entries
+                    .drain(..)
+                    .filter(|entry| is_trusted || is_admissible(entry)),
+            );
+        }
+        Some(entries)
+    }
+
+    fn merge_entries(&mut self, entries: Vec<Entry>) -> bool {
+        let merge_all = |roster: &mut Roster| {
+            let mut has_changed = false;
+            // Entries from several senders may come before the cards of their authors.
+            while roster.merge_entries(entries.iter().cloned()) {
+                has_changed = true;
+            }
+            has_changed
+        };
+        if self.state.get_roster_length() > 0 {
+            return merge_all(&mut self.state.roster);
+        }
+        // This device joins the first group that has added it.
+        for creation in entries
+            .iter()
+            .filter(|entry| matches!(entry.change, Change::Create(_)))
+        {
+            let mut roster = Roster::default();
+            if roster.merge_entries([creation.clone()])
+                && merge_all(&mut roster)
+                && roster.get_card(self.identity.device_id) == Some(&self.identity.card)
+            {
+                self.state.roster = roster;
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Creates a link to each newly admitted device, so that its cells can be decrypted.
+    fn create_peers(&mut self) {
+        for (peer_id, membership) in self.state.roster.iterate_devices() {
+            let is_new =
+                peer_id != self.identity.device_id && !self.state.peers.contains_key(&peer_id);
+            if let Some(card) = self.state.roster.get_card(peer_id)
+                && is_new
+                && membership != Membership::Void
+            {
+                // A card with an invalid key makes a member that cannot be reached.
+                let secret = self.identity.derive_shared_secret(card);
+                let link = Link::new(secret.unwrap_or_else(|| Secret(self.rng.random())));
+                let write_key = card.home_write_key.clone();
+                let mailbox = MailboxAddress {
+                    generation: 0,
+                    write_key,
+                };
+                self.state.peers.insert(
+                    peer_id,
+                    Cached::new(Peer::new(link, mailbox, self.timers.now)),
+                );
+                self.keyring.clear();
+            }
+        }
+    }
+
+    /// Writes a `Keep` entry for each removed device whose entries this device had accepted.
+    fn keep_accepted_entries(&mut self, accepted_ids: &BTreeSet<EntryId>) {
+        let roster = &self.state.roster;
+        let valid_ids: BTreeSet<_> = roster.iterate_valid_entries().map(|(id, _)| id).collect();
+        let mut voided = BTreeMap::<_, Vec<_>>::new();
+        for entry in roster.get_entries() {
+            let id = entry.compute_id();
+            if accepted_ids.contains(&id)
+                && !valid_ids.contains(&id)
+                && self.may_keep_for(entry.author)
+            {
+                voided.entry(entry.author).or_default().push(id);
+            }
+        }
+        for (target, entry_ids) in voided {
+            let cutoff = Cutoff {
+                entry_ids,
+                ..self.build_cutoff(target, |_| false)
+            };
+            self.state
+                .roster
+                .merge_entries([Entry::sign(&self.identity, Change::Keep(cutoff))]);
+        }
+        self.create_peers();
+    }
+
+    /// Builds a cutoff that keeps the applied records of `target`, and its valid entries that
+    /// satisfy `should_keep`.
+    fn build_cutoff(&self, target: DeviceId, should_keep: impl Fn(&Entry) -> bool) -> Cutoff {
+        let stream = self.state.streams.get(&target);
+        let branches = stream
+            .into_iter()
+            .flat_map(|stream| stream.iterate_branches());
+        let entries = self.state.roster.iterate_valid_entries();
+        Cutoff {
+            target,
+            heads: branches.map(|(_, branch)| branch.head).collect(),
+            contiguous_seq: stream.map_or(0, |stream| stream.get_highest_seq()),
+            entry_ids: (entries.filter(|(_, entry)| entry.author == target && should_keep(entry)))
+                .map(|(id, _)| id)
+                .collect(),
+        }
+    }
+
+    /// Lists the last orphan of each unbroken run. The records before a run may have been released
+    /// from this device's mailbox, and the run may be in no other member's inbox yet.
+    fn list_orphan_run_ends(&mut self, author: DeviceId) -> Result<Vec<Position>, StorageError> {
+        let mut ends: Vec<Position> = Vec::new();
+        let mut orphans = self.state.get_stream_mut(author).scan_orphans();
+        while let Some((_, orphan)) = orphans.read_next(&mut self.database)? {
+            ends.retain(|&end| end != orphan.header.parent);
+            ends.truncate(MAX_CUTOFF_HEADS - 1);
+            ends.push(orphan.id.position);
+        }
+        Ok(ends)
+    }
+
+    fn iterate_cutoffs(&self, target: DeviceId) -> impl Iterator<Item = &Cutoff> {
+        let entries = self.state.roster.iterate_valid_entries();
+        entries
+            .filter_map(|(_, entry)| entry.get_cutoff())
+            .filter(move |cutoff| cutoff.target == target)
+    }
+
+    /// Brings peers and streams in line with the roster. The group hears of the change at once if
+    /// `is_urgent`; otherwise its author is telling everyone, and this device only follows up.
+    fn apply_roster_change(&mut self, is_urgent: bool) {
+        let is_joining = self.state.iterate_recipients().next().is_none()
+            && self.state.core.progress == JoinProgress::AwaitingHeads;
+        let mut has_removal = false;
+        for peer_id in self.state.peers.keys().copied().collect::<Vec<_>>() {
+            match (
+                self.state.roster.is_member(peer_id),
+                self.state.peers[&peer_id].standing,
+            ) {
+                (true, Standing::Member | Standing::Leaving)
+                | (false, Standing::Removed { .. } | Standing::Retired) => {}
+                (true, _) => self.admit_peer(peer_id),
+                (false, _) => {
+                    self.expel_peer(peer_id);
+                    has_removal = true;
+                }
+            }
+        }
+        let has_removal = has_removal && !is_joining && self.is_member();
+        if has_removal {
+            self.move_mailbox();
+        }
+        for peer_id in self.state.list_recipient_ids() {
+            if has_removal {
+                self.state.get_peer_mut(peer_id).link.require_rekey();
+            }
+            let delay = if is_urgent {
+                Duration::ZERO
+            } else {
+                self.draw_ack_delay()
+            };
+            self.schedule_status(peer_id, delay);
+        }
+        self.update_cutoffs();
+        self.cancel_control_requests();
+        self.keyring.clear();
+        self.schedule_urgent_review();
+        self.is_idle = false;
+    }
+
+    fn admit_peer(&mut self, peer_id: DeviceId) {
+        let (own_id, sent_seq) = (self.get_own_branch_id(), self.state.core.sent_seq);
+        let earlier_ids = self.state.list_recipient_ids();
+        for id in self.state.list_branch_ids() {
+            // History has no copies in the new member's mailbox, as if they had been released.
+            let branch = self.state.get_branch_mut(id);
+            let history_seq = match id == own_id {
+                true => sent_seq,
+                false => {
+                    branch.find_least_mark(earlier_ids.iter().copied(), |marks| marks.acknowledged)
+                }
+            };
+            let marks = branch.marks.entry(peer_id).or_default();
+            marks.released = marks.released.max(history_seq);
+            (marks.released_here, marks.final_seq) = (marks.released, None);
+        }
+        let generation = self.state.core.mailboxes.generation;
+        let peer = self.state.get_peer_mut(peer_id);
+        peer.standing = Standing::Member;
+        peer.outbox.owed_after_seq = sent_seq;
+        peer.exchange.announced_generation = generation;
+        (peer.exchange.poll, peer.exchange.full) = (Obligation::Unsent, Obligation::Unsent);
+    }
+
+    fn expel_peer(&mut self, peer_id: DeviceId) {
+        let since = self.timers.now;
+        let peer = self.state.get_peer_mut(peer_id);
+        let was_member = peer.standing != Standing::New;
+        peer.standing = Standing::Removed { since };
+        (peer.outbox, peer.repair) = (Outbox::default(), Repair::default());
+        peer.custody = Custody {
+            has_redeposit: peer.custody.has_redeposit,
+            ..Custody::default()
+        };
+        peer.exchange.home_copy = HomeCopy::None;
+        for id in self
+            .state
+            .list_branch_ids()
+            .into_iter()
+            .filter(|_| was_member)
+        {
+            let branch = self.state.get_branch_mut(id);
+            let marks = Marks {
+                final_seq: Some(branch.head.seq),
+                ..branch.get_marks(peer_id)
+            };
+            branch.marks.insert(peer_id, marks);
+        }
+    }
+
+    fn update_cutoffs(&mut self) {
+        for (author, membership) in self.state.roster.iterate_devices().collect::<Vec<_>>() {
+            let heads: BTreeSet<_> = self
+                .iterate_cutoffs(author)
+                .flat_map(|cutoff| cutoff.heads.clone())
+                .collect();
+            if heads.is_empty() && !self.state.streams.contains_key(&author) {
+                continue;
+            }
+            let stream = self.state.get_stream_mut(author);
+            let known_chains = stream.cutoffs.clone().unwrap_or_default();
+            let find_chain = |&head: &Position| {
+                let known_chain = known_chains.iter().find(|chain| chain.head == head);
+                known_chain.copied().unwrap_or(CutoffChain {
+                    head,
+                    missing: Some(head),
+                })
+            };
+            let chains =
+                (membership != Membership::Member).then(|| heads.iter().map(find_chain).collect());
+            if stream.cutoffs != chains {
+                (stream.cutoffs, stream.has_unchecked_orphans) = (chains, true);
+            }
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! The outbox: the device's own records, and the upload of one copy for each recipient.
+//!
+//! The outbox is the own stream itself. For each recipient, one sequence number says how far its
+//! copies are confirmed, and a refusal for one recipient holds up no other.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bytes::Bytes;
+use sorrel_wire::codec;
+use sorrel_wire::keys::derive_bytes;
+
+use super::Device;
+use super::lanes::Lane;
+use crate::database::{Key, Table};
+use crate::envelope::MessageKind;
+use crate::error::DeviceError;
+use crate::history::{Origin, StoredRecord};
+use crate::identity::{DeviceId, Secret};
+use crate::message::{RecordBatch, RecordCopy, ShareCopy};
+use crate::parcel::{Parcel, ParcelKeys};
+use crate::record::{MAX_BLOB_BYTES, RecordHeader, compute_payload_hash};
+use crate::shares::Dealer;
+use crate::storage::{Storage, StorageError};
+
+/// Longest idempotency key, in bytes of UTF-8.
+pub const MAX_KEY_BYTES: usize = 1024;
+
+/// Size from which a blob that another lane has loaded is worth searching for.
+const SHARED_PAYLOAD_BYTES: u32 = 64 * 1024;
+
+/// How far one of the device's own blobs has come. It never moves back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BlobState {
+    /// It is in the outbox.
+    Queued,
+    /// Every recipient's copy of it and of all its predecessors is confirmed by the relay,
+    /// acknowledged, or in the custody of two holders.
+    Sent,
+    /// Every recipient has acknowledged it.
+    Delivered,
+}
+
+/// The result of [`Device::send`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SendReceipt {
+    /// The blob's sequence number.
+    pub seq: u64,
+    /// Its current state.
+    pub state: BlobState,
+    /// The key was used before, and nothing new was sent.
+    pub is_repeat: bool,
+}
+
+pub(super) struct OutboxToken {
+    seq: u64,
+    payload: Bytes,
+}
+
+/// The own records that were loaded in this commit, for the next recipient.
+#[derive(Default)]
+pub(super) struct OutboxCache(BTreeMap<u64, LoadedRecord>);
+
+struct LoadedRecord {
+    record: StoredRecord,
+    payload: Option<Bytes>,
+    dealer: Dealer,
+}
+
+impl<S: Storage> Device<S> {
+    /// Queues `data` for every other member. With a `key` that was used before, it sends nothing and
+    /// reports the earlier blob.
+    pub fn send(&mut self, key: Option<&str>, data: Bytes) -> Result<SendReceipt, DeviceError> {
+        if data.len() > MAX_BLOB_BYTES {
+            return Err(DeviceError::BlobTooLarge {
+                blob_bytes: data.len(),
+            });
+        }
+        if let Some(key) = key.filter(|key| key.len() > MAX_KEY_BYTES) {
+            return Err(DeviceError::KeyTooLong {
+                key_bytes: key.len(),
+            });
+        }
+        self.transact(|device| {
+            let index_key = key.map(|key| device.derive_send_key(key));
+            if let Some(seq) = index_key
+                .map(|key| device.database.get(key))
+                .transpose()?
+                .flatten()
+            {
+                return Ok(SendReceipt {
+                    seq,
+                    state: device.compute_blob_state(seq),
+                    is_repeat: true,
+                });
+            }
+            device.require_membership()?;
+            let seq = device.append_own_record(key, data)?;
+            if let Some(index_key) = index_key {
+                device.database.put(index_key, &seq)?;
+            }
+            device.is_idle = false;
+            Ok(SendReceipt {
+                seq,
+                state: BlobState::Queued,
+                is_repeat: false,
+            })
+        })
+    }
+
+    /// Returns the state of the own blob `seq`, or `None` if there is none.
+    pub fn get_blob_state(&mut self, seq: u64) -> Result<Option<BlobState>, DeviceError> {
+        self.transact(|device| {
+            let exists = (1..=device.get_own_head_seq()).contains(&seq);
+            Ok(exists.then(|| device.compute_blob_state(seq)))
+        })
+    }
+
+    pub(super) fn get_own_head_seq(&self) -> u64 {
+        self.state.get_branch(self.get_own_branch_id()).head.seq
+    }
+
+    /// Returns the own record through which `peer_id` needs no further upload.
+    pub(super) fn get_outbox_seq(&self, peer_id: DeviceId) -> u64 {
+        self.get_own_marks(peer_id)
+            .get_settled_seq()
+            .max(self.state.peers[&peer_id].outbox.confirmed_seq)
+    }
+
+    /// Returns the own record through which `peer_id` owes no acknowledgment.
+    pub(super) fn get_delivered_seq(&self, peer_id: DeviceId) -> u64 {
+        self.get_own_marks(peer_id)
+            .acknowledged
+            .max(self.state.peers[&peer_id].outbox.owed_after_seq)
+    }
+
+    pub(super) fn advance_blob_states(&mut self) {
+        let head_seq = self.get_own_head_seq();
+        if self.state.core.delivered_seq == head_seq || !self.is_member() {
+            return;
+        }
+        let (mut sent_seq, mut delivered_seq) = (head_seq, head_seq);
+        for (peer_id, _) in self.state.iterate_recipients() {
+            sent_seq = sent_seq.min(self.get_outbox_seq(peer_id));
+            delivered_seq = delivered_seq.min(self.get_delivered_seq(peer_id));
+        }
+        let core = &self.state.core;
+        if sent_seq > core.sent_seq || delivered_seq > core.delivered_seq {
+            let core = &mut *self.state.core;
+            core.sent_seq = core.sent_seq.max(sent_seq);
+            core.delivered_seq = core.delivered_seq.max(delivered_seq);
+        }
+    }
+
+    /// Queues the next copies for `peer_id`, about one batch ahead of what is in flight.
+    pub(super) fn fill_outbox(
+        &mut self,
+        peer_id: DeviceId,
+        lane: &mut Lane,
+        cache: &mut OutboxCache,
+    ) -> Result<(), StorageError> {
+        let outbox_seq = self.get_outbox_seq(peer_id);
+        // An acknowledgment, a release, a loss or another process has moved the starting point.
+        if lane
+            .outbox
+            .iterate_tokens()
+            .next()
+            .is_some_and(|token| token.seq != outbox_seq + 1)
+        {
+            lane.outbox = Default::default();
+            self.record_outbox_progress(peer_id, lane);
+        }
+        let queued_seq = lane
+            .outbox
+            .iterate_tokens()
+            .next_back()
+            .map_or(outbox_seq, |token| token.seq);
+        for seq in queued_seq + 1..=self.get_own_head_seq() {
+            if !lane.outbox.has_room() {
+                break;
+            }
+            let LoadedRecord {
+                record,
+                payload,
+                dealer,
+            } = self.load_own_record(seq, cache)?;
+            let Some(payload) = payload.clone() else {
+                // A restored device got this record back without its blob, which all members had.
+                if !lane.outbox.is_empty() {
+                    break;
+                }
+                self.state.get_peer_mut(peer_id).outbox.confirmed_seq = seq;
+                continue;
+            };
+            let batch = encode_original(record.header, dealer.derive_share(peer_id).value);
+            let mut parcel = Parcel::new(
+                MessageKind::Records,
+                dealer.get_secret(),
+                vec![batch.into(), payload.clone()],
+            );
+            #[cfg(feature = "simulation")]
+            self.simulation.trace_parcel(
+                &parcel.keys,
+                &self.get_mailbox_of(peer_id).1,
+                Some(record.id),
+            );
+
+            // The relay keeps the first version of a cell, so a replay's report may never arrive.
+            let is_replay = seq <= self.seq_at_open.max(self.state.core.sent_seq);
+            lane.outbox.should_probe |= is_replay && lane.outbox.is_empty();
+            let has_acknowledged = self.attach_report(peer_id, record.header.parent, &mut parcel);
+            let peer = self.state.get_peer_mut(peer_id);
+            if has_acknowledged && !is_replay {
+                peer.exchange.ack_due = None;
+            }
+            let partial_upload = peer
+                .outbox
+                .partial_upload
+                .filter(|&(partial_seq, _)| partial_seq == seq);
+            let confirmed_cells = partial_upload.map_or(0, |(_, cell_count)| cell_count);
+            lane.outbox
+                .push_parcel(parcel, OutboxToken { seq, payload }, confirmed_cells);
+        }
+        Ok(())
+    }
+
+    /// Stores what the lane's upload has achieved. A crash before this commits repeats an upload.
+    pub(super) fn record_outbox_progress(&mut self, peer_id: DeviceId, lane: &mut Lane) {
+        while let Some((_, token)) = lane.outbox.pop_confirmed() {
+            if token.seq == self.get_outbox_seq(peer_id) + 1 {
+                self.state.get_peer_mut(peer_id).outbox.confirmed_seq = token.seq;
+            }
+        }
+        let first_seq = lane.outbox.iterate_tokens().next().map(|token| token.seq);
+        let outbox = &mut self.state.get_peer_mut(peer_id).outbox;
+        outbox.partial_upload =
+            first_seq.zip(Some(lane.outbox.count_confirmed_cells()).filter(|&count| count > 0));
+        outbox.refusal = lane.outbox.refusal;
+    }
+
+    /// Returns the keys of the original copies of `record`, if this device knows its custody secret.
+    pub(super) fn derive_original_keys(&self, record: StoredRecord) -> Option<ParcelKeys> {
+        let secret = match record.id.author == self.identity.device_id {
+            true => Dealer::new(&self.identity, record.id.position.hash).get_secret(),
+            false => record.secret?,
+        };
+        let batch_bytes = encode_original(record.header, Secret([0; 32])).len();
+        Some(ParcelKeys::new(
+            secret,
+            batch_bytes + record.header.payload_bytes as usize,
+        ))
+    }
+
+    fn append_own_record(&mut self, key: Option<&str>, data: Bytes) -> Result<u64, StorageError> {
+        let parent = self.state.get_branch(self.get_own_branch_id()).head;
+        let payload_hash = compute_payload_hash(&data);
+        let header = RecordHeader::sign(&self.identity, parent, data.len() as u32, &payload_hash);
+        let record = StoredRecord {
+            id: header.compute_id(&payload_hash),
+            header,
+            payload_hash,
+            has_payload: true,
+            share: None,
+            secret: None,
+            origin: Origin::Local(key.map(str::to_owned)),
+            branch_index: 0,
+        };
+        self.database
+            .put_bytes(record.get_key(Table::Payload), data)?;
+        self.apply_record(record, 0)?;
+        Ok(parent.seq + 1)
+    }
+
+    fn load_own_record<'cache>(
+        &mut self,
+        seq: u64,
+        cache: &'cache mut OutboxCache,
+    ) -> Result<&'cache LoadedRecord, StorageError> {
+        let entry = match cache.0.entry(seq) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let record =
+            self.state.streams[&self.identity.device_id].read_record(&mut self.database, 0, seq)?;
+        let mut payload = None;
+        if record.header.payload_bytes >= SHARED_PAYLOAD_BYTES {
+            let mut tokens = self
+                .lanes
+                .values()
+                .flat_map(|lane| lane.outbox.iterate_tokens());
+            payload = tokens
+                .find(|token| token.seq == seq)
+                .map(|token| token.payload.clone());
+        }
+        if payload.is_none() && record.has_payload {
+            payload = Some(
+                self.database
+                    .get_required_bytes(record.get_key(Table::Payload))?,
+            );
+        }
+        let dealer = Dealer::new(&self.identity, record.id.position.hash);
+        Ok(entry.insert(LoadedRecord {
+            record,
+            payload,
+            dealer,
+        }))
+    }
+
+    /// The hash is keyed, because storage keys may be visible in an encrypted store.
+    fn derive_send_key(&self, key: &str) -> Key {
+        let secret = self.identity.derive_secret("send key", key.as_bytes());
+        Key::new(Table::SendKey).with_bytes(&derive_bytes::<16>("send key index", &[&secret.0]))
+    }
+
+    fn compute_blob_state(&self, seq: u64) -> BlobState {
+        match seq {
+            _ if seq <= self.state.core.delivered_seq => BlobState::Delivered,
+            _ if seq <= self.state.core.sent_seq => BlobState::Sent,
+            _ => BlobState::Queued,
+        }
+    }
+}
+
+/// Encodes the start of an original copy. Its length is the same for every recipient.
+fn encode_original(header: RecordHeader, share_value: Secret) -> Vec<u8> {
+    let share = Some(ShareCopy::Own(share_value));
+    let records = vec![RecordCopy {
+        header,
+        pruned_hash: None,
+        share,
+    }];
+    codec::encode(&RecordBatch {
+        part: None,
+        records,
+    })
+}

@@ -1,0 +1,186 @@
+//! What the app reads from a device, and the pruning of what it no longer needs.
+
+use std::time::Duration;
+
+use sorrel_wire::mailbox::RefusalReason;
+
+use super::Device;
+use crate::database::{Key, Table};
+use crate::error::DeviceError;
+use crate::history::{BranchReader, StoredRecord};
+use crate::identity::DeviceId;
+use crate::inbox::{Cursor, InboxEntry};
+use crate::storage::{Storage, StorageError};
+use crate::stream::BranchId;
+
+/// A snapshot of a device.
+#[derive(Debug, Clone)]
+pub struct Status {
+    /// This device.
+    pub device_id: DeviceId,
+    /// The members, this device included. Empty while it waits to be added.
+    pub members: Vec<MemberStatus>,
+    /// Own blobs that are queued.
+    pub queued_count: u64,
+    /// Own blobs that are sent and not delivered.
+    pub sent_count: u64,
+    /// Own blobs that are delivered.
+    pub delivered_count: u64,
+    /// Blobs that are known to exist and have not arrived.
+    pub missing_count: u64,
+    /// Entries in the inbox.
+    pub inbox_count: u64,
+}
+
+/// One member, and the state of this device's blobs for that recipient.
+#[derive(Debug, Clone)]
+pub struct MemberStatus {
+    /// The member.
+    pub device_id: DeviceId,
+    /// The name that it was created with. It may contain control characters.
+    pub name: String,
+    /// Blobs whose copy the relay has not confirmed.
+    pub queued_count: u64,
+    /// Blobs that wait for it, in its mailbox or with holders.
+    pub sent_count: u64,
+    /// Blobs that it has acknowledged, or that were sent before it was added.
+    pub delivered_count: u64,
+    /// Why the relay refused the last upload for it.
+    pub refusal: Option<RefusalReason>,
+}
+
+impl<S: Storage> Device<S> {
+    /// Returns up to `limit` entries after `after`, fewer once they total 4 MiB. An empty result
+    /// means that there are no more.
+    pub fn read_inbox(
+        &mut self,
+        after: Option<Cursor>,
+        limit: usize,
+    ) -> Result<Vec<InboxEntry>, DeviceError> {
+        self.transact(|device| {
+            let after = device.validate_cursor(after)?;
+            Ok(device
+                .state
+                .core
+                .inbox
+                .read(&mut device.database, after, limit)?)
+        })
+    }
+
+    /// Returns a snapshot of the members, the outbox and the inbox.
+    pub fn get_status(&mut self) -> Result<Status, DeviceError> {
+        self.transact(|device| {
+            let (state, head_seq) = (&device.state, device.get_own_head_seq());
+            let members = state
+                .roster
+                .iterate_members()
+                .filter_map(|member_id| device.get_member_status(member_id));
+            Ok(Status {
+                device_id: device.identity.device_id,
+                members: members.collect(),
+                queued_count: head_seq - state.core.sent_seq,
+                sent_count: state.core.sent_seq - state.core.delivered_seq,
+                delivered_count: state.core.delivered_seq,
+                missing_count: state
+                    .streams
+                    .values()
+                    .map(|stream| stream.count_missing_records())
+                    .sum(),
+                inbox_count: state.core.inbox.count_stored(),
+            })
+        })
+    }
+
+    /// Deletes the inbox entries up to `through`, and the blobs that are out of the inbox and that
+    /// every member has acknowledged, own ones included. Returns the number of blobs deleted.
+    ///
+    /// A blob that a member lacks is kept for repair, and a later call deletes it. Devices that are
+    /// added by this one do not get pruned blobs.
+    pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
+        self.transact(|device| {
+            let through = device.validate_cursor(through)?;
+            let streams = &mut device.state.streams;
+            device
+                .state
+                .core
+                .inbox
+                .prune(&mut device.database, through, |database, id| {
+                    let record: StoredRecord =
+                        database.get_required(Key::new(Table::Record).with_record(id))?;
+                    if let Some(stream) = streams.get_mut(&id.author) {
+                        stream.branches[record.branch_index].consumed_seq = id.position.seq;
+                    }
+                    Ok(())
+                })?;
+            let branch_ids = device.state.list_branch_ids();
+            Ok(branch_ids
+                .into_iter()
+                .map(|id| device.prune_branch(id))
+                .sum::<Result<_, _>>()?)
+        })
+    }
+
+    fn validate_cursor(&mut self, cursor: Option<Cursor>) -> Result<Cursor, DeviceError> {
+        let cursor = cursor.unwrap_or_default();
+        if self.state.core.inbox.contains(&mut self.database, cursor)? {
+            return Ok(cursor);
+        }
+        self.request_restore_check(Duration::ZERO);
+        Err(DeviceError::UnknownCursor)
+    }
+
+    fn get_member_status(&self, device_id: DeviceId) -> Option<MemberStatus> {
+        let head_seq = self.get_own_head_seq();
+        let (sent_seq, delivered_seq, refusal) = match self.state.peers.get(&device_id) {
+            Some(peer) if !peer.is_recipient() => return None,
+            Some(peer) => (
+                self.get_outbox_seq(device_id),
+                self.get_delivered_seq(device_id),
+                peer.outbox.refusal,
+            ),
+            None => (head_seq, head_seq, None),
+        };
+        Some(MemberStatus {
+            device_id,
+            name: self.state.roster.get_card(device_id)?.name.clone(),
+            queued_count: head_seq - sent_seq,
+            sent_count: sent_seq - delivered_seq,
+            delivered_count: delivered_seq,
+            refusal: refusal.filter(|_| sent_seq < head_seq),
+        })
+    }
+
+    /// A pruned record keeps its header, so that positions stay resolvable and chains verifiable.
+    fn prune_branch(&mut self, id: BranchId) -> Result<u64, StorageError> {
+        let (own_id, stream) = (self.identity.device_id, &self.state.streams[&id.author]);
+        let branch = &stream.branches[id.index];
+        let member_ids = self
+            .state
+            .roster
+            .iterate_members()
+            .filter(|&member_id| member_id != own_id);
+        let acknowledged_seq = branch.find_least_mark(member_ids, |marks| marks.acknowledged);
+        #[cfg(feature = "simulation")]
+        let acknowledged_seq = self
+            .simulation
+            .distort_prunable_seq(acknowledged_seq, branch.head.seq);
+        let through_seq = if id.author == own_id {
+            acknowledged_seq
+        } else {
+            acknowledged_seq.min(branch.consumed_seq)
+        };
+        if through_seq <= branch.pruned_seq {
+            return Ok(0);
+        }
+        let mut reader = BranchReader::new(id.author, id.index, branch.pruned_seq, through_seq);
+        let mut pruned_count = 0;
+        while let Some(mut record) = reader.read_next(stream, &mut self.database)? {
+            pruned_count += u64::from(record.has_payload);
+            (record.has_payload, record.share, record.secret) = (false, None, None);
+            self.database.delete(record.get_key(Table::Payload))?;
+            self.database.put(record.get_key(Table::Record), &record)?;
+        }
+        self.state.get_branch_mut(id).pruned_seq = through_seq;
+        Ok(pruned_count)
+    }
+}

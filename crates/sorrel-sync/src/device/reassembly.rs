@@ -1,0 +1,192 @@
+//! Joins fragments into messages. They arrive in any order, and any number of times.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Device;
+use crate::database::{Key, PagedScan, Table};
+use crate::envelope::{FRAGMENT_BYTES, Fragment, MAX_FRAGMENT_COUNT, MessageKind};
+use crate::identity::DeviceId;
+use crate::storage::{Storage, StorageError};
+
+/// Most incomplete messages kept per sender after a drain: twice what its uploads can have begun.
+const MAX_PARTIALS_PER_SENDER: usize = 64;
+
+/// Most fragments kept per sender after a drain.
+const MAX_FRAGMENTS_PER_SENDER: usize = 3 * MAX_FRAGMENT_COUNT;
+
+pub(super) struct Message {
+    pub sender: DeviceId,
+    pub kind: MessageKind,
+    pub content: Bytes,
+}
+
+/// Names a message. Fragments that disagree about the kind or the count belong to different ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct MessageId {
+    sender: DeviceId,
+    message_id: u64,
+    kind: MessageKind,
+    fragment_count: u16,
+}
+
+/// The stored progress of an incomplete message.
+#[derive(Serialize, Deserialize)]
+struct Partial {
+    sender: DeviceId,
+    /// One bit per fragment.
+    received_bits: Vec<u8>,
+    received_count: usize,
+    /// [`FragmentCounters::change_count`](crate::state::FragmentCounters) at its last fragment.
+    changed_at: u64,
+}
+
+impl<S: Storage> Device<S> {
+    /// Returns the messages that `fragments` complete, and stores the other fragments.
+    pub(super) fn reassemble(
+        &mut self,
+        fragments: Vec<(DeviceId, Fragment)>,
+    ) -> Result<Vec<Message>, StorageError> {
+        let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (sender, Fragment { header, data, .. }) in fragments {
+            let id = MessageId {
+                sender,
+                message_id: header.message_id,
+                kind: header.kind,
+                fragment_count: header.count,
+            };
+            groups.entry(id).or_default().insert(header.index, data);
+        }
+        let mut messages = Vec::new();
+        for (id, pieces) in groups {
+            if let Some(content) = self.merge_pieces(id, pieces)? {
+                messages.push(Message {
+                    sender: id.sender,
+                    kind: id.kind,
+                    content,
+                });
+            }
+        }
+        Ok(messages)
+    }
+
+    /// Deletes the oldest incomplete messages beyond each sender's limits.
+    ///
+    /// It runs when a drain completes, and considers only messages that got no fragment since
+    /// `drain_start`: the mailbox does not have their missing fragments. Most are remains of
+    /// replaced statuses and of duplicates. No clock is involved, so a wrong one drops nothing.
+    pub(super) fn sweep_fragments(&mut self, drain_start: u64) -> Result<(), StorageError> {
+        if self.state.core.fragments.partial_count == 0 {
+            return Ok(());
+        }
+        let mut stale_by_sender = BTreeMap::<_, Vec<_>>::new();
+        let mut scan = PagedScan::<Partial>::with_prefix(Key::new(Table::Partial));
+        while let Some((key, partial)) = scan.read_next(&mut self.database)? {
+            if partial.changed_at < drain_start {
+                let stale = stale_by_sender.entry(partial.sender).or_default();
+                stale.push((partial.changed_at, partial.received_count, key));
+            }
+        }
+        for mut stale in stale_by_sender.into_values() {
+            stale.sort_by_key(|&(changed_at, ..)| std::cmp::Reverse(changed_at));
+            let mut fragment_count = 0;
+            for (rank, (_, received_count, key)) in stale.into_iter().enumerate() {
+                fragment_count += received_count;
+                if rank >= MAX_PARTIALS_PER_SENDER || fragment_count > MAX_FRAGMENTS_PER_SENDER {
+                    self.take_partial(key, |_, _| {})?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_pieces(
+        &mut self,
+        id: MessageId,
+        mut pieces: BTreeMap<u16, Bytes>,
+    ) -> Result<Option<Bytes>, StorageError> {
+        let fragment_count = usize::from(id.fragment_count);
+        if fragment_count == 1 {
+            return Ok(pieces.remove(&0));
+        }
+        let key = id.get_key();
+        let stored: Option<Partial> = match self.state.core.fragments.partial_count {
+            0 => None,
+            _ => self.database.get(key)?,
+        };
+        let is_received = |partial: &Partial, index: u16| {
+            partial.received_bits[usize::from(index / 8)] & (1 << (index % 8)) != 0
+        };
+        if let Some(partial) = &stored {
+            pieces.retain(|&index, _| !is_received(partial, index));
+        }
+
+        if stored.as_ref().map_or(0, |partial| partial.received_count) + pieces.len()
+            == fragment_count
+        {
+            let mut content = Vec::with_capacity(fragment_count * FRAGMENT_BYTES);
+            let mut pieces = pieces.into_iter().peekable();
+            if stored.is_some() {
+                self.take_partial(key, |stored_index, data| {
+                    while let Some((_, piece)) = pieces.next_if(|&(index, _)| index < stored_index)
+                    {
+                        content.extend_from_slice(&piece);
+                    }
+                    content.extend_from_slice(&data);
+                })?;
+            }
+            pieces.for_each(|(_, piece)| content.extend_from_slice(&piece));
+            return Ok(Some(content.into()));
+        }
+
+        let counters = &mut self.state.core.fragments;
+        counters.partial_count += u64::from(stored.is_none());
+        let mut partial = stored.unwrap_or_else(|| Partial {
+            sender: id.sender,
+            received_bits: vec![0; fragment_count.div_ceil(8)],
+            received_count: 0,
+            changed_at: 0,
+        });
+        partial.changed_at = counters.change_count;
+        counters.change_count += 1;
+        for (index, data) in pieces {
+            partial.received_bits[usize::from(index / 8)] |= 1 << (index % 8);
+            partial.received_count += 1;
+            let fragment_key = get_fragment_prefix(key).with_bytes(&index.to_be_bytes());
+            self.database.put(fragment_key, &(index, data))?;
+        }
+        self.database.put(key, &partial)?;
+        Ok(None)
+    }
+
+    /// Deletes an incomplete message, and passes its fragments to `visit` in order.
+    fn take_partial(
+        &mut self,
+        key: Key,
+        mut visit: impl FnMut(u16, Bytes),
+    ) -> Result<(), StorageError> {
+        let mut scan = PagedScan::with_prefix(get_fragment_prefix(key));
+        while let Some((fragment_key, (index, data))) = scan.read_next(&mut self.database)? {
+            self.database.delete(fragment_key)?;
+            visit(index, data);
+        }
+        self.state.core.fragments.partial_count -= 1;
+        self.database.delete(key)
+    }
+}
+
+impl MessageId {
+    fn get_key(self) -> Key {
+        Key::new(Table::Partial)
+            .with_device(self.sender)
+            .with_integer(self.message_id)
+            .with_bytes(&[self.kind as u8])
+            .with_bytes(&self.fragment_count.to_be_bytes())
+    }
+}
+
+fn get_fragment_prefix(partial_key: Key) -> Key {
+    Key::new(Table::Fragment).with_bytes(&partial_key[1..])
+}

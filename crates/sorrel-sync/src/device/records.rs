@@ -1,0 +1,318 @@
+//! Incoming records: verification, deduplication, and their entry into the inbox in stream order.
+//!
+//! A record is *applied* once its parent is. Until then it is stored as an *orphan*. A record is
+//! applied at most once, because its position names it, so the app sees each blob once.
+
+use bytes::{Buf, Bytes};
+use sorrel_wire::codec;
+
+use super::Device;
+use crate::database::{Key, PagedScan, Table};
+use crate::history::{Origin, StoredRecord};
+use crate::identity::DeviceId;
+use crate::message::{RecordBatch, RecordCopy, ShareCopy};
+use crate::record::{MAX_BLOB_BYTES, MAX_SEQ, Position, compute_payload_hash};
+use crate::shares::Share;
+use crate::storage::{Storage, StorageError};
+use crate::stream::Marks;
+
+pub(super) struct ArrivedRecord {
+    record: StoredRecord,
+    payload: Option<Bytes>,
+    /// It is the author's original copy, not a repair.
+    is_original: bool,
+}
+
+impl<S: Storage> Device<S> {
+    /// Appends the records of a message to `arrived`. Returns `None` if the message is malformed.
+    pub(super) fn parse_records(
+        &mut self,
+        sender: DeviceId,
+        mut content: Bytes,
+        arrived: &mut Vec<ArrivedRecord>,
+    ) -> Option<()> {
+        let mut payloads = &content[..];
+        let batch: RecordBatch = codec::decode_next(&mut payloads).ok()?;
+        content.advance(content.len() - payloads.len());
+        let accepts_pruned = batch
+            .part
+            .is_some_and(|part| self.record_transfer_part(sender, part));
+        for RecordCopy {
+            header,
+            pruned_hash,
+            share,
+        } in batch.records
+        {
+            let payload_bytes = header.payload_bytes as usize;
+            let is_valid = payload_bytes <= MAX_BLOB_BYTES
+                && header.parent.seq < MAX_SEQ
+                && (header.parent.seq > 0 || header.parent == Position::default())
+                && (pruned_hash.is_some() || payload_bytes <= content.len());
+            let (payload, payload_hash) = match pruned_hash {
+                _ if !is_valid => return None,
+                Some(_) if !accepts_pruned => continue,
+                Some(hash) => (None, hash),
+                None => {
+                    let payload = content.split_to(payload_bytes);
+                    let hash = compute_payload_hash(&payload);
+                    (Some(payload), hash)
+                }
+            };
+            let share = share.map(|share| match share {
+                ShareCopy::Own(value) => Share {
+                    holder: self.identity.device_id,
+                    value,
+                },
+                ShareCopy::Forwarded(share) => share,
+            });
+            let record = StoredRecord {
+                id: header.compute_id(&payload_hash),
+                header,
+                payload_hash,
+                has_payload: payload.is_some(),
+                share,
+                secret: None,
+                origin: Origin::Unverified,
+                branch_index: 0,
+            };
+            arrived.push(ArrivedRecord {
+                record,
+                payload,
+                is_original: batch.part.is_none(),
+            });
+        }
+        Some(())
+    }
+
+    /// Stores the new ones of `arrived`. They are applied only if `may_apply`: until the mailbox is
+    /// drained, it may hold the removal of their author.
+    pub(super) fn store_records(
+        &mut self,
+        mut arrived: Vec<ArrivedRecord>,
+        may_apply: bool,
+    ) -> Result<(), StorageError> {
+        arrived.sort_by_key(|arrival| arrival.record.id);
+        for ArrivedRecord {
+            mut record,
+            payload,
+            is_original,
+        } in arrived
+        {
+            let (author, position) = (record.id.author, record.id.position);
+            let mut orphan = None;
+            if let Some(stream) = self.state.streams.get(&author) {
+                orphan = stream.get_orphan(&mut self.database, position)?;
+                if stream.find_branch(&mut self.database, position)?.is_some() {
+                    continue;
+                }
+            }
+            let is_improvement = |orphan: &StoredRecord| {
+                orphan.origin == Origin::Unverified || record.has_payload && !orphan.has_payload
+            };
+            if !orphan.as_ref().is_none_or(is_improvement) || !self.verify_record(&mut record) {
+                continue;
+            }
+            if let Some(payload) = payload {
+                self.database
+                    .put_bytes(record.get_key(Table::Payload), payload)?;
+            }
+            self.gaps.invalidate_ranges();
+
+            let stream = self.state.get_stream_mut(author);
+            let may_apply = may_apply && stream.cutoffs.is_none() && orphan.is_none();
+            if may_apply
+                && let Some(parent_index) =
+                    stream.find_branch(&mut self.database, record.header.parent)?
+            {
+                self.apply_with_descendants(record, parent_index)?;
+                if is_original {
+                    self.gaps.restart_timer(author);
+                }
+                continue;
+            }
+            match orphan {
+                Some(orphan) => {
+                    record.has_payload |= orphan.has_payload;
+                    if orphan.origin == Origin::Kept {
+                        record.origin = Origin::Kept;
+                    }
+                }
+                None => stream.orphan_count += 1,
+            }
+            stream.highest_orphan_seq = stream.highest_orphan_seq.max(position.seq);
+            stream.has_unchecked_orphans |= !may_apply;
+            self.database.put(record.get_key(Table::Orphan), &record)?;
+        }
+        Ok(())
+    }
+
+    /// Applies every orphan that has become applicable, and forgets the claims that are now met.
+    pub(super) fn apply_unchecked_orphans(&mut self) -> Result<(), StorageError> {
+        let streams = self.state.streams.values();
+        let authors: Vec<_> = streams
+            .filter(|stream| stream.has_unchecked_orphans || !stream.claims.is_empty())
+            .map(|stream| stream.author)
+            .collect();
+        for author in authors {
+            // A `Keep` entry adds a cutoff, whose chain must be followed too.
+            while self.state.streams[&author].has_unchecked_orphans {
+                self.state.get_stream_mut(author).has_unchecked_orphans = false;
+                self.gaps.invalidate_ranges();
+                if self.follow_cutoff_chains(author)? {
+                    self.apply_orphans_in_order(author)?;
+                }
+                self.keep_accepted_records(author)?;
+            }
+            let stream = &self.state.streams[&author];
+            let mut open_claims = Vec::new();
+            for &claim in &stream.claims {
+                if stream
+                    .find_branch(&mut self.database, claim.head)?
+                    .is_none()
+                {
+                    open_claims.push(claim);
+                }
+            }
+            if open_claims.len() < stream.claims.len() {
+                self.state.get_stream_mut(author).claims = open_claims;
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks the orphans that precede the heads which a removal keeps. Only the hash chain shows
+    /// that a record was written before the removal: its author could sign another with the same
+    /// number. Returns whether any orphan may have become applicable.
+    fn follow_cutoff_chains(&mut self, author: DeviceId) -> Result<bool, StorageError> {
+        let stream = self.state.get_stream_mut(author);
+        let Some(mut chains) = stream.cutoffs.clone() else {
+            return Ok(true);
+        };
+        let mut has_connected = false;
+        for chain in &mut chains {
+            while let Some(position) = chain.missing {
+                if stream.find_branch(&mut self.database, position)?.is_some() {
+                    (chain.missing, has_connected) = (None, true);
+                } else if let Some(mut orphan) = stream.get_orphan(&mut self.database, position)? {
+                    // The removal signs the head's hash, which authenticates the whole chain.
+                    orphan.origin = Origin::Kept;
+                    self.database.put(orphan.get_key(Table::Orphan), &orphan)?;
+                    chain.missing = Some(orphan.header.parent);
+                } else {
+                    break;
+                }
+            }
+        }
+        stream.cutoffs = Some(chains);
+        Ok(has_connected)
+    }
+
+    fn apply_orphans_in_order(&mut self, author: DeviceId) -> Result<(), StorageError> {
+        let mut orphans = self.state.streams[&author].scan_orphans();
+        while let Some((_, orphan)) = orphans.read_next(&mut self.database)? {
+            let stream = &self.state.streams[&author];
+            if orphan.id.position.seq > stream.get_highest_seq() + 1 {
+                break;
+            }
+            if (stream.cutoffs.is_none() || orphan.origin == Origin::Kept)
+                && let Some(parent_index) =
+                    stream.find_branch(&mut self.database, orphan.header.parent)?
+                && let Some(record) = self.take_orphan(orphan)?
+            {
+                self.apply_record(record, parent_index)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_with_descendants(
+        &mut self,
+        record: StoredRecord,
+        parent_index: usize,
+    ) -> Result<(), StorageError> {
+        let mut applicable = vec![(record, parent_index)];
+        while let Some((record, parent_index)) = applicable.pop() {
+            let (author, position) = (record.id.author, record.id.position);
+            let branch_index = self.apply_record(record, parent_index)?;
+            if self.state.streams[&author].orphan_count == 0 {
+                continue;
+            }
+            let prefix = Key::new(Table::Orphan)
+                .with_device(author)
+                .with_integer(position.seq + 1);
+            let mut successors = PagedScan::<StoredRecord>::with_prefix(prefix);
+            while let Some((_, orphan)) = successors.read_next(&mut self.database)? {
+                if orphan.header.parent == position {
+                    applicable.extend(
+                        self.take_orphan(orphan)?
+                            .map(|record| (record, branch_index)),
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes `orphan` from the orphans, and returns it if its signature is valid.
+    fn take_orphan(
+        &mut self,
+        mut orphan: StoredRecord,
+    ) -> Result<Option<StoredRecord>, StorageError> {
+        self.database.delete(orphan.get_key(Table::Orphan))?;
+        let stream = self.state.get_stream_mut(orphan.id.author);
+        stream.orphan_count -= 1;
+        if stream.orphan_count == 0 {
+            stream.highest_orphan_seq = 0;
+        }
+        if self.verify_record(&mut orphan) {
+            return Ok(Some(orphan));
+        }
+        self.database.delete(orphan.get_key(Table::Payload))?;
+        Ok(None)
+    }
+
+    /// Returns false if the signature is wrong. It stays unverified while the author is unknown.
+    fn verify_record(&mut self, record: &mut StoredRecord) -> bool {
+        if record.origin == Origin::Unverified
+            && let Some(card) = self.state.roster.get_card(record.id.author)
+        {
+            if !record
+                .header
+                .verify(record.id.position.hash, &card.verifying_key)
+            {
+                self.reject_message();
+                return false;
+            }
+            record.origin = Origin::Verified;
+        }
+        true
+    }
+
+    /// Appends `record`, whose parent is on branch `parent_index`. Returns its own branch.
+    pub(super) fn apply_record(
+        &mut self,
+        mut record: StoredRecord,
+        parent_index: usize,
+    ) -> Result<usize, StorageError> {
+        let (author, position) = (record.id.author, record.id.position);
+        let stream = self.state.get_stream_mut(author);
+        record.branch_index = stream.append(parent_index, record.header.parent, position);
+        self.database.put(record.get_key(Table::Record), &record)?;
+        if author != self.identity.device_id {
+            let marks = Marks {
+                acknowledged: position.seq,
+                ..Marks::default()
+            };
+            stream.raise_marks(record.branch_index, author, stream.cutoffs.is_none(), marks);
+            if record.has_payload {
+                self.state
+                    .core
+                    .inbox
+                    .append(&mut self.database, record.id)?;
+            }
+            self.schedule_ack(author);
+        }
+        self.schedule_review();
+        Ok(record.branch_index)
+    }
+}

@@ -1,0 +1,316 @@
+//! Repair, on the side that lacks records: finds the gaps, and asks one holder after another for a
+//! window of them.
+//!
+//! The request is part of a status and the answer goes through the mailbox, so the two devices need
+//! never be online together.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+use sorrel_wire::codec;
+use sorrel_wire::keys::derive_bytes;
+
+use super::Device;
+use crate::identity::DeviceId;
+use crate::message::{RecordRange, RepairOutcome, RepairRequest, TransferPart};
+use crate::peer::{OpenRepair, Peer};
+use crate::state::JoinProgress;
+use crate::storage::{Storage, StorageError};
+use crate::time::Instant;
+use crate::timing::{REORDER_TIMEOUT, REPLY_TIMEOUT};
+
+/// Records by which a request goes back below a fork.
+const FORK_STEP: u64 = 64;
+
+/// Most parts of one answer that are tracked. A window has fewer than 200.
+const MAX_ANSWER_PARTS: u32 = 1024;
+
+/// What is known about the gaps, as of the last commit with a drained mailbox.
+#[derive(Default)]
+pub(super) struct Gaps {
+    /// When each stream's gap stops being explained by cells in flight.
+    deadlines: BTreeMap<DeviceId, Instant>,
+    /// The authors of the overdue gaps, their missing ranges, and the digest of those.
+    ranges: Option<(Vec<DeviceId>, VecDeque<RecordRange>, [u8; 16])>,
+    /// A window ended without progress, so large records below a fork filled it.
+    is_fork_step_short: bool,
+    /// A drain has just completed, so no cell that could close a gap is in flight.
+    pub is_drain_complete: bool,
+    /// A gap has not been asked for yet.
+    pub is_request_pending: bool,
+    pub state: GapState,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum GapState {
+    /// No record is missing, or every member has answered that it has none of those that are.
+    #[default]
+    None,
+    /// Cells in flight may close the gaps.
+    Undecided,
+    Waiting {
+        missing_count: u64,
+    },
+}
+
+impl Gaps {
+    pub fn invalidate_ranges(&mut self) {
+        self.ranges = None;
+    }
+
+    /// Records that an original copy has advanced the stream of `author`.
+    pub fn restart_timer(&mut self, author: DeviceId) {
+        self.deadlines.remove(&author);
+    }
+}
+
+impl<S: Storage> Device<S> {
+    pub(super) fn plan_repair(&mut self) -> Result<(), StorageError> {
+        let (authors, missing_count) = self.list_overdue_gaps();
+        self.gaps.is_request_pending = authors.len() < self.gaps.deadlines.len();
+        self.gaps.state = if self.gaps.is_request_pending {
+            GapState::Undecided
+        } else {
+            GapState::None
+        };
+        if !authors.is_empty() && self.request_missing_records(authors)? {
+            self.gaps.state = GapState::Waiting { missing_count };
+        }
+        if self.gaps.state == GapState::None {
+            self.finish_repair();
+        }
+        Ok(())
+    }
+
+    /// Counts a part of an answer. Returns whether its request accepts pruned records.
+    pub(super) fn record_transfer_part(&mut self, sender: DeviceId, part: TransferPart) -> bool {
+        if !self.state.peers[&sender].is_recipient() {
+            return false;
+        }
+        // Acknowledgments go to the author, but this holder waits for them too.
+        let delay = self.draw_ack_delay();
+        self.schedule_full_status(sender, delay);
+        for peer_id in self.state.list_recipient_ids() {
+            if std::mem::take(&mut self.state.get_peer_mut(peer_id).repair.is_left_short) {
+                self.schedule_full_status(peer_id, delay);
+            }
+        }
+
+        let peer = self.state.get_peer_mut(sender);
+        let is_expected = |open: &&mut OpenRepair| {
+            open.request.nonce == part.nonce && part.index < MAX_ANSWER_PARTS
+        };
+        let Some(open) = peer.repair.request.as_mut().filter(is_expected) else {
+            return false;
+        };
+        peer.liveness.probe_due = None;
+        open.received_indexes.insert(part.index);
+        open.last_part = open.last_part.or(Some(part.index).zip(part.outcome));
+        let accepts_pruned = open.request.accepts_pruned;
+        if let Some((last_index, outcome)) = open.last_part
+            && open.received_indexes.len() > last_index as usize
+        {
+            peer.repair.last_answer = Some((open.ranges_digest, outcome));
+            peer.repair.request = None;
+            if outcome == RepairOutcome::Truncated {
+                self.cancel_repair_requests();
+            }
+        }
+        accepts_pruned
+    }
+
+    /// Returns the authors whose gaps are overdue, and the number of records missing from them.
+    fn list_overdue_gaps(&mut self) -> (Vec<DeviceId>, u64) {
+        let is_drain_complete = std::mem::take(&mut self.gaps.is_drain_complete);
+        let (mut authors, mut missing_count) = (Vec::new(), 0);
+        for (&author, stream) in &self.state.streams {
+            let stream_count = stream.count_missing_records();
+            if stream_count == 0 {
+                self.gaps.deadlines.remove(&author);
+                continue;
+            }
+            let deadline = self
+                .gaps
+                .deadlines
+                .entry(author)
+                .or_insert(self.timers.now + REORDER_TIMEOUT);
+            if is_drain_complete || self.state.core.progress != JoinProgress::Joined {
+                *deadline = self.timers.now;
+            }
+            if self.timers.is_due(*deadline) {
+                authors.push(author);
+                missing_count += stream_count;
+            }
+        }
+        (authors, missing_count)
+    }
+
+    /// Asks the next holder, unless one is answering. Returns false if no member can help.
+    fn request_missing_records(&mut self, authors: Vec<DeviceId>) -> Result<bool, StorageError> {
+        let requests = self
+            .state
+            .iterate_recipients()
+            .filter_map(|(_, peer)| peer.repair.request.as_ref());
+        let (open_count, progressed_at) = requests.fold((0, None), |(count, latest), open| {
+            (count + 1, Some(open.progressed_at).max(latest))
+        });
+        if progressed_at.is_some_and(|time| !self.timers.is_due(time + REPLY_TIMEOUT)) {
+            return Ok(true);
+        }
+
+        let (mut ranges, mut digest) = self.list_missing_ranges(authors.clone())?;
+        if self.has_answer(digest, RepairOutcome::Truncated)
+            && !std::mem::replace(&mut self.gaps.is_fork_step_short, true)
+        {
+            self.gaps.invalidate_ranges();
+            (ranges, digest) = self.list_missing_ranges(authors)?;
+        }
+        self.update_pruning_acceptance(digest);
+
+        let adder_id = self.state.roster.get_adder(self.identity.device_id);
+        let is_joining = self.state.core.progress != JoinProgress::Joined;
+        let is_own_adder = |peer_id| is_joining && Some(peer_id) == adder_id;
+        let candidates = self.state.iterate_recipients().filter(|(_, peer)| {
+            peer.repair.request.is_none()
+                && get_outcome(peer, digest)
+                    .is_none_or(|outcome| outcome == RepairOutcome::Truncated)
+        });
+        let rank = |&(peer_id, peer): &(DeviceId, &Peer)| {
+            let has_claim = self
+                .state
+                .streams
+                .values()
+                .any(|stream| stream.claims.iter().any(|claim| claim.holder == peer_id));
+            (is_own_adder(peer_id), peer.liveness.heard_at, has_claim)
+        };
+        let Some((holder_id, holder)) = candidates.max_by_key(rank) else {
+            let is_final = |(_, peer)| get_outcome(peer, digest) == Some(RepairOutcome::Complete);
+            return Ok(!self.state.iterate_recipients().all(is_final));
+        };
+
+        // Each silent holder doubles the wait for the next, because all of them may answer later. A
+        // holder that has just been heard from is online, and is asked at once.
+        let timeout = REPLY_TIMEOUT * (1 << (open_count - 1).clamp(0, 12));
+        if progressed_at.is_some_and(|time| {
+            holder.liveness.heard_at <= time && !self.timers.is_due(time + timeout)
+        }) {
+            return Ok(true);
+        }
+        // A new device gets the history that its adder has kept.
+        let accepts_pruned = self.state.core.accepts_pruned || is_own_adder(holder_id);
+        let now = self.timers.now;
+        self.state.get_peer_mut(holder_id).repair.request = Some(OpenRepair {
+            request: RepairRequest {
+                nonce: self.rng.random(),
+                ranges,
+                accepts_pruned,
+            },
+            ranges_digest: digest,
+            progressed_at: now,
+            received_indexes: BTreeSet::new(),
+            last_part: None,
+        });
+        self.schedule_status(holder_id, Duration::ZERO);
+        self.timers.wake_at(now + REPLY_TIMEOUT);
+        Ok(true)
+    }
+
+    /// Accepts records without their blobs once no member is left that might have kept them.
+    ///
+    /// A blob is pruned only after every member has acknowledged it. So this device was added later,
+    /// or had the blob before it was restored from a backup.
+    fn update_pruning_acceptance(&mut self, digest: [u8; 16]) {
+        let has_failed = |(_, peer): (DeviceId, &Peer)| match &peer.repair.request {
+            Some(open) => self.timers.is_due(open.progressed_at + self.release_after),
+            None => matches!(
+                get_outcome(peer, digest),
+                Some(RepairOutcome::Complete | RepairOutcome::Pruned)
+            ),
+        };
+        if self.has_answer(digest, RepairOutcome::Pruned)
+            && self.state.iterate_recipients().all(has_failed)
+        {
+            self.state.core.accepts_pruned = true;
+            for peer in self.state.peers.values_mut() {
+                peer.repair
+                    .last_answer
+                    .take_if(|(_, outcome)| *outcome == RepairOutcome::Pruned);
+            }
+        }
+    }
+
+    fn has_answer(&self, digest: [u8; 16], outcome: RepairOutcome) -> bool {
+        self.state
+            .iterate_recipients()
+            .any(|(_, peer)| get_outcome(peer, digest) == Some(outcome))
+    }
+
+    fn list_missing_ranges(
+        &mut self,
+        authors: Vec<DeviceId>,
+    ) -> Result<(VecDeque<RecordRange>, [u8; 16]), StorageError> {
+        if let Some((known_authors, ranges, digest)) = &self.gaps.ranges
+            && *known_authors == authors
+        {
+            return Ok((ranges.clone(), *digest));
+        }
+        let fork_step = if self.gaps.is_fork_step_short {
+            1
+        } else {
+            FORK_STEP
+        };
+        let mut ranges = VecDeque::new();
+        for author in &authors {
+            self.state.streams[author].list_missing_ranges(
+                &mut self.database,
+                fork_step,
+                &mut ranges,
+            )?;
+        }
+        let digest = derive_bytes("repair ranges", &[&codec::encode(&ranges)]);
+        self.gaps.ranges = Some((authors, ranges.clone(), digest));
+        Ok((ranges, digest))
+    }
+
+    fn finish_repair(&mut self) {
+        self.cancel_repair_requests();
+        let core = &self.state.core;
+        if !core.owes_announcement
+            && !core.accepts_pruned
+            && core.progress != JoinProgress::FetchingHistory
+        {
+            return;
+        }
+        let core = &mut *self.state.core;
+        core.accepts_pruned = false;
+        if core.progress == JoinProgress::FetchingHistory {
+            core.progress = JoinProgress::Joined;
+        }
+        if std::mem::take(&mut core.owes_announcement) {
+            for peer_id in self.state.list_recipient_ids() {
+                self.poll_peer_fully(peer_id);
+            }
+        }
+    }
+
+    /// Withdraws the unanswered requests, by replacing the statuses that carry them.
+    fn cancel_repair_requests(&mut self) {
+        for peer in self
+            .state
+            .peers
+            .values_mut()
+            .filter(|peer| peer.repair.request.is_some())
+        {
+            peer.repair.request = None;
+            self.timers
+                .start(&mut peer.exchange.status_due, Duration::ZERO);
+        }
+    }
+}
+
+/// Returns how `peer` has answered the ranges that have `digest`.
+fn get_outcome(peer: &Peer, digest: [u8; 16]) -> Option<RepairOutcome> {
+    let (answered_digest, outcome) = peer.repair.last_answer?;
+    (answered_digest == digest).then_some(outcome)
+}

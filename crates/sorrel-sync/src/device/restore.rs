@@ -1,0 +1,96 @@
+//! Recovery after the storage was restored from a backup, or cloned.
+//!
+//! A restored device lacks blobs that it had acked, and nothing in its mailbox says so. A *restore
+//! check* polls every member: the replies name the missing records, which repair fetches, and show
+//! whether the device has lost state. A fork in its own stream needs nothing more, because both
+//! branches are delivered.
+
+use std::time::Duration;
+
+use sorrel_wire::Cell;
+
+use super::Device;
+use crate::database::{Key, Table};
+use crate::error::DeviceError;
+use crate::peer::HomeCopy;
+use crate::storage::{Storage, StorageError};
+use crate::timing::RESTORE_CHECK_BURST;
+
+impl<S: Storage> Device<S> {
+    /// Reports that the storage is a copy, for example because its file has another inode.
+    ///
+    /// The protocol finds a restore without it, but only after a round trip. Until then a record
+    /// could be sealed under a key that its recipient has erased, and would need a repair.
+    pub fn handle_storage_copied(&mut self) -> Result<(), DeviceError> {
+        self.transact(|device| {
+            for peer in device.state.peers.values_mut() {
+                peer.link.distrust_sending_key();
+            }
+            device.poll_all_members(HomeCopy::Due);
+            Ok(())
+        })
+    }
+
+    /// Tells the app of a restore that a peer's message has proven, once per process.
+    pub(super) fn record_restore(&mut self) {
+        if !std::mem::replace(&mut self.has_detected_restore, true) {
+            self.state.core.restore.count += 1;
+            self.request_restore_check(Duration::ZERO);
+        }
+    }
+
+    /// Schedules a restore check after `delay`, or as soon after it as the rate limit allows.
+    pub(super) fn request_restore_check(&mut self, delay: Duration) {
+        let burst = self.get_timing().get_rate_limit_interval() * (RESTORE_CHECK_BURST - 1);
+        let restore = &mut self.state.core.restore;
+        let limited_delay = restore
+            .budget_full_at
+            .duration_since(self.timers.now)
+            .saturating_sub(burst);
+        self.timers
+            .start(&mut restore.check_due, delay.max(limited_delay));
+    }
+
+    pub(super) fn run_restore_check(&mut self) -> Result<(), StorageError> {
+        if std::mem::take(&mut self.should_check_restore) || self.has_new_undecryptable_cell()? {
+            self.request_restore_check(Duration::ZERO);
+        }
+        if self.timers.has_expired(self.state.core.restore.check_due) {
+            let interval = self.get_timing().get_rate_limit_interval();
+            let restore = &mut self.state.core.restore;
+            restore.budget_full_at = restore.budget_full_at.max(self.timers.now) + interval;
+            restore.check_due = None;
+            self.poll_all_members(HomeCopy::IfUnread);
+        }
+        Ok(())
+    }
+
+    fn poll_all_members(&mut self, home_copy: HomeCopy) {
+        for peer_id in self.state.list_recipient_ids() {
+            self.poll_peer(peer_id);
+            let exchange = &mut self.state.get_peer_mut(peer_id).exchange;
+            if exchange.home_copy != HomeCopy::Due {
+                exchange.home_copy = home_copy;
+            }
+        }
+    }
+
+    /// Returns whether a cell has stayed undecryptable. It may be damaged, or sealed under a link key
+    /// that this device has lost.
+    fn has_new_undecryptable_cell(&mut self) -> Result<bool, StorageError> {
+        if !self
+            .timers
+            .has_expired(self.state.core.undecryptable.check_due)
+        {
+            return Ok(false);
+        }
+        let counters = &mut self.state.core.undecryptable;
+        let prefix = Key::new(Table::Undecryptable);
+        let start = prefix.with_integer(counters.checked_index);
+        (counters.checked_index, counters.check_due) = (counters.next_index, None);
+        Ok(!self
+            .database
+            .scan::<Cell>(start, prefix.get_prefix_end(), 1)?
+            .is_empty())
+    }
+}

@@ -1,0 +1,117 @@
+//! Introspection and seeded bugs, with which the deterministic simulator checks the protocol.
+
+use sorrel_wire::{CellId, MailboxId, WriteKey};
+
+use super::{Device, RuntimeConfig};
+use crate::database::{Key, Table};
+use crate::error::DeviceError;
+use crate::history::StoredRecord;
+use crate::parcel::ParcelKeys;
+use crate::record::RecordId;
+use crate::storage::Storage;
+
+/// A deliberate fault that the simulator's checks must catch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SeededBug {
+    /// Counts every other member as a holder, whatever it has acknowledged.
+    ReleaseOnOneHolder,
+    /// Prunes records that a member has not acknowledged.
+    PruneEarly,
+}
+
+/// Says what a cell that the device is about to append carries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CellTrace {
+    /// The cell.
+    pub cell_id: CellId,
+    /// Its record, or the last of several consecutive ones. `None` for a control cell.
+    pub record: Option<RecordId>,
+}
+
+pub(super) struct Hooks {
+    seeded_bug: Option<SeededBug>,
+    /// `None` until the first [`Device::take_cell_traces`], so other users pay nothing.
+    traces: Option<Vec<CellTrace>>,
+}
+
+impl Hooks {
+    pub fn new(runtime: &RuntimeConfig) -> Self {
+        Self {
+            seeded_bug: runtime.seeded_bug,
+            traces: None,
+        }
+    }
+
+    pub fn trace_parcel(
+        &mut self,
+        keys: &ParcelKeys,
+        mailbox_id: &MailboxId,
+        record: Option<RecordId>,
+    ) {
+        if let Some(traces) = &mut self.traces {
+            let cell_ids = (0..keys.cell_count).map(|index| keys.derive_cell_id(index, mailbox_id));
+            traces.extend(cell_ids.map(|cell_id| CellTrace { cell_id, record }));
+        }
+    }
+
+    pub fn distort_held_seq(&self, held_seq: u64, head_seq: u64) -> u64 {
+        if self.seeded_bug == Some(SeededBug::ReleaseOnOneHolder) {
+            head_seq
+        } else {
+            held_seq
+        }
+    }
+
+    pub fn distort_prunable_seq(&self, prunable_seq: u64, head_seq: u64) -> u64 {
+        if self.seeded_bug == Some(SeededBug::PruneEarly) {
+            head_seq
+        } else {
+            prunable_seq
+        }
+    }
+}
+
+impl<S: Storage> Device<S> {
+    /// Returns the traces since the last call. The first call starts tracing.
+    pub fn take_cell_traces(&mut self) -> Vec<CellTrace> {
+        self.simulation
+            .traces
+            .replace(Vec::new())
+            .unwrap_or_default()
+    }
+
+    /// Returns whether the record and its blob are stored, applied or not.
+    pub fn holds_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
+        self.transact(|device| {
+            let mut has_payload = false;
+            for table in [Table::Record, Table::Orphan] {
+                let record: Option<StoredRecord> =
+                    device.database.get(Key::new(table).with_record(id))?;
+                has_payload |= record.is_some_and(|record| record.has_payload);
+            }
+            Ok(has_payload)
+        })
+    }
+
+    /// Returns the record of the own blob `seq`.
+    pub fn get_blob_record_id(&mut self, seq: u64) -> Result<Option<RecordId>, DeviceError> {
+        self.transact(|device| {
+            if !(1..=device.get_own_head_seq()).contains(&seq) {
+                return Ok(None);
+            }
+            let stream = &device.state.streams[&device.identity.device_id];
+            Ok(Some(stream.read_record(&mut device.database, 0, seq)?.id))
+        })
+    }
+
+    /// Returns the write keys of the own mailboxes that the device reads, the current one first.
+    pub fn list_write_keys(&self) -> Vec<WriteKey> {
+        let mailboxes = &self.state.core.mailboxes;
+        let previous = (0..mailboxes.generation)
+            .filter(|generation| *generation == 0 || mailboxes.previous.contains_key(generation));
+        let generations = [mailboxes.generation].into_iter().chain(previous);
+        generations
+            .map(|generation| self.identity.derive_read_key(generation).derive_write_key())
+            .collect()
+    }
+}

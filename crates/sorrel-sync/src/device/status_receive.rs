@@ -1,0 +1,202 @@
+//! Applies a peer's status.
+
+use std::time::Duration;
+
+use super::Device;
+use crate::identity::DeviceId;
+use crate::message::Status;
+use crate::peer::{HomeCopy, Obligation};
+use crate::state::JoinProgress;
+use crate::storage::{Storage, StorageError};
+
+/// Consecutive polls that are answered at once. A roster change with a move and a rekey takes fewer.
+const MAX_PROMPT_REPLIES: u32 = 8;
+
+impl<S: Storage> Device<S> {
+    /// Applies `status`. Its roster entries have been merged already.
+    pub(super) fn apply_status(
+        &mut self,
+        sender: DeviceId,
+        status: Status,
+    ) -> Result<(), StorageError> {
+        let peer = self.state.get_peer_mut(sender);
+        let seen_counter = peer.exchange.seen_counter;
+        if status.counter == seen_counter {
+            return Ok(());
+        }
+        // An older status was overtaken or replayed, or its sender was restored from a backup. What
+        // only ever grows is safe to take from it, and the reply shows a restored sender its state.
+        let is_newest = status.counter > seen_counter;
+        if status.mailbox.generation < peer.mailbox.generation && (is_newest || status.is_poll) {
+            peer.exchange.home_copy = HomeCopy::Due;
+        }
+        if is_newest {
+            self.replace_claims(sender, &status);
+        }
+        let has_unknown_head = self.apply_report(sender, &status.report)?;
+        let is_roster_known = self
+            .state
+            .roster
+            .find_prefix_length(status.report.roster_digest)
+            .is_some();
+        let has_same_holdings = status.holdings_digest == self.compute_holdings_digest();
+        if is_roster_known && has_same_holdings {
+            self.acknowledge_all(sender);
+        }
+        if has_unknown_head {
+            self.state.get_peer_mut(sender).repair.last_answer = None;
+            self.state.core.owes_announcement |= status.has_released;
+        }
+        if (status.is_full || has_same_holdings)
+            && self.state.core.progress == JoinProgress::AwaitingHeads
+        {
+            self.state.core.progress = JoinProgress::FetchingHistory;
+        }
+        if is_newest {
+            self.apply_exchange_state(sender, &status);
+            self.apply_link_summary(sender, &status);
+            self.apply_repair_state(sender, &status);
+            self.state.get_peer_mut(sender).custody.requested_shares = status.share_request;
+            if let Some(shares) = &status.shares {
+                self.combine_received_shares(sender, shares)?;
+            }
+        }
+        self.schedule_reply(sender, &status, has_same_holdings);
+        self.schedule_review_after_status();
+        Ok(())
+    }
+
+    /// Starts a key exchange if one is due. It runs when the peer was heard from, so a group in
+    /// which nothing happens stays silent.
+    pub(super) fn offer_link_key(&mut self, peer_id: DeviceId) {
+        let now = self.timers.now;
+        if self.identity.device_id < peer_id
+            && self.state.peers[&peer_id]
+                .link
+                .is_offer_due(now, self.get_timing())
+        {
+            self.state
+                .get_peer_mut(peer_id)
+                .link
+                .start_offer(now, &mut self.rng);
+            self.schedule_status(peer_id, Duration::ZERO);
+        }
+    }
+
+    /// Forgets the sender's earlier claims on the streams that `status` covers.
+    fn replace_claims(&mut self, sender: DeviceId, status: &Status) {
+        for stream in self.state.streams.values_mut() {
+            let is_listed = || {
+                status
+                    .report
+                    .summaries
+                    .iter()
+                    .any(|summary| summary.author == stream.author)
+            };
+            if stream.claims.iter().any(|claim| claim.holder == sender)
+                && (status.is_full || is_listed())
+            {
+                stream.claims.retain(|claim| claim.holder != sender);
+                self.gaps.invalidate_ranges();
+            }
+        }
+    }
+
+    fn apply_exchange_state(&mut self, sender: DeviceId, status: &Status) {
+        let known_length = self
+            .state
+            .roster
+            .find_prefix_length(status.report.roster_digest);
+        let generation = self.state.core.mailboxes.generation;
+        let peer = self.state.get_peer_mut(sender);
+        let exchange = &mut peer.exchange;
+        let echoed_counter = status.report.seen_counter;
+        let is_restored =
+            echoed_counter > exchange.sent_counter || status.known_generation > generation;
+        let mut needs_status = known_length
+            .is_none_or(|length| length < exchange.known_roster_length)
+            || status.known_generation < exchange.acknowledged_generation;
+
+        exchange.seen_counter = status.counter;
+        exchange.is_introduction_due = false;
+        exchange.known_roster_length = known_length.unwrap_or(0);
+        exchange.acknowledged_generation = status.known_generation;
+        exchange.announced_generation = exchange.announced_generation.max(status.known_generation);
+        exchange
+            .stored_parcels
+            .retain(|&(counter, _)| counter > echoed_counter);
+        if exchange.home_copy == HomeCopy::IfUnread {
+            exchange.home_copy = HomeCopy::None;
+        }
+        if echoed_counter > exchange.sent_counter {
+            // The peer has taken this device's statuses for old ones.
+            exchange.sent_counter = echoed_counter;
+            if exchange.poll != Obligation::None {
+                (exchange.poll, needs_status) = (Obligation::Unsent, true);
+            }
+        } else if known_length.is_some() {
+            exchange.poll.discharge(echoed_counter);
+        }
+
+        if status.mailbox.generation > peer.mailbox.generation {
+            peer.mailbox = status.mailbox.clone();
+            peer.outbox.is_under_pressure = false;
+            // The peer drains its old mailbox, so what is there needs no release.
+            peer.exchange.stored_parcels.clear();
+            needs_status = true;
+        }
+        if needs_status || peer.exchange.home_copy == HomeCopy::Due {
+            let delay = get_reply_delay(peer.exchange.poll_streak);
+            self.schedule_status(sender, delay);
+        }
+        if is_restored {
+            self.adopt_generation(status.known_generation);
+            self.record_restore();
+        }
+    }
+
+    fn apply_link_summary(&mut self, sender: DeviceId, status: &Status) {
+        let link = &mut self.state.get_peer_mut(sender).link;
+        let update = link.apply_summary(&status.link, self.timers.now, &mut self.rng);
+        if update.has_new_key {
+            self.keyring.clear();
+            self.schedule_status(sender, Duration::ZERO);
+        } else if update.has_switched {
+            let delay = self.draw_ack_delay();
+            self.schedule_status(sender, delay);
+        }
+        if update.has_lost_key {
+            self.record_restore();
+            self.schedule_status(sender, Duration::ZERO);
+        }
+        self.offer_link_key(sender);
+    }
+
+    fn schedule_reply(&mut self, sender: DeviceId, status: &Status, has_same_holdings: bool) {
+        let exchange = &mut self.state.get_peer_mut(sender).exchange;
+        if !status.is_poll {
+            exchange.poll_streak = 0;
+            return;
+        }
+        // Only a reply that is itself a poll can continue an exchange that does not converge.
+        let roster_length = self.state.get_roster_length();
+        let peer = self.state.get_peer_mut(sender);
+        peer.exchange.poll_streak = match peer.needs_reply(roster_length) {
+            true => peer.exchange.poll_streak.saturating_add(1),
+            false => 0,
+        };
+        let delay = get_reply_delay(peer.exchange.poll_streak);
+        match status.is_full || !has_same_holdings {
+            true => self.schedule_full_status(sender, delay),
+            false => self.schedule_status(sender, delay),
+        }
+    }
+}
+
+/// Doubles up to about an hour, so two devices that keep polling each other cost little.
+fn get_reply_delay(poll_streak: u32) -> Duration {
+    match poll_streak.checked_sub(MAX_PROMPT_REPLIES) {
+        Some(excess) => Duration::from_millis(100 << excess.min(15)),
+        None => Duration::ZERO,
+    }
+}

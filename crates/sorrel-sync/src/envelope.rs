@@ -1,0 +1,211 @@
+//! The format of a cell: `nonce (12) || hint (4) || AES-256-GCM(fragment || report || zeros)`.
+//!
+//! The nonce is random and the hint is a keyed hash of it, so to the relay every cell is uniformly
+//! random, and no two copies of a blob have anything in common.
+
+use bytes::{Buf, BufMut, Bytes};
+use rand::{CryptoRng, RngExt};
+use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES};
+use sorrel_wire::{CELL_BYTES, Cell, CellId};
+
+use crate::identity::{DeviceId, Secret};
+
+const FORMAT_VERSION: u8 = 1;
+const HINT_BYTES: usize = 4;
+const PREFIX_BYTES: usize = NONCE_BYTES + HINT_BYTES;
+
+/// Version, kind, message ID, index, count, data length and report length.
+const HEADER_BYTES: usize = 1 + 1 + 8 + 2 + 2 + 2 + 2;
+
+/// Room for message data and a report in one cell.
+pub(crate) const FRAGMENT_BYTES: usize = CELL_BYTES - PREFIX_BYTES - HEADER_BYTES - TAG_BYTES;
+
+/// Most fragments of one message: the largest blob and its header fit.
+pub(crate) const MAX_FRAGMENT_COUNT: usize = 18_000;
+
+/// The type of the message that a fragment belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MessageKind {
+    /// A [`RecordBatch`](crate::message::RecordBatch) and its blobs.
+    Records = 0,
+    /// A [`Status`](crate::message::Status).
+    Status = 1,
+    /// Roster entries, under the recipient's introduction key.
+    Introduction = 2,
+}
+
+/// Says which part of which message a cell carries.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct FragmentHeader {
+    pub kind: MessageKind,
+    pub message_id: u64,
+    pub index: u16,
+    pub count: u16,
+}
+
+/// The plaintext of a cell.
+pub(crate) struct Fragment {
+    pub header: FragmentHeader,
+    pub data: Bytes,
+    /// An encoded [`Report`](crate::message::Report), or nothing.
+    pub report: Bytes,
+}
+
+/// The keys for one direction of a link.
+#[derive(Clone)]
+pub(crate) struct CellKey {
+    cipher_key: Secret,
+    hint_key: Secret,
+}
+
+/// A [`CellKey`] that is expanded for sealing many cells.
+pub(crate) struct CellSealer {
+    key: CellKey,
+    cipher: AeadKey,
+}
+
+impl CellKey {
+    /// Derives the key of the cells that `recipient` receives under `link_secret`.
+    pub fn new(link_secret: &Secret, recipient: DeviceId) -> Self {
+        Self {
+            cipher_key: link_secret.derive("cell cipher key", &recipient.0),
+            hint_key: link_secret.derive("cell hint key", &recipient.0),
+        }
+    }
+
+    /// Decrypts `cell` if it was sealed under this key.
+    pub fn open(&self, cell: &Cell) -> Option<Bytes> {
+        let (nonce, remainder) = cell.body.as_ref().split_first_chunk()?;
+        let (hint, ciphertext) = remainder.split_first_chunk()?;
+        if *hint != self.compute_hint(nonce) {
+            return None;
+        }
+        let mut buffer = ciphertext.to_vec();
+        let cipher = AeadKey::new(&self.cipher_key.0);
+        let plaintext_bytes = cipher.open(*nonce, &cell.id.0, &mut buffer).ok()?.len();
+        buffer.truncate(plaintext_bytes);
+        Some(buffer.into())
+    }
+
+    fn compute_hint(&self, nonce: &Nonce) -> [u8; HINT_BYTES] {
+        let hash = blake3::keyed_hash(&self.hint_key.0, nonce);
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+impl CellSealer {
+    pub fn new(key: CellKey) -> Self {
+        let cipher = AeadKey::new(&key.cipher_key.0);
+        Self { key, cipher }
+    }
+
+    /// Builds a cell. The slices of `data` and `report` together have at most [`FRAGMENT_BYTES`].
+    pub fn seal(
+        &self,
+        id: CellId,
+        header: FragmentHeader,
+        data: &[&[u8]],
+        report: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Cell {
+        let data_bytes: usize = data.iter().map(|slice| slice.len()).sum();
+        assert!(data_bytes + report.len() <= FRAGMENT_BYTES);
+        let nonce: Nonce = rng.random();
+        let mut buffer = Vec::with_capacity(CELL_BYTES);
+        buffer.put_slice(&nonce);
+        buffer.put_slice(&self.key.compute_hint(&nonce));
+        buffer.put_slice(&[FORMAT_VERSION, header.kind as u8]);
+        buffer.put_u64(header.message_id);
+        for field in [
+            header.index,
+            header.count,
+            data_bytes as u16,
+            report.len() as u16,
+        ] {
+            buffer.put_u16(field);
+        }
+        for slice in data {
+            buffer.put_slice(slice);
+        }
+        buffer.put_slice(report);
+        buffer.resize(CELL_BYTES, 0);
+        self.cipher.seal(nonce, &id.0, &mut buffer[PREFIX_BYTES..]);
+        let body = Bytes::from(buffer).try_into();
+        Cell {
+            id,
+            body: body.expect("the buffer has CELL_BYTES"),
+        }
+    }
+}
+
+impl Fragment {
+    /// Parses the output of [`CellKey::open`]. Returns `None` for an unknown version or kind, or an
+    /// inconsistent header.
+    pub fn parse(mut plaintext: Bytes) -> Option<Self> {
+        let mut fields = plaintext.get(..HEADER_BYTES)?;
+        let kind = match (fields.get_u8(), fields.get_u8()) {
+            (FORMAT_VERSION, 0) => MessageKind::Records,
+            (FORMAT_VERSION, 1) => MessageKind::Status,
+            (FORMAT_VERSION, 2) => MessageKind::Introduction,
+            _ => return None,
+        };
+        let header = FragmentHeader {
+            kind,
+            message_id: fields.get_u64(),
+            index: fields.get_u16(),
+            count: fields.get_u16(),
+        };
+        let (data_bytes, report_bytes) = (fields.get_u16().into(), fields.get_u16().into());
+        plaintext.advance(HEADER_BYTES);
+        let is_consistent = header.index < header.count
+            && usize::from(header.count) <= MAX_FRAGMENT_COUNT
+            && data_bytes + report_bytes <= plaintext.len();
+        is_consistent.then(|| Self {
+            header,
+            data: plaintext.split_to(data_bytes),
+            report: plaintext.split_to(report_bytes),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    fn seal_cell(key: &CellKey, index: u16) -> Cell {
+        let header = FragmentHeader {
+            kind: MessageKind::Records,
+            message_id: 9,
+            index,
+            count: 2,
+        };
+        let rng = &mut StdRng::seed_from_u64(1);
+        CellSealer::new(key.clone()).seal(CellId([1; 16]), header, &[b"no", b"te"], b"ack", rng)
+    }
+
+    #[test]
+    fn opens_cell_only_in_its_direction_and_under_its_id() {
+        let [key, reverse_key] =
+            [1, 2].map(|id| CellKey::new(&Secret([3; 32]), DeviceId([id; 16])));
+        let mut cell = seal_cell(&key, 1);
+
+        let fragment = Fragment::parse(key.open(&cell).unwrap()).unwrap();
+        assert_eq!([fragment.data, fragment.report], [&b"note"[..], b"ack"]);
+        assert!(reverse_key.open(&cell).is_none());
+        cell.id = CellId([2; 16]);
+        assert!(key.open(&cell).is_none());
+    }
+
+    #[test]
+    fn rejects_unknown_version_and_index_beyond_count() {
+        let key = CellKey::new(&Secret([3; 32]), DeviceId([1; 16]));
+        assert!(Fragment::parse(key.open(&seal_cell(&key, 2)).unwrap()).is_none());
+
+        let mut plaintext = key.open(&seal_cell(&key, 1)).unwrap().to_vec();
+        plaintext[0] = FORMAT_VERSION + 1;
+        assert!(Fragment::parse(plaintext.into()).is_none());
+    }
+}

@@ -1,0 +1,134 @@
+//! Errors of a [`Device`](crate::Device).
+
+use std::time::Duration;
+
+use sorrel_wire::channel::ChannelError;
+
+use crate::database::FORMAT_VERSION;
+use crate::device::MAX_KEY_BYTES;
+use crate::identity::{DeviceId, MAX_NAME_BYTES};
+use crate::record::MAX_BLOB_BYTES;
+use crate::roster::{MAX_ENTRIES_PER_AUTHOR, MAX_GROUP_DEVICES};
+use crate::storage::StorageError;
+use crate::timing::{MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
+
+/// Why an operation failed. Apart from [`Self::Storage`], it changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum DeviceError {
+    /// Every operation since the last commit is undone, and the connection must be dropped. The
+    /// device stays usable.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+
+    /// The storage already holds a device.
+    #[error("the storage already holds a device")]
+    AlreadyInitialized,
+
+    /// The storage holds no device.
+    #[error("the storage holds no device")]
+    NotInitialized,
+
+    /// A newer release wrote the storage.
+    #[error("device format version={version} is not supported; expected version={FORMAT_VERSION}")]
+    UnsupportedVersion {
+        /// The stored version.
+        version: u32,
+    },
+
+    /// The device name is too long.
+    #[error("name_bytes={name_bytes} exceeds max_name_bytes={MAX_NAME_BYTES}")]
+    NameTooLong {
+        /// Its length.
+        name_bytes: usize,
+    },
+
+    /// `release_after` is out of range.
+    #[error(
+        "release_after={release_after:?} must be between {MIN_RELEASE_AFTER:?} and {MAX_RELEASE_AFTER:?}"
+    )]
+    InvalidReleaseAfter {
+        /// The given value.
+        release_after: Duration,
+    },
+
+    /// No member has added this device yet, or the addition has not arrived. Retry after a sync.
+    #[error("this device is not in a group yet; add its link code on a member and sync")]
+    NotInGroup,
+
+    /// This device was removed from its group. Its inbox stays readable.
+    #[error("this device was removed from its group")]
+    Removed,
+
+    /// The blob took no sequence number.
+    #[error("blob_bytes={blob_bytes} exceeds max_blob_bytes={MAX_BLOB_BYTES}")]
+    BlobTooLarge {
+        /// Its length.
+        blob_bytes: usize,
+    },
+
+    /// The idempotency key is too long.
+    #[error("key_bytes={key_bytes} exceeds max_key_bytes={MAX_KEY_BYTES}")]
+    KeyTooLong {
+        /// Its length.
+        key_bytes: usize,
+    },
+
+    /// Remove a device first.
+    #[error("the group already has max_group_devices={MAX_GROUP_DEVICES}; remove a device first")]
+    GroupFull,
+
+    /// Make the change on another member.
+    #[error("this device has made max_roster_changes={MAX_ENTRIES_PER_AUTHOR}; use another member")]
+    TooManyRosterChanges,
+
+    /// The device was never a member.
+    #[error("device_id={device_id} is not a member of this group")]
+    UnknownDevice {
+        /// The given ID.
+        device_id: DeviceId,
+    },
+
+    /// A removed device cannot return. Link it again as a new device.
+    #[error("device_id={device_id} was removed; link it again from an empty directory")]
+    DeviceWasRemoved {
+        /// Its ID.
+        device_id: DeviceId,
+    },
+
+    /// Remove it from another member.
+    #[error("a device cannot remove itself; remove it from another member")]
+    SelfRemoval,
+
+    /// The cursor is from another device, or from before this one was restored from a backup. Read
+    /// the inbox from an earlier cursor and skip the blobs that are already known.
+    #[error("the cursor is from another device, or this device was restored from an older backup")]
+    UnknownCursor,
+}
+
+/// Why the driver must drop the connection. It then reconnects as after any other disconnection.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CloseReason {
+    /// The gateway stopped answering.
+    #[error("the gateway did not answer in time")]
+    Timeout,
+
+    /// The gateway's relay key is not signed by the pinned key.
+    #[error("the relay key is not signed by the key in the relay URL")]
+    InvalidRelayKey,
+
+    /// The relay has retired the key that the gateway sent.
+    #[error("the relay no longer accepts the key that the gateway sent")]
+    StaleRelayKey,
+
+    /// A frame does not decode or authenticate.
+    #[error("invalid frame from the gateway: {0}")]
+    InvalidFrame(#[from] ChannelError),
+
+    /// The relay pushed more cells than it had credit for.
+    #[error("the relay exceeded its credit")]
+    CreditExceeded,
+
+    /// Cells that the connection delivered were not stored, so they must be delivered again.
+    #[error("device storage failed")]
+    StorageFailed,
+}

@@ -1,0 +1,245 @@
+//! A device's keys, all derived from one seed, and the public card that the roster lists.
+
+use std::fmt;
+use std::str::FromStr;
+
+use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use data_encoding::{BASE32_NOPAD_VISUAL, HEXLOWER_PERMISSIVE};
+use serde::{Deserialize, Serialize};
+use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::signature::{SigningKey, VerifyingKey};
+use sorrel_wire::{ReadKey, WriteKey, codec, define_opaque_bytes};
+
+/// Longest device name, in bytes of UTF-8.
+pub const MAX_NAME_BYTES: usize = 128;
+
+const LINK_CODE_VERSION: u8 = 1;
+const LINK_CODE_CHECKSUM_BYTES: usize = 4;
+
+/// Identifies a device: a hash of its public keys, shown as 32 hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DeviceId(pub [u8; 16]);
+
+/// What a new device shows, so that a member can add it to a group.
+///
+/// Whoever knows the code can add the device to their own group until it has joined one, so pass
+/// it over a private channel. Parsing ignores whitespace, hyphens and letter case.
+#[derive(Clone)]
+pub struct LinkCode(pub(crate) Card);
+
+/// Text that is not a valid device ID, link code or cursor.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ParseError {
+    /// Not 32 hexadecimal digits.
+    #[error("a device ID has 32 hexadecimal digits")]
+    DeviceId,
+
+    /// Not a cursor from an inbox entry.
+    #[error("a cursor has 32 hexadecimal digits, as printed with an inbox entry")]
+    Cursor,
+
+    /// The checksum does not match.
+    #[error("the link code is incomplete or has a typing error")]
+    LinkCode,
+
+    /// A newer release made the code.
+    #[error("link code version={version} is not supported; expected version={LINK_CODE_VERSION}")]
+    LinkCodeVersion {
+        /// The version in the code.
+        version: u8,
+    },
+}
+
+define_opaque_bytes! {
+    /// Symmetric key material.
+    #[derive(zeroize::ZeroizeOnDrop)]
+    pub(crate) struct Secret(32);
+}
+
+/// What every member knows about a device.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Card {
+    pub verifying_key: VerifyingKey,
+    pub agreement_key: [u8; 32],
+    /// Writes to the home mailbox: generation 0, which the device never stops reading.
+    pub home_write_key: WriteKey,
+    /// Encrypts roster entries for the device while it does not know the sender.
+    pub introduction_secret: Secret,
+    pub name: String,
+}
+
+/// A device's private keys.
+pub(crate) struct Identity {
+    pub device_id: DeviceId,
+    pub card: Card,
+    pub signing_key: SigningKey,
+    seed: Secret,
+}
+
+impl Identity {
+    pub fn new(seed: Secret, name: String) -> Self {
+        let signing_key = SigningKey::from_seed(&seed.derive("signing key", &[]).0);
+        let agreement_key = derive_agreement_key(&seed).compute_public_key();
+        let card = Card {
+            verifying_key: signing_key.get_verifying_key(),
+            agreement_key: (agreement_key.ok())
+                .and_then(|key| key.as_ref().try_into().ok())
+                .expect("an X25519 private key has a public key of 32 bytes"),
+            home_write_key: derive_read_key(&seed, 0).derive_write_key(),
+            introduction_secret: seed.derive("introduction", &[]),
+            name,
+        };
+        Self {
+            device_id: card.derive_device_id(),
+            card,
+            signing_key,
+            seed,
+        }
+    }
+
+    /// Derives the read key of this device's mailbox of `generation`. A device that was restored
+    /// from a backup can therefore read mailboxes that it moved to after the backup.
+    pub fn derive_read_key(&self, generation: u32) -> ReadKey {
+        derive_read_key(&self.seed, generation)
+    }
+
+    /// Derives a secret that only this device can compute.
+    pub fn derive_secret(&self, label: &str, input: &[u8]) -> Secret {
+        self.seed.derive(label, input)
+    }
+
+    /// Computes the secret that this device shares with the owner of `card`. Returns `None` for a
+    /// low-order public key.
+    pub fn derive_shared_secret(&self, card: &Card) -> Option<Secret> {
+        let public_key = UnparsedPublicKey::new(&X25519, &card.agreement_key);
+        let private_key = derive_agreement_key(&self.seed);
+        let derive = |shared: &[u8]| Ok(Secret(derive_bytes("identity link", &[shared])));
+        agreement::agree(&private_key, public_key, (), derive).ok()
+    }
+}
+
+impl Secret {
+    pub fn derive(&self, label: &str, input: &[u8]) -> Self {
+        Self(derive_bytes(label, &[&self.0, input]))
+    }
+}
+
+impl Card {
+    pub fn derive_device_id(&self) -> DeviceId {
+        let keys = [&self.verifying_key.0[..], &self.agreement_key];
+        DeviceId(derive_bytes("device id", &keys))
+    }
+}
+
+impl LinkCode {
+    /// Returns the ID of the device that shows this code.
+    pub fn get_device_id(&self) -> DeviceId {
+        self.0.derive_device_id()
+    }
+}
+
+impl fmt::Display for LinkCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = codec::encode(&(LINK_CODE_VERSION, &self.0));
+        bytes.extend(compute_checksum(&bytes));
+        // Upper-case base32 fits the alphanumeric mode of a QR code.
+        formatter.write_str(&BASE32_NOPAD_VISUAL.encode(&bytes))
+    }
+}
+
+impl fmt::Debug for LinkCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("LinkCode(..)")
+    }
+}
+
+impl FromStr for LinkCode {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let is_separator = |character: char| character.is_whitespace() || character == '-';
+        let text = text.trim_start_matches('\u{feff}');
+        let digits = text.replace(is_separator, "").to_ascii_uppercase();
+        let bytes = BASE32_NOPAD_VISUAL.decode(digits.as_bytes());
+        let bytes = bytes.map_err(|_| ParseError::LinkCode)?;
+        let content = match bytes.split_last_chunk() {
+            Some((content, checksum)) if *checksum == compute_checksum(content) => content,
+            _ => return Err(ParseError::LinkCode),
+        };
+        match content {
+            [LINK_CODE_VERSION, card @ ..] => (codec::decode::<Card>(card).ok())
+                .filter(|card| card.name.len() <= MAX_NAME_BYTES)
+                .map(Self)
+                .ok_or(ParseError::LinkCode),
+            &[version, ..] => Err(ParseError::LinkCodeVersion { version }),
+            [] => Err(ParseError::LinkCode),
+        }
+    }
+}
+
+impl fmt::Display for DeviceId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&HEXLOWER_PERMISSIVE.encode(&self.0))
+    }
+}
+
+impl fmt::Debug for DeviceId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "DeviceId({self:.8})")
+    }
+}
+
+impl FromStr for DeviceId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        parse_hexadecimal(text)
+            .map(Self)
+            .ok_or(ParseError::DeviceId)
+    }
+}
+
+/// Parses exactly `LENGTH` bytes, in either letter case and with surrounding whitespace.
+pub(crate) fn parse_hexadecimal<const LENGTH: usize>(text: &str) -> Option<[u8; LENGTH]> {
+    let bytes = HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).ok()?;
+    bytes.try_into().ok()
+}
+
+fn compute_checksum(content: &[u8]) -> [u8; LINK_CODE_CHECKSUM_BYTES] {
+    derive_bytes("link code", &[content])
+}
+
+fn derive_read_key(seed: &Secret, generation: u32) -> ReadKey {
+    ReadKey(seed.derive("read key", &generation.to_be_bytes()).0)
+}
+
+fn derive_agreement_key(seed: &Secret) -> PrivateKey {
+    PrivateKey::from_private_key(&X25519, &seed.derive("agreement key", &[]).0)
+        .expect("X25519 private keys have 32 bytes")
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub fn create_identity(seed: u8) -> Identity {
+        Identity::new(Secret([seed; 32]), format!("device {seed}"))
+    }
+
+    #[test]
+    fn parses_link_code_pasted_with_line_breaks_in_lower_case() {
+        let identity = create_identity(1);
+        let text = LinkCode(identity.card.clone()).to_string().to_lowercase();
+        let pasted = format!("\u{feff} {}\r\n{}\n", &text[..70], &text[70..]);
+        assert!(pasted.parse::<LinkCode>().unwrap().0 == identity.card);
+    }
+
+    #[test]
+    fn rejects_truncated_link_code() {
+        let text = LinkCode(create_identity(1).card).to_string();
+        for length in 0..text.len() {
+            let result = text[..length].parse::<LinkCode>();
+            assert_eq!(result.err(), Some(ParseError::LinkCode));
+        }
+    }
+}

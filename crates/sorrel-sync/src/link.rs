@@ -1,0 +1,339 @@
+//! The keys of one pair of devices, and their two-phase hybrid exchange.
+//!
+//! The *identity secret* follows from the two devices' long-term keys. It encrypts statuses, so two
+//! devices can always talk, also after a restore. Records use the newest *link key* that the peer's
+//! latest status lists, so a sleeper never lacks the key of a cell. The device with the lower ID
+//! offers an X-Wing (X25519 and ML-KEM-768) public key, and the other answers.
+
+use bytes::Bytes;
+use hpke::aead::ExportOnlyAead;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::XWing;
+use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use sorrel_wire::keys::derive_bytes;
+
+use crate::identity::Secret;
+use crate::time::{Instant, Timers};
+use crate::timing::{REKEY_INTERVAL, Timing};
+
+const HPKE_INFO: &[u8] = b"sorrel1 link key";
+
+/// Most link keys kept. More than two exist only after abandoned exchanges.
+const MAX_KEY_COUNT: usize = 8;
+
+/// Names a link key or an offer: a hash of it.
+type KeyId = [u8; 8];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Link {
+    pub identity_secret: Secret,
+    /// Oldest first.
+    keys: Vec<LinkKey>,
+    sending_key_id: Option<KeyId>,
+    offer: Option<Offer>,
+    last_offer_at: Option<Instant>,
+    answer: Option<Answer>,
+    is_rekey_required: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LinkKey {
+    id: KeyId,
+    secret: Secret,
+    created_at: Instant,
+    /// Since when the key only decrypts cells that were in flight.
+    superseded_at: Option<Instant>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    seed: Secret,
+    public_key: Bytes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Answer {
+    offer_id: KeyId,
+    encapsulated_key: Bytes,
+}
+
+/// One side's state of a link, as part of a status.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct LinkSummary {
+    /// The keys that the sender can decrypt with.
+    key_ids: Vec<KeyId>,
+    sending_key_id: Option<KeyId>,
+    offer: Option<Bytes>,
+    answer: Option<Answer>,
+}
+
+/// What a [`LinkSummary`] changed.
+#[derive(Default)]
+pub(crate) struct LinkUpdate {
+    /// A key was added, so the peer needs a status at once.
+    pub has_new_key: bool,
+    /// This side stopped sending under an older key. The peer can erase it once it knows.
+    pub has_switched: bool,
+    /// The peer sends under a key that this side confirmed and does not have.
+    pub has_lost_key: bool,
+}
+
+impl Link {
+    pub fn new(identity_secret: Secret) -> Self {
+        Self {
+            identity_secret,
+            keys: Vec::new(),
+            sending_key_id: None,
+            offer: None,
+            last_offer_at: None,
+            answer: None,
+            is_rekey_required: false,
+        }
+    }
+
+    /// Returns the secret for records to the peer.
+    pub fn get_sending_secret(&self) -> &Secret {
+        self.find_key(self.sending_key_id)
+            .map_or(&self.identity_secret, |key| &key.secret)
+    }
+
+    /// Iterates over the secrets that a cell from the peer may be sealed under.
+    pub fn iterate_secrets(&self) -> impl Iterator<Item = &Secret> {
+        let link_secrets = self.keys.iter().rev().map(|key| &key.secret);
+        link_secrets.chain([&self.identity_secret])
+    }
+
+    pub fn is_exchanging(&self) -> bool {
+        self.offer.is_some() || self.answer.is_some()
+    }
+
+    pub fn summarize(&self) -> LinkSummary {
+        LinkSummary {
+            key_ids: self.keys.iter().map(|key| key.id).collect(),
+            sending_key_id: self.sending_key_id,
+            offer: self.offer.as_ref().map(|offer| offer.public_key.clone()),
+            answer: self.answer.clone(),
+        }
+    }
+
+    /// Makes the next offer due, whatever the age of the current key.
+    pub fn require_rekey(&mut self) {
+        self.is_rekey_required = true;
+    }
+
+    /// Sends under the identity secret until the peer's next status, because the peer may have
+    /// erased the key of a restored device.
+    pub fn distrust_sending_key(&mut self) {
+        self.sending_key_id = None;
+    }
+
+    pub fn is_offer_due(&self, now: Instant, timing: Timing) -> bool {
+        let is_key_stale = (self.find_key(self.sending_key_id))
+            .is_none_or(|key| now >= key.created_at + REKEY_INTERVAL);
+        let is_within_rate = (self.last_offer_at)
+            .is_none_or(|offered_at| now >= offered_at + timing.get_rate_limit_interval());
+        self.offer.is_none() && (self.is_rekey_required || is_key_stale && is_within_rate)
+    }
+
+    pub fn start_offer(&mut self, now: Instant, rng: &mut impl CryptoRng) {
+        let seed = Secret(rng.random());
+        let public_key = XWing::derive_keypair(&seed.0).1.to_bytes().to_vec().into();
+        self.offer = Some(Offer { seed, public_key });
+        (self.last_offer_at, self.is_rekey_required) = (Some(now), false);
+    }
+
+    /// Advances the exchange with the summary of the peer's newest status.
+    pub fn apply_summary(
+        &mut self,
+        summary: &LinkSummary,
+        now: Instant,
+        rng: &mut impl CryptoRng,
+    ) -> LinkUpdate {
+        let shared_secret = self
+            .complete_offer(summary)
+            .or_else(|| self.answer_offer(summary, rng));
+        let has_new_key = shared_secret.is_some();
+        if let Some(shared_secret) = shared_secret {
+            self.add_key(&shared_secret, now);
+        }
+        let previous_key_id = self.sending_key_id;
+        self.select_sending_key(summary, now);
+        LinkUpdate {
+            has_new_key,
+            has_switched: previous_key_id.is_some() && previous_key_id != self.sending_key_id,
+            has_lost_key: summary.sending_key_id.is_some()
+                && self.find_key(summary.sending_key_id).is_none(),
+        }
+    }
+
+    /// Erases every key that the identity keys cannot derive again.
+    pub fn erase_all_keys(&mut self) {
+        *self = Self::new(self.identity_secret.clone());
+    }
+
+    /// Returns whether [`Self::erase_expired_keys`] has a key to erase.
+    pub fn has_expired_key(&self, timers: &Timers, timing: Timing) -> bool {
+        self.keys.iter().any(|key| key.has_expired(timers, timing))
+    }
+
+    pub fn erase_expired_keys(&mut self, timers: &Timers, timing: Timing) {
+        self.keys.retain(|key| !key.has_expired(timers, timing));
+    }
+
+    fn complete_offer(&mut self, summary: &LinkSummary) -> Option<Secret> {
+        let answer = summary.answer.as_ref()?;
+        let is_answered = |offer: &mut Offer| compute_key_id(&offer.public_key) == answer.offer_id;
+        let offer = self.offer.take_if(is_answered)?;
+        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, XWing>(
+            &OpModeR::Base,
+            &XWing::derive_keypair(&offer.seed.0).0,
+            &Deserializable::from_bytes(&answer.encapsulated_key).ok()?,
+            HPKE_INFO,
+        );
+        let mut secret = Secret([0; 32]);
+        context.ok()?.export(&[], &mut secret.0).ok()?;
+        Some(secret)
+    }
+
+    fn answer_offer(&mut self, summary: &LinkSummary, rng: &mut impl CryptoRng) -> Option<Secret> {
+        let offer_id = summary.offer.as_deref().map(compute_key_id);
+        self.answer
+            .take_if(|answer| Some(answer.offer_id) != offer_id);
+        let public_key = summary.offer.as_ref().filter(|_| self.answer.is_none())?;
+        let (encapsulated_key, context) =
+            hpke::setup_sender_with_rng::<ExportOnlyAead, HkdfSha256, XWing>(
+                &OpModeS::Base,
+                &Deserializable::from_bytes(public_key).ok()?,
+                HPKE_INFO,
+                rng,
+            )
+            .ok()?;
+        let mut secret = Secret([0; 32]);
+        context.export(&[], &mut secret.0).ok()?;
+        self.answer = Some(Answer {
+            offer_id: offer_id?,
+            encapsulated_key: encapsulated_key.to_bytes().to_vec().into(),
+        });
+        Some(secret)
+    }
+
+    fn add_key(&mut self, shared_secret: &Secret, now: Instant) {
+        if self.keys.len() == MAX_KEY_COUNT {
+            let is_oldest_in_use = Some(self.keys[0].id) == self.sending_key_id;
+            self.keys.remove(usize::from(is_oldest_in_use));
+        }
+        let secret = self.identity_secret.derive("link key", &shared_secret.0);
+        self.keys.push(LinkKey {
+            id: compute_key_id(&secret.0),
+            secret,
+            created_at: now,
+            superseded_at: None,
+        });
+    }
+
+    fn select_sending_key(&mut self, summary: &LinkSummary, now: Instant) {
+        let is_usable =
+            |key: &LinkKey| key.superseded_at.is_none() && summary.key_ids.contains(&key.id);
+        let index = self.keys.iter().rposition(is_usable);
+        let key_id = index.map(|index| self.keys[index].id);
+        let has_peer_switched = summary.sending_key_id == key_id;
+        for (key_index, key) in self.keys.iter_mut().enumerate() {
+            // A peer that has lost the current key was restored or cloned. Never returning to that
+            // key keeps two clones from switching the link back and forth.
+            let is_lost = Some(key.id) == self.sending_key_id && !summary.key_ids.contains(&key.id);
+            if is_lost || has_peer_switched && Some(key_index) < index {
+                key.superseded_at.get_or_insert(now);
+            }
+        }
+        self.sending_key_id = key_id;
+    }
+
+    fn find_key(&self, id: Option<KeyId>) -> Option<&LinkKey> {
+        self.keys.iter().find(|key| Some(key.id) == id)
+    }
+}
+
+impl LinkKey {
+    fn has_expired(&self, timers: &Timers, timing: Timing) -> bool {
+        timers.has_expired(
+            self.superseded_at
+                .map(|time| time + timing.get_key_retention()),
+        )
+    }
+}
+
+fn compute_key_id(key: &[u8]) -> KeyId {
+    derive_bytes("link key id", &[key])
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::timing::DEFAULT_RELEASE_AFTER;
+
+    /// Sends the summary of `sender`, and requires that each side can decrypt the other.
+    fn deliver_summary(sender: &Link, recipient: &mut Link, rng: &mut StdRng) {
+        recipient.apply_summary(&sender.summarize(), Instant(0), rng);
+        for (from, to) in [(sender, &*recipient), (&*recipient, sender)] {
+            assert!(
+                to.iterate_secrets()
+                    .any(|secret| secret == from.get_sending_secret())
+            );
+        }
+    }
+
+    fn exchange_keys(initiator: &mut Link, responder: &mut Link, rng: &mut StdRng) {
+        initiator.start_offer(Instant(0), rng);
+        for _ in 0..2 {
+            deliver_summary(initiator, responder, rng);
+            deliver_summary(responder, initiator, rng);
+        }
+    }
+
+    #[test]
+    fn switches_only_to_confirmed_keys_and_erases_the_old_one() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let [mut initiator, mut responder] = [(); 2].map(|()| Link::new(Secret([1; 32])));
+        exchange_keys(&mut initiator, &mut responder, rng);
+        let first_secret = initiator.get_sending_secret().clone();
+        assert_ne!(first_secret, initiator.identity_secret);
+
+        exchange_keys(&mut initiator, &mut responder, rng);
+        let timing = Timing {
+            release_after: DEFAULT_RELEASE_AFTER,
+            member_count: 2,
+        };
+        let timers = Timers::new(Instant(0) + timing.get_key_retention());
+        for link in [&mut initiator, &mut responder] {
+            assert!(link.iterate_secrets().any(|secret| *secret == first_secret));
+            link.erase_expired_keys(&timers, timing);
+            assert!(link.iterate_secrets().all(|secret| *secret != first_secret));
+            assert!(!link.is_exchanging());
+        }
+        assert_eq!(
+            initiator.get_sending_secret(),
+            responder.get_sending_secret()
+        );
+    }
+
+    #[test]
+    fn falls_back_to_identity_secret_when_peer_has_lost_the_key() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let [mut initiator, mut responder, mut restored] =
+            [(); 3].map(|()| Link::new(Secret([1; 32])));
+        exchange_keys(&mut initiator, &mut responder, rng);
+
+        assert!(
+            restored
+                .apply_summary(&initiator.summarize(), Instant(0), rng)
+                .has_lost_key
+        );
+        deliver_summary(&restored, &mut initiator, rng);
+        assert_eq!(*initiator.get_sending_secret(), initiator.identity_secret);
+    }
+}

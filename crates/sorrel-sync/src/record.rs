@@ -1,0 +1,103 @@
+//! Records: the signed, hash-chained entries of a device's stream. Each carries one blob.
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::signature::{Signature, VerifyingKey};
+use sorrel_wire::{codec, define_opaque_bytes};
+
+use crate::identity::{DeviceId, Identity};
+
+/// Largest blob.
+pub const MAX_BLOB_BYTES: usize = 16 * 1024 * 1024;
+
+/// Largest sequence number that a peer may name. It keeps arithmetic on them from overflowing.
+pub(crate) const MAX_SEQ: u64 = 1 << 48;
+
+define_opaque_bytes! {
+    /// Covers a record and, through its parent's hash, all its predecessors.
+    #[derive(Copy, Default)]
+    pub struct RecordHash(32);
+}
+
+/// A point in a stream. The default is the start, before the first record.
+///
+/// The sequence number alone is ambiguous: a device restored from a backup reuses numbers.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// Counts the author's blobs from 1.
+    pub seq: u64,
+    /// The hash of that record.
+    pub hash: RecordHash,
+}
+
+/// Identifies a record within a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RecordId {
+    /// The device that wrote it.
+    pub author: DeviceId,
+    /// Its position in that device's stream.
+    pub position: Position,
+}
+
+/// Hash of a blob. It replaces the blob in a pruned record, so the chain stays verifiable.
+pub(crate) type PayloadHash = [u8; 32];
+
+/// A record without its blob.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RecordHeader {
+    pub author: DeviceId,
+    pub parent: Position,
+    pub payload_bytes: u32,
+    /// The author's signature of the record hash, so any peer can forward the record.
+    pub signature: Signature,
+}
+
+impl RecordHeader {
+    /// Signs the record that follows `parent` in the stream of `identity`.
+    pub fn sign(
+        identity: &Identity,
+        parent: Position,
+        payload_bytes: u32,
+        payload_hash: &PayloadHash,
+    ) -> Self {
+        let author = identity.device_id;
+        let hash = compute_record_hash(author, parent, payload_bytes, payload_hash);
+        Self {
+            author,
+            parent,
+            payload_bytes,
+            signature: identity.signing_key.sign(&hash.0),
+        }
+    }
+
+    pub fn compute_id(&self, payload_hash: &PayloadHash) -> RecordId {
+        let position = Position {
+            seq: self.parent.seq + 1,
+            hash: compute_record_hash(self.author, self.parent, self.payload_bytes, payload_hash),
+        };
+        RecordId {
+            author: self.author,
+            position,
+        }
+    }
+
+    pub fn verify(&self, hash: RecordHash, author_key: &VerifyingKey) -> bool {
+        author_key.verify(&hash.0, &self.signature)
+    }
+}
+
+pub(crate) fn compute_payload_hash(payload: &[u8]) -> PayloadHash {
+    derive_bytes("payload", &[payload])
+}
+
+fn compute_record_hash(
+    author: DeviceId,
+    parent: Position,
+    payload_bytes: u32,
+    payload_hash: &PayloadHash,
+) -> RecordHash {
+    let fields = codec::encode(&(author, parent, payload_bytes, payload_hash));
+    RecordHash(derive_bytes("record", &[&fields]))
+}

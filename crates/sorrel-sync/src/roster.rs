@@ -1,0 +1,199 @@
+//! The roster: a grow-only set of signed entries, from which every device computes the same members.
+
+mod entry;
+#[cfg(test)]
+mod tests;
+mod validity;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use entry::{Change, Cutoff, Entry, EntryId};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Card, DeviceId, MAX_NAME_BYTES};
+
+/// Most members of a group. Concurrent additions can exceed it; a later addition is then refused.
+pub const MAX_GROUP_DEVICES: usize = 50;
+
+/// Most entries by one author. It bounds what a removed device can make the others store.
+pub(crate) const MAX_ENTRIES_PER_AUTHOR: usize = 1024;
+
+/// Identifies a set of entries, whatever their order: the sum of their IDs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RosterDigest([u8; 16]);
+
+/// A device's relation to the group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Membership {
+    Member,
+    Removed,
+    /// Only void entries add it.
+    Void,
+}
+
+/// The entries in the order of their arrival, and what follows from them.
+#[derive(Default)]
+pub(crate) struct Roster {
+    entries: Vec<Entry>,
+    entry_ids: Vec<EntryId>,
+    is_valid: Vec<bool>,
+    /// The digest of the first `index + 1` entries.
+    prefix_digests: Vec<RosterDigest>,
+    devices: BTreeMap<DeviceId, ListedDevice>,
+    member_count: usize,
+}
+
+struct ListedDevice {
+    /// The entry that has the device's card.
+    entry_index: usize,
+    membership: Membership,
+}
+
+impl Roster {
+    /// Rebuilds a roster from entries that were verified before they were stored.
+    pub fn from_stored(entries: Vec<Entry>) -> Self {
+        let mut roster = Self::default();
+        for entry in entries {
+            roster.push_entry(entry.compute_id(), entry);
+        }
+        roster.evaluate_members();
+        roster
+    }
+
+    /// Adds those of `candidates` that are new and correctly signed by a listed device. An author's
+    /// card must come before its entries. Returns whether any was added.
+    pub fn merge_entries(&mut self, candidates: impl IntoIterator<Item = Entry>) -> bool {
+        let previous_length = self.entries.len();
+        for entry in candidates {
+            let entry_id = entry.compute_id();
+            if !self.entry_ids.contains(&entry_id) && self.is_acceptable(&entry) {
+                self.push_entry(entry_id, entry);
+            }
+        }
+        let has_changed = self.entries.len() > previous_length;
+        if has_changed {
+            self.evaluate_members();
+        }
+        has_changed
+    }
+
+    pub fn get_entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn iterate_valid_entries(&self) -> impl Iterator<Item = (EntryId, &Entry)> {
+        let indexes = (0..self.entries.len()).filter(|&index| self.is_valid[index]);
+        indexes.map(|index| (self.entry_ids[index], &self.entries[index]))
+    }
+
+    pub fn get_digest(&self) -> RosterDigest {
+        self.prefix_digests.last().copied().unwrap_or_default()
+    }
+
+    /// Returns the number of leading entries that have `digest`, if this roster ever had it.
+    pub fn find_prefix_length(&self, digest: RosterDigest) -> Option<usize> {
+        let index = self
+            .prefix_digests
+            .iter()
+            .rposition(|&known| known == digest)?;
+        Some(index + 1)
+    }
+
+    pub fn get_card(&self, device_id: DeviceId) -> Option<&Card> {
+        self.entries[self.devices.get(&device_id)?.entry_index].get_card()
+    }
+
+    /// Returns the device that added `device_id`.
+    pub fn get_adder(&self, device_id: DeviceId) -> Option<DeviceId> {
+        Some(self.entries[self.devices.get(&device_id)?.entry_index].author)
+    }
+
+    /// Returns a rank that is lower for a device that this one learned of earlier.
+    pub fn get_seniority(&self, device_id: DeviceId) -> Option<usize> {
+        Some(self.devices.get(&device_id)?.entry_index)
+    }
+
+    pub fn get_membership(&self, device_id: DeviceId) -> Option<Membership> {
+        Some(self.devices.get(&device_id)?.membership)
+    }
+
+    pub fn is_member(&self, device_id: DeviceId) -> bool {
+        self.get_membership(device_id) == Some(Membership::Member)
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.member_count
+    }
+
+    /// Iterates over every listed device in ID order. Devices with equal digests see equal indexes.
+    pub fn iterate_devices(&self) -> impl Iterator<Item = (DeviceId, Membership)> {
+        (self.devices.iter()).map(|(&device_id, device)| (device_id, device.membership))
+    }
+
+    pub fn iterate_members(&self) -> impl Iterator<Item = DeviceId> {
+        self.iterate_devices()
+            .filter(|&(_, membership)| membership == Membership::Member)
+            .map(|(device_id, _)| device_id)
+    }
+
+    pub fn has_room_for(&self, author: DeviceId) -> bool {
+        let authored = self.entries.iter().filter(|entry| entry.author == author);
+        authored.count() < MAX_ENTRIES_PER_AUTHOR
+    }
+
+    fn is_acceptable(&self, entry: &Entry) -> bool {
+        let author_card = match &entry.change {
+            Change::Create(card) => {
+                let is_first = self.entries.is_empty() && card.derive_device_id() == entry.author;
+                is_first.then_some(card)
+            }
+            _ => self.get_card(entry.author),
+        };
+        (entry.get_card()).is_none_or(|card| card.name.len() <= MAX_NAME_BYTES)
+            && self.has_room_for(entry.author)
+            && author_card.is_some_and(|card| entry.verify(card))
+    }
+
+    fn push_entry(&mut self, entry_id: EntryId, entry: Entry) {
+        if let Some(card) = entry.get_card() {
+            let device = ListedDevice {
+                entry_index: self.entries.len(),
+                membership: Membership::Void,
+            };
+            self.devices
+                .entry(card.derive_device_id())
+                .or_insert(device);
+        }
+        let sum = u128::from_le_bytes(self.get_digest().0);
+        let sum = sum.wrapping_add(u128::from_le_bytes(entry_id.0));
+        self.prefix_digests.push(RosterDigest(sum.to_le_bytes()));
+        self.entry_ids.push(entry_id);
+        self.entries.push(entry);
+    }
+
+    fn evaluate_members(&mut self) {
+        self.is_valid = validity::evaluate_entries(&self.entries, &self.entry_ids);
+        let removed_ids: BTreeSet<_> = (self.iterate_valid_entries())
+            .filter_map(|(_, entry)| entry.get_removed_id())
+            .collect();
+        for device in self.devices.values_mut() {
+            device.membership = Membership::Void;
+        }
+        // In reverse, so that the card of a device that was added twice is the first valid one.
+        for (entry_index, entry) in self.entries.iter().enumerate().rev() {
+            if let (true, Some(card)) = (self.is_valid[entry_index], entry.get_card()) {
+                let device_id = card.derive_device_id();
+                let membership = match removed_ids.contains(&device_id) {
+                    true => Membership::Removed,
+                    false => Membership::Member,
+                };
+                let device = ListedDevice {
+                    entry_index,
+                    membership,
+                };
+                self.devices.insert(device_id, device);
+            }
+        }
+        self.member_count = self.iterate_members().count();
+    }
+}

@@ -1,0 +1,118 @@
+use super::*;
+use crate::identity::Identity;
+use crate::identity::tests::create_identity;
+
+/// Devices 0 to 3 are members, added by device 0. Device 4 is not.
+fn create_group() -> (Vec<Identity>, Vec<Entry>) {
+    let devices: Vec<_> = (0..5).map(create_identity).collect();
+    let mut entries = vec![Entry::sign(
+        &devices[0],
+        Change::Create(devices[0].card.clone()),
+    )];
+    entries.extend(
+        devices[1..4]
+            .iter()
+            .map(|device| sign_add(&devices[0], device)),
+    );
+    (devices, entries)
+}
+
+fn sign_add(author: &Identity, device: &Identity) -> Entry {
+    Entry::sign(author, Change::Add(device.card.clone()))
+}
+
+fn create_cutoff(target: &Identity, kept_entries: &[Entry]) -> Cutoff {
+    Cutoff {
+        target: target.device_id,
+        heads: Vec::new(),
+        contiguous_seq: 0,
+        entry_ids: kept_entries.iter().map(Entry::compute_id).collect(),
+    }
+}
+
+fn sign_remove(author: &Identity, target: &Identity, kept_entries: &[Entry]) -> Entry {
+    Entry::sign(author, Change::Remove(create_cutoff(target, kept_entries)))
+}
+
+/// Merges `changes` in every rotation, requires one result, and returns the members' indexes.
+fn list_members(devices: &[Identity], base: &[Entry], mut changes: Vec<Entry>) -> Vec<usize> {
+    let mut results = BTreeSet::new();
+    for _ in 0..changes.len() {
+        changes.rotate_left(1);
+        let mut roster = Roster::default();
+        roster.merge_entries(base.to_vec());
+        while roster.merge_entries(changes.clone()) {}
+        let is_member = |&index: &usize| roster.is_member(devices[index].device_id);
+        let members: Vec<_> = (0..devices.len()).filter(is_member).collect();
+        results.insert((members, roster.get_digest().0));
+    }
+    assert_eq!(results.len(), 1);
+    results.pop_first().unwrap().0
+}
+
+#[test]
+fn keeps_devices_that_removed_founder_added() {
+    let (devices, base) = create_group();
+    let changes = vec![sign_remove(&devices[1], &devices[0], &base)];
+    assert_eq!(list_members(&devices, &base, changes), [1, 2, 3]);
+}
+
+#[test]
+fn applies_both_mutual_removals() {
+    let (devices, base) = create_group();
+    let changes = vec![
+        sign_remove(&devices[1], &devices[2], &[]),
+        sign_remove(&devices[2], &devices[1], &[]),
+    ];
+    assert_eq!(list_members(&devices, &base, changes), [0, 3]);
+}
+
+#[test]
+fn voids_entries_of_removed_device_and_of_device_that_it_adds() {
+    let (devices, base) = create_group();
+    let late_entries = [
+        sign_add(&devices[1], &devices[4]),
+        sign_remove(&devices[1], &devices[2], &[]),
+    ];
+    let mut changes = vec![
+        sign_remove(&devices[0], &devices[1], &[]),
+        sign_remove(&devices[4], &devices[0], &base),
+        Entry::sign(
+            &devices[4],
+            Change::Keep(create_cutoff(&devices[1], &late_entries)),
+        ),
+    ];
+    changes.extend(late_entries);
+    assert_eq!(list_members(&devices, &base, changes), [0, 2, 3]);
+}
+
+#[test]
+fn keeps_addition_that_member_accepted_before_removal() {
+    let (devices, base) = create_group();
+    let addition = [sign_add(&devices[1], &devices[4])];
+    let changes = vec![
+        sign_remove(&devices[0], &devices[1], &[]),
+        Entry::sign(
+            &devices[2],
+            Change::Keep(create_cutoff(&devices[1], &addition)),
+        ),
+        addition[0].clone(),
+    ];
+    assert_eq!(list_members(&devices, &base, changes), [0, 2, 3, 4]);
+}
+
+#[test]
+fn resolves_ring_of_removals_identically_in_every_order() {
+    let (devices, base) = create_group();
+    let changes = [(1, 2), (2, 3), (3, 1)]
+        .map(|(author, target)| sign_remove(&devices[author], &devices[target], &[]));
+    assert_eq!(list_members(&devices, &base, changes.to_vec()).len(), 2);
+}
+
+#[test]
+fn ignores_entry_with_another_devices_signature() {
+    let (devices, base) = create_group();
+    let mut forged = sign_remove(&devices[4], &devices[1], &[]);
+    forged.author = devices[0].device_id;
+    assert_eq!(list_members(&devices, &base, vec![forged]), [0, 1, 2, 3]);
+}

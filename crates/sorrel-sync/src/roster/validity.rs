@@ -1,0 +1,150 @@
+//! Which entries of a roster are valid. The result depends on the set of entries, not their order.
+//!
+//! An entry is valid if a valid entry admits its author, and no valid removal of the author voids
+//! it. Entries can depend on each other in a cycle, so verdicts propagate until none changes, and
+//! [`Evaluation::break_cycle`] then decides against the party with the weakest standing.
+
+use std::collections::BTreeMap;
+
+use super::entry::{Change, Entry, EntryId};
+use crate::identity::DeviceId;
+
+/// Returns for each of `entries` whether it is valid. `entry_ids` has their IDs.
+pub(super) fn evaluate_entries(entries: &[Entry], entry_ids: &[EntryId]) -> Vec<bool> {
+    let mut evaluation = Evaluation::new(entries, entry_ids);
+    while evaluation.verdicts.contains(&None) {
+        if !evaluation.propagate_verdicts() {
+            evaluation.break_cycle();
+        }
+    }
+    evaluation.verdicts.into_iter().flatten().collect()
+}
+
+struct Evaluation<'roster> {
+    entries: &'roster [Entry],
+    entry_ids: &'roster [EntryId],
+    /// Whether each entry is valid, once that is decided.
+    verdicts: Vec<Option<bool>>,
+    /// Indexes of the entries that admit, remove or keep each device.
+    indexes_by_subject: BTreeMap<DeviceId, Vec<usize>>,
+}
+
+impl<'roster> Evaluation<'roster> {
+    fn new(entries: &'roster [Entry], entry_ids: &'roster [EntryId]) -> Self {
+        let mut indexes_by_subject = BTreeMap::<_, Vec<_>>::new();
+        let mut verdicts = Vec::new();
+        for (index, entry) in entries.iter().enumerate() {
+            let (subject, verdict) = match &entry.change {
+                Change::Create(card) => (card.derive_device_id(), Some(true)),
+                Change::Add(card) => (card.derive_device_id(), None),
+                Change::Remove(cutoff) | Change::Keep(cutoff) => {
+                    let is_about_author = cutoff.target == entry.author;
+                    (cutoff.target, is_about_author.then_some(false))
+                }
+            };
+            indexes_by_subject.entry(subject).or_default().push(index);
+            verdicts.push(verdict);
+        }
+        Self {
+            entries,
+            entry_ids,
+            verdicts,
+            indexes_by_subject,
+        }
+    }
+
+    /// Returns whether any entry was decided.
+    fn propagate_verdicts(&mut self) -> bool {
+        let mut has_changed = false;
+        for index in 0..self.entries.len() {
+            if self.verdicts[index].is_none() {
+                self.verdicts[index] = self.decide_entry(index);
+                has_changed |= self.verdicts[index].is_some();
+            }
+        }
+        has_changed
+    }
+
+    fn decide_entry(&self, index: usize) -> Option<bool> {
+        let entry = &self.entries[index];
+        // A removal keeps a removal of its own author, so that mutual removals both apply.
+        let keeps = |other: &Entry| {
+            let is_listed = (other.get_cutoff())
+                .is_some_and(|cutoff| cutoff.entry_ids.contains(&self.entry_ids[index]));
+            let is_mutual =
+                other.get_removed_id().is_some() && entry.get_removed_id() == Some(other.author);
+            is_listed || is_mutual
+        };
+        let voids = |other: &Entry| other.get_removed_id().is_some() && !keeps(other);
+        let is_admitted = self.is_admitted(entry.author);
+        let is_voided = self.has_valid_entry(entry.author, voids);
+        let is_kept = self.has_valid_entry(entry.author, keeps);
+        match (is_admitted, is_voided, is_kept) {
+            (Some(false), _, _) | (_, Some(true), Some(false)) => Some(false),
+            (Some(true), Some(false), _) | (Some(true), _, Some(true)) => Some(true),
+            _ => None,
+        }
+    }
+
+    /// Decides at least one entry that propagation cannot.
+    fn break_cycle(&mut self) {
+        let has_unadmitted_author = |index: usize| {
+            let entry = &self.entries[index];
+            entry.get_cutoff().is_some() && self.is_admitted(entry.author) != Some(true)
+        };
+        let has_removed_author = |index: usize| {
+            let is_removal = |other: &Entry| other.get_removed_id().is_some();
+            self.has_valid_entry(self.entries[index].author, is_removal) == Some(true)
+        };
+        // First a device that a removed one added, then removed devices that keep each other.
+        let mut void_indexes = self.list_undecided(has_unadmitted_author);
+        if void_indexes.is_empty() {
+            void_indexes = self.list_undecided(has_removed_author);
+        }
+        if void_indexes.is_empty() {
+            // Three or more members removed each other in a ring. The lowest entry ID wins.
+            let removals =
+                self.list_undecided(|index| self.entries[index].get_removed_id().is_some());
+            if let Some(index) = removals
+                .into_iter()
+                .min_by_key(|&index| self.entry_ids[index])
+            {
+                self.verdicts[index] = Some(true);
+                return;
+            }
+            void_indexes = self.list_undecided(|_| true);
+        }
+        for index in void_indexes {
+            self.verdicts[index] = Some(false);
+        }
+    }
+
+    fn list_undecided(&self, predicate: impl Fn(usize) -> bool) -> Vec<usize> {
+        (0..self.entries.len())
+            .filter(|&index| self.verdicts[index].is_none() && predicate(index))
+            .collect()
+    }
+
+    fn is_admitted(&self, device_id: DeviceId) -> Option<bool> {
+        self.has_valid_entry(device_id, |entry| entry.get_card().is_some())
+    }
+
+    /// Returns whether a valid entry about `subject` satisfies `predicate`, or `None` while that
+    /// depends on an undecided entry.
+    fn has_valid_entry(
+        &self,
+        subject: DeviceId,
+        predicate: impl Fn(&Entry) -> bool,
+    ) -> Option<bool> {
+        let indexes = self.indexes_by_subject.get(&subject).into_iter().flatten();
+        let mut result = Some(false);
+        for &index in indexes.filter(|&&index| predicate(&self.entries[index])) {
+            match self.verdicts[index] {
+                Some(true) => return Some(true),
+                None => result = None,
+                Some(false) => {}
+            }
+        }
+        result
+    }
+}

@@ -1,0 +1,56 @@
+//! The durable storage that a driver supplies.
+
+mod memory;
+
+use bytes::Bytes;
+
+pub use memory::MemoryStorage;
+
+/// An ordered, transactional key-value map.
+///
+/// Keys have at most 64 bytes and contain no secrets; values have up to 16 MiB. Reads and writes
+/// happen only between [`begin`](Self::begin) and the end of that transaction.
+pub trait Storage {
+    /// Starts an exclusive transaction. Returns whether another process has committed since this
+    /// handle's previous transaction.
+    fn begin(&mut self) -> Result<bool, StorageError>;
+
+    /// Makes the transaction durable. It is cheap if nothing was written.
+    fn commit(&mut self) -> Result<(), StorageError>;
+
+    /// Discards the transaction. Also called after any error, including one from `commit`.
+    fn rollback(&mut self);
+
+    /// Returns the value of `key`.
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Inserts or replaces the value of `key`.
+    fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError>;
+
+    /// Deletes `key` if it exists.
+    fn delete(&mut self, key: &[u8]) -> Result<(), StorageError>;
+
+    /// Returns the first `limit` entries with `start <= key < end`, in key order.
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+    ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError>;
+}
+
+/// A failure of [`Storage`].
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// Retry after freeing disk space.
+    #[error("device storage is full")]
+    Full,
+
+    /// Stored data is damaged or has an unknown format. Retrying does not help.
+    #[error("device storage is corrupt: {0}")]
+    Corrupt(String),
+
+    /// Any other failure. A retry may succeed.
+    #[error("device storage failed: {0}")]
+    Backend(#[source] Box<dyn std::error::Error + Send + Sync>),
+}

@@ -1,0 +1,155 @@
+//! Time: the wall clock that drivers supply, and the monotonic clock that timers use.
+
+use std::cell::Cell;
+use std::ops::Add;
+use std::time::{Duration, SystemTime};
+
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+
+/// Wall-clock milliseconds since the Unix epoch. It may jump in either direction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Converts `time`. A time before the epoch becomes the epoch.
+    pub fn from_system_time(time: SystemTime) -> Self {
+        let elapsed = time.duration_since(SystemTime::UNIX_EPOCH);
+        Self(elapsed.unwrap_or_default().as_millis() as u64)
+    }
+}
+
+/// A point on a device's [`Clock`], in milliseconds. It stays valid across restarts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Instant(pub u64);
+
+impl Instant {
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        let milliseconds = u64::try_from(duration.as_millis()).unwrap_or(u64::MAX);
+        Self(self.0.saturating_add(milliseconds))
+    }
+}
+
+/// The wall clock with its backward jumps removed.
+///
+/// A backward jump would otherwise postpone every timer by its length. A forward jump looks like
+/// sleep: timers expire early, which costs only traffic.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    offset_ms: u64,
+    latest: Instant,
+}
+
+impl Clock {
+    pub fn advance(&mut self, wall_time: Timestamp) -> Instant {
+        let time = Instant(wall_time.0.saturating_add(self.offset_ms));
+        self.offset_ms += self.latest.0.saturating_sub(time.0);
+        self.latest = self.latest.max(time);
+        self.latest
+    }
+}
+
+/// The current time, and the earliest deadline that was tested and has not passed.
+///
+/// Every commit tests each deadline that it waits for, so no timer is ever registered or cancelled.
+#[derive(Debug, Default)]
+pub(crate) struct Timers {
+    pub now: Instant,
+    next_deadline: Cell<Option<Instant>>,
+}
+
+impl Timers {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            now,
+            next_deadline: Cell::new(None),
+        }
+    }
+
+    /// Returns whether `deadline` has passed. If not, the device wakes for it.
+    pub fn is_due(&self, deadline: Instant) -> bool {
+        if deadline > self.now {
+            self.wake_at(deadline);
+        }
+        deadline <= self.now
+    }
+
+    /// Like [`Self::is_due`], for a timer that may be unset.
+    pub fn has_expired(&self, timer: Option<Instant>) -> bool {
+        timer.is_some_and(|deadline| self.is_due(deadline))
+    }
+
+    /// Sets `timer` to expire after `delay`, unless it expires earlier already.
+    pub fn start(&self, timer: &mut Option<Instant>, delay: Duration) {
+        let deadline = self.now + delay;
+        *timer = Some(timer.map_or(deadline, |current| current.min(deadline)));
+    }
+
+    pub fn wake_at(&self, deadline: Instant) {
+        let earliest = self.next_deadline.get().unwrap_or(deadline).min(deadline);
+        self.next_deadline.set(Some(earliest));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.next_deadline.get()
+    }
+}
+
+/// Exponential backoff with full jitter.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Backoff {
+    failure_count: u32,
+    retry_at: Instant,
+}
+
+/// The upper bounds of the first and of the longest delay of a [`Backoff`].
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct BackoffLimits {
+    pub first: Duration,
+    pub longest: Duration,
+}
+
+impl Backoff {
+    /// Records a failure at `now` and returns the delay before the next attempt.
+    pub fn record_failure(
+        &mut self,
+        now: Instant,
+        limits: BackoffLimits,
+        rng: &mut impl Rng,
+    ) -> Duration {
+        let factor = 2u32.saturating_pow(self.failure_count);
+        let bound = limits.first.saturating_mul(factor).min(limits.longest);
+        let delay = bound.mul_f64(rng.random());
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.retry_at = now + delay;
+        delay
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure_count > 0
+    }
+
+    pub fn is_ready(&self, timers: &Timers) -> bool {
+        timers.is_due(self.retry_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_absorbs_backward_jump_and_keeps_running() {
+        let mut clock = Clock::default();
+        let times = [1000, 10, 25].map(|wall_ms| clock.advance(Timestamp(wall_ms)).0);
+        assert_eq!(times, [1000, 1000, 1015]);
+    }
+}

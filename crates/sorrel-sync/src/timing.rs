@@ -1,0 +1,137 @@
+//! Every protocol delay. Custody delays are multiples of the device's `release_after`.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use crate::time::BackoffLimits;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(60 * 60);
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Default of [`DeviceConfig::release_after`](crate::DeviceConfig::release_after).
+pub const DEFAULT_RELEASE_AFTER: Duration = DAY.saturating_mul(7);
+
+/// Bounds of [`DeviceConfig::release_after`](crate::DeviceConfig::release_after).
+pub(crate) const MIN_RELEASE_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const MAX_RELEASE_AFTER: Duration = DAY.saturating_mul(36_500);
+
+/// Silence from the device after which it pings the gateway.
+pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Silence from the gateway, while an answer is due, after which the connection counts as dead.
+pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Between connection attempts, and after the relay reports overload.
+pub(crate) const RECONNECT_BACKOFF: BackoffLimits = BackoffLimits {
+    first: Duration::from_millis(200),
+    longest: MINUTE,
+};
+
+/// After a failed request or subscription. The first retry fits the delivery latency budget.
+pub(crate) const FAILURE_BACKOFF: BackoffLimits = BackoffLimits {
+    first: Duration::from_millis(10),
+    longest: Duration::from_secs(30),
+};
+
+/// Time for another process on the same storage to finish uploading a status that it built.
+pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Time for cells in flight to close a gap, or to explain an undecryptable cell.
+pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Time for an online peer to answer, before a second peer is asked too.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Age of a link key at which traffic on the link starts a new key exchange.
+pub(crate) const REKEY_INTERVAL: Duration = DAY.saturating_mul(30);
+
+/// Number of restore checks that may run back to back.
+pub(crate) const RESTORE_CHECK_BURST: u32 = 8;
+
+/// The delays that depend on the configuration and the group size.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Timing {
+    pub release_after: Duration,
+    pub member_count: usize,
+}
+
+impl Timing {
+    /// Delay of an acknowledgment. It grows with the group, which keeps the rate of control cells
+    /// per copy constant and gives a data cell time to carry the acknowledgment instead.
+    pub fn draw_ack_delay(self, rng: &mut impl Rng) -> Duration {
+        self.get_max_ack_delay().mul_f64(rng.random_range(0.5..1.0))
+    }
+
+    /// Delay of a release. The independent factor keeps the cell counts of two sleeping group
+    /// mates from matching in relay storage.
+    pub fn draw_release_delay(self, rng: &mut impl Rng) -> Duration {
+        self.release_after.mul_f64(rng.random_range(1.0..2.0))
+    }
+
+    /// Delay before probing the mailbox of a peer that has been probed `probe_count` times since it
+    /// last answered.
+    pub fn draw_probe_delay(self, probe_count: u32, rng: &mut impl Rng) -> Duration {
+        let first = self.get_max_ack_delay() * 2 + MINUTE.min(self.release_after);
+        let delay = first.saturating_mul(4u32.saturating_pow(probe_count));
+        let longest = first.max(self.release_after / 4);
+        delay.min(longest).mul_f64(rng.random_range(1.0..1.5))
+    }
+
+    /// Delay of a custody review after an event that is not urgent.
+    pub fn get_review_delay(self) -> Duration {
+        HOUR.min(self.release_after / 16)
+    }
+
+    /// Delay before the holder of rank `rank` takes over custody of a stream. A live author
+    /// releases within twice `release_after`, so it comes first.
+    pub fn get_takeover_delay(self, is_author_responsive: bool, rank: usize) -> Duration {
+        let eighths = if is_author_responsive { 20 } else { 1 };
+        self.release_after / 8 * (eighths + rank as u32)
+    }
+
+    /// Like [`Self::get_takeover_delay`], while a mailbox is nearly full.
+    pub fn get_urgent_takeover_delay(self, rank: usize) -> Duration {
+        self.get_max_ack_delay() + REPLY_TIMEOUT.min(self.release_after / 8) * rank as u32
+    }
+
+    /// Time for an intermittently online peer to answer a poll.
+    pub fn get_poll_timeout(self) -> Duration {
+        self.release_after / 4
+    }
+
+    /// Silence after which a peer stops counting as a holder.
+    pub fn get_holder_timeout(self) -> Duration {
+        self.release_after * 3
+    }
+
+    /// Time for which a peer counts as online after a cell from it.
+    pub fn get_presence_timeout(self) -> Duration {
+        Duration::from_secs(10).min(self.release_after / 2)
+    }
+
+    /// Least mean interval of actions that a fault or a peer could trigger repeatedly: restore
+    /// checks and key exchanges.
+    pub fn get_rate_limit_interval(self) -> Duration {
+        HOUR.min(self.release_after / 8)
+    }
+
+    /// Time for which a superseded link key still decrypts cells that were in flight.
+    pub fn get_key_retention(self) -> Duration {
+        DAY.min(self.release_after)
+    }
+
+    /// After a refusal. Any cell from the recipient ends the delay.
+    pub fn get_refusal_backoff(self) -> BackoffLimits {
+        BackoffLimits {
+            first: Duration::from_millis(100),
+            longest: self.get_rate_limit_interval().max(Duration::from_secs(1)),
+        }
+    }
+
+    fn get_max_ack_delay(self) -> Duration {
+        let seconds = 8 + 6 * self.member_count.saturating_sub(5) as u64;
+        Duration::from_secs(seconds).min(self.release_after / 4)
+    }
+}
