@@ -1,1 +1,42 @@
-//! Device API: SQLite storage and network driver.
+//! The API through which an app uses a Sorrel device. `docs/client.md` is its guide.
+//!
+//! ```no_run
+//! use sorrel_client::{Client, ClientOptions};
+//!
+//! # async fn run() -> Result<(), sorrel_client::ClientError> {
+//! let client = Client::open("phone", ClientOptions::default()).await?;
+//! let receipt = client.send(Some("note-17"), "buy oat milk").await?;
+//! client.wait_until_sent(receipt.seq).await?;
+//! for entry in client.read_inbox(None, 100).await? {
+//!     println!("{} sent {} bytes", entry.sender, entry.data.len());
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! [`Client`] combines two parts that are usable alone: [`SqliteStorage`], and [`Driver`], which
+//! connects a device with any storage to a gateway.
+
+mod client;
+mod driver;
+mod error;
+mod events;
+mod progress;
+mod storage;
+mod worker;
+
+pub use sorrel_net::RelayUrl;
+pub use sorrel_net::device::ConnectError;
+pub use sorrel_sync::{
+    BlobState, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig, DeviceError, DeviceId, Event,
+    InboxEntry, LinkCode, MAX_BLOB_BYTES, MAX_GROUP_DEVICES, MemberStatus, SendReceipt, Status,
+    StorageError,
+};
+pub use sorrel_wire::mailbox::RefusalReason;
+
+pub use client::{Client, ClientOptions, PendingSend, SyncOutcome};
+pub use driver::{ConnectionError, ConnectionState, Driver};
+pub use error::ClientError;
+pub use events::{ClientEvent, EventStream, EventStreamError};
+pub use progress::{Progress, SyncPhase};
+pub use storage::{LockTimeoutError, OpenError, SqliteStorage, StorageKey, StorageOptions};

@@ -1,0 +1,215 @@
+//! The API that an app uses.
+
+mod startup;
+mod waiting;
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use sorrel_net::RelayUrl;
+use sorrel_sync::{
+    BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
+    SendReceipt, Status,
+};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+pub use self::startup::ClientOptions;
+pub use self::waiting::SyncOutcome;
+use crate::events::Subscriber;
+use crate::worker::{Call, Worker};
+use crate::{ClientError, EventStream, Progress, SqliteStorage};
+
+/// Most blob bytes that wait for their commit. Further senders wait.
+const MAX_QUEUED_BYTES: usize = MAX_BLOB_BYTES;
+
+/// A handle to one open device. Clones share it, and it closes when the last one is dropped.
+///
+/// A result is returned only after it is durable. Concurrent calls share one commit. Every call
+/// works offline except those that wait. A call whose future is dropped may still take effect.
+#[derive(Clone)]
+pub struct Client {
+    link_code: Arc<LinkCode>,
+    calls: mpsc::Sender<Call>,
+    queued_bytes: Arc<Semaphore>,
+    connection_leases: watch::Sender<usize>,
+    progress: watch::Receiver<Progress>,
+    /// Never changes. The worker's thread drops the sender after it has closed the database.
+    termination: watch::Receiver<()>,
+}
+
+impl Client {
+    /// Returns this device's ID.
+    pub fn get_device_id(&self) -> DeviceId {
+        self.link_code.get_device_id()
+    }
+
+    /// Returns the code with which a member adds this device. It is a secret.
+    pub fn get_link_code(&self) -> LinkCode {
+        (*self.link_code).clone()
+    }
+
+    /// Adds the device that shows `code` to this group. Adding a member again changes nothing.
+    pub async fn add_device(&self, code: LinkCode) -> Result<DeviceId, ClientError> {
+        self.call_device(move |device| device.add_device(&code))
+            .await
+    }
+
+    /// Removes a device from this group.
+    pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
+        self.call_device(move |device| device.remove_device(device_id))
+            .await
+    }
+
+    /// Commits a blob to the outbox, from which it is retried until every member has it.
+    ///
+    /// If `key` was used before, nothing is sent and the receipt describes the earlier blob. So an
+    /// app that crashed around this call repeats it safely.
+    pub async fn send(
+        &self,
+        key: Option<&str>,
+        data: impl Into<Bytes>,
+    ) -> Result<SendReceipt, ClientError> {
+        self.start_send(key, data).await?.await
+    }
+
+    /// Like [`Self::send`], but returns before the commit, so that many blobs share one fsync.
+    /// Blobs take their sequence numbers in the order of these calls. It waits while 1,024 calls or
+    /// 16 MiB are uncommitted.
+    pub async fn start_send(
+        &self,
+        key: Option<&str>,
+        data: impl Into<Bytes>,
+    ) -> Result<PendingSend, ClientError> {
+        let data = data.into();
+        let blob_bytes = data.len();
+        if blob_bytes > MAX_BLOB_BYTES {
+            return Err(DeviceError::BlobTooLarge { blob_bytes }.into());
+        }
+        let permits = Arc::clone(&self.queued_bytes).acquire_many_owned(blob_bytes as u32);
+        let (reply, receiver) = oneshot::channel();
+        self.submit_call(Call::Send {
+            key: key.map(str::to_owned),
+            data,
+            reply,
+            queued_bytes: permits.await.map_err(|_| ClientError::Closed)?,
+        })
+        .await?;
+        Ok(PendingSend(receiver))
+    }
+
+    /// Returns the state of this device's blob `seq`, if it exists.
+    pub async fn get_blob_state(&self, seq: u64) -> Result<Option<BlobState>, ClientError> {
+        self.call_device(move |device| device.get_blob_state(seq))
+            .await
+    }
+
+    /// Returns up to `limit` inbox entries after `after`, fewer once they total about 4 MiB. An
+    /// empty result is the end.
+    ///
+    /// Store the last entry's cursor in the transaction that applies the entries, and the app sees
+    /// each blob exactly once.
+    pub async fn read_inbox(
+        &self,
+        after: Option<Cursor>,
+        limit: usize,
+    ) -> Result<Vec<InboxEntry>, ClientError> {
+        self.call_device(move |device| device.read_inbox(after, limit))
+            .await
+    }
+
+    /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
+    pub async fn get_status(&self) -> Result<Status, ClientError> {
+        self.call_device(Device::get_status).await
+    }
+
+    /// Deletes the inbox entries up to `through`, and the records that every member has
+    /// acknowledged. Returns the number of deleted records. A device that is added later does not
+    /// receive them from this one.
+    pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
+        self.call_device(move |device| device.prune(through)).await
+    }
+
+    /// Returns a stream of the events from now on, which holds up to `capacity` unread ones. To
+    /// miss none, open the client offline, subscribe, and then call [`Self::set_online`].
+    pub async fn subscribe_events(&self, capacity: usize) -> Result<EventStream, ClientError> {
+        let (subscriber, stream) = Subscriber::new(capacity);
+        self.call_worker(|worker| {
+            worker.add_subscriber(subscriber);
+            Ok(stream)
+        })
+        .await
+    }
+
+    /// Returns a channel that holds the latest progress.
+    pub fn watch_progress(&self) -> watch::Receiver<Progress> {
+        self.progress.clone()
+    }
+
+    /// Keeps a connection to the relay, or drops it.
+    pub async fn set_online(&self, is_online: bool) -> Result<(), ClientError> {
+        self.call_worker(move |worker| {
+            worker.set_online(is_online);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Replaces the gateway addresses, trust anchor and access token for later connections, in
+    /// every process that has the directory open. The relay must be the same.
+    pub async fn set_relay_url(&self, relay_url: RelayUrl) -> Result<(), ClientError> {
+        self.call_worker(move |worker| worker.set_relay_url(&relay_url))
+            .await
+    }
+
+    /// Commits the calls made so far, disconnects and releases the directory, for every clone.
+    ///
+    /// Call it before the operating system suspends the process: one that is suspended inside a
+    /// transaction holds the write lock.
+    pub async fn close(&self) {
+        let _ = self.submit_call(Call::Close).await;
+        let _ = self.termination.clone().changed().await;
+    }
+
+    async fn call_device<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, DeviceError> + Send + 'static,
+    ) -> Result<T, ClientError> {
+        self.call_worker(|worker| worker.run_on_device(operation))
+            .await
+    }
+
+    /// Runs `operation` on the worker's thread, and returns its result after the next commit. Reads
+    /// wait for it too, because they may have seen uncommitted writes.
+    async fn call_worker<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Worker) -> Result<T, ClientError> + Send + 'static,
+    ) -> Result<T, ClientError> {
+        let (reply, receiver) = oneshot::channel();
+        self.submit_call(Call::Operation(Box::new(|worker| {
+            let result = operation(worker);
+            Box::new(|commit_result| drop(reply.send(commit_result.and(result))))
+        })))
+        .await?;
+        receiver.await.unwrap_or(Err(ClientError::Closed))
+    }
+
+    async fn submit_call(&self, call: Call) -> Result<(), ClientError> {
+        self.calls.send(call).await.map_err(|_| ClientError::Closed)
+    }
+}
+
+/// Completes when a blob of [`Client::start_send`] is durable in the outbox.
+#[derive(Debug)]
+#[must_use = "the send can still fail"]
+pub struct PendingSend(oneshot::Receiver<Result<SendReceipt, ClientError>>);
+
+impl Future for PendingSend {
+    type Output = Result<SendReceipt, ClientError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let reply = Pin::new(&mut self.0).poll(context);
+        reply.map(|reply| reply.unwrap_or(Err(ClientError::Closed)))
+    }
+}

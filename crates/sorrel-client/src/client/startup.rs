@@ -1,0 +1,165 @@
+//! Creating and opening a [`Client`].
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use sorrel_net::RelayUrl;
+use sorrel_sync::{Device, DeviceConfig, DeviceError, RuntimeConfig, Timestamp};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use super::{Client, MAX_QUEUED_BYTES};
+use crate::worker::{CALL_QUEUE_CAPACITY, Worker, read_relay_url};
+use crate::{ClientError, OpenError, Progress, SqliteStorage, StorageOptions};
+
+/// How to open a [`Client`].
+#[derive(Debug, Clone)]
+pub struct ClientOptions {
+    /// Encryption, size limit and lock timeout of the database.
+    pub storage: StorageOptions,
+    /// Connect at once and stay connected. Default: true.
+    pub is_online: bool,
+    /// How often to look for commits of other processes on the directory. Default: 20 ms. An app
+    /// that never shares its directory saves wakeups with a long interval.
+    pub foreign_commit_interval: Duration,
+    /// How long the relay can recognize this device's writes to one mailbox as one writer's. Zero
+    /// costs one public-key operation per request. Default: the protocol's, one hour.
+    pub channel_lifetime: Option<Duration>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            storage: StorageOptions::default(),
+            is_online: true,
+            foreign_commit_interval: Duration::from_millis(20),
+            channel_lifetime: None,
+        }
+    }
+}
+
+impl Client {
+    /// Creates a device and a new group in `directory`, which must not hold a device.
+    pub async fn create(
+        directory: impl AsRef<Path>,
+        relay_url: &RelayUrl,
+        config: DeviceConfig,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        Self::start(
+            build_storage_creator(directory.as_ref(), relay_url),
+            |storage, runtime, now| Device::create(storage, config, runtime, now),
+            options,
+        )
+        .await
+    }
+
+    /// Creates a device in `directory` that waits until a member adds its
+    /// [link code](Self::get_link_code).
+    pub async fn link(
+        directory: impl AsRef<Path>,
+        relay_url: &RelayUrl,
+        config: DeviceConfig,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        Self::start(
+            build_storage_creator(directory.as_ref(), relay_url),
+            |storage, runtime, now| Device::link(storage, config, runtime, now),
+            options,
+        )
+        .await
+    }
+
+    /// Opens the device in `directory` and resumes its outbox. Other processes may have it open.
+    pub async fn open(
+        directory: impl AsRef<Path>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let directory = directory.as_ref().to_owned();
+        let open_storage = move |options: &StorageOptions| SqliteStorage::open(&directory, options);
+        Self::start(open_storage, Device::open, options).await
+    }
+
+    async fn start(
+        open_storage: impl FnOnce(&StorageOptions) -> Result<SqliteStorage, OpenError> + Send + 'static,
+        open_device: impl FnOnce(
+            SqliteStorage,
+            RuntimeConfig,
+            Timestamp,
+        ) -> Result<Device<SqliteStorage>, DeviceError>
+        + Send
+        + 'static,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let (calls, call_receiver) = mpsc::channel(CALL_QUEUE_CAPACITY);
+        let (connection_leases, lease_receiver) = watch::channel(0);
+        let (progress_sender, progress) = watch::channel(Progress::default());
+        let (termination_sender, termination) = watch::channel(());
+        let (startup_sender, startup_receiver) = oneshot::channel();
+
+        let build_worker = move || -> Result<_, ClientError> {
+            let storage = open_storage(&options.storage)?;
+            let relay_url = read_relay_url(&storage)?;
+            let mut runtime_config = RuntimeConfig::new(relay_url.verifying_key, rand::random());
+            if let Some(channel_lifetime) = options.channel_lifetime {
+                runtime_config.channel_lifetime = channel_lifetime;
+            }
+            let now = Timestamp::from_system_time(SystemTime::now());
+            let is_copy = storage.is_copy()?;
+            let mut device = open_device(storage, runtime_config, now)?;
+            if is_copy {
+                // In this order, a crash repeats the recovery and never skips it.
+                device.handle_storage_copied()?;
+                device.commit(now)?;
+                device.get_storage().record_file_identity()?;
+            }
+            let link_code = device.get_link_code();
+            let interval = options.foreign_commit_interval;
+            let mut worker = Worker::new(device, relay_url, interval, progress_sender);
+            worker.set_online(options.is_online);
+            Ok((worker, link_code))
+        };
+        let run_thread = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .map_err(|error| ClientError::Startup(Arc::new(error)));
+            let startup = runtime.and_then(|runtime| {
+                let (worker, link_code) = runtime.block_on(async { build_worker() })?;
+                Ok((runtime, worker, link_code))
+            });
+            match startup {
+                Ok((runtime, worker, link_code)) => {
+                    let _ = startup_sender.send(Ok(link_code));
+                    runtime.block_on(worker.run(call_receiver, lease_receiver));
+                    // Does not wait for a name lookup that is still running.
+                    runtime.shutdown_background();
+                }
+                Err(error) => drop(startup_sender.send(Err(error))),
+            }
+            drop(termination_sender);
+        };
+        std::thread::Builder::new()
+            .name("sorrel-client".into())
+            .spawn(run_thread)
+            .map_err(|error| ClientError::Startup(Arc::new(error)))?;
+
+        let link_code = startup_receiver.await.unwrap_or(Err(ClientError::Closed))?;
+        Ok(Self {
+            link_code: Arc::new(link_code),
+            calls,
+            queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            connection_leases,
+            progress,
+            termination,
+        })
+    }
+}
+
+fn build_storage_creator(
+    directory: &Path,
+    relay_url: &RelayUrl,
+) -> impl FnOnce(&StorageOptions) -> Result<SqliteStorage, OpenError> + use<> {
+    let (directory, relay_url) = (directory.to_owned(), relay_url.to_string());
+    move |options| SqliteStorage::create(&directory, &relay_url, options)
+}

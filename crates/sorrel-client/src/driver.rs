@@ -1,0 +1,333 @@
+//! Connects a sans-IO [`Device`] to a gateway: connecting, backoff, reading, writing and timers.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use sorrel_net::device::{
+    ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
+};
+use sorrel_sync::{CloseReason, Device, DeviceError, Event, Storage, Timestamp};
+use tokio::time::{Instant, sleep_until};
+
+/// Most received bytes that one commit covers. The rest waits in the socket.
+const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
+
+/// Delay before the commit that follows a failed one, whatever the device's timers say.
+const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Drives one device on the caller's task. It spawns nothing, so one process can run thousands.
+///
+/// [`Client`](crate::Client) is built on it. With a storage that blocks, run it on its own thread.
+///
+/// ```no_run
+/// # use sorrel_client::Driver;
+/// # use sorrel_sync::{DeviceError, MemoryStorage};
+/// # async fn run_device(
+/// #     mut driver: Driver<MemoryStorage>,
+/// #     mut blobs: tokio::sync::mpsc::Receiver<bytes::Bytes>,
+/// # ) -> Result<(), DeviceError> {
+/// driver.set_online(true);
+/// loop {
+///     tokio::select! {
+///         () = driver.wait_for_input() => {}
+///         Some(data) = blobs.recv() => drop(driver.get_device_mut().send(None, data)?),
+///     }
+///     driver.commit()?;
+///     while let Some(event) = driver.poll_event() {
+///         println!("{event:?}");
+///     }
+/// }
+/// # }
+/// ```
+pub struct Driver<S> {
+    device: Device<S>,
+    connector: GatewayConnector,
+    connect_options: ConnectOptions,
+    link: Link,
+    /// Ends the connection once the messages before it are committed.
+    socket_error: Option<SocketError>,
+    commit_deadline: Option<Instant>,
+    last_error: Option<Arc<ConnectionError>>,
+}
+
+/// The state of a device's connection.
+#[derive(Debug, Clone, Default)]
+pub enum ConnectionState {
+    /// No connection is wanted.
+    #[default]
+    Offline,
+    /// Connecting, or waiting for the next attempt.
+    Connecting {
+        /// What ended the previous connection or attempt since the device went online.
+        last_error: Option<Arc<ConnectionError>>,
+    },
+    /// Connected to a gateway.
+    Connected,
+}
+
+/// Why a connection or an attempt ended. The driver retries after every one of them.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    /// No gateway accepted the connection.
+    #[error(transparent)]
+    Connect(ConnectError),
+    /// The established connection failed.
+    #[error(transparent)]
+    Socket(SocketError),
+    /// The device dropped the connection.
+    #[error(transparent)]
+    Device(CloseReason),
+}
+
+enum Link {
+    Offline,
+    Backoff {
+        retry_time: Instant,
+        /// The gateway asked for the delay, so nothing may shorten it.
+        is_imposed: bool,
+    },
+    Connecting(Pin<Box<dyn Future<Output = Result<MessageSocket, ConnectError>> + Send>>),
+    Connected(MessageSocket),
+}
+
+impl ConnectionState {
+    /// Returns whether the state is [`Self::Connected`].
+    pub fn is_connected(&self) -> bool {
+        matches!(self, Self::Connected)
+    }
+
+    /// Returns what ended the previous connection or attempt, while there is no new connection.
+    pub fn get_error(&self) -> Option<&ConnectionError> {
+        match self {
+            Self::Connecting { last_error } => last_error.as_deref(),
+            Self::Offline | Self::Connected => None,
+        }
+    }
+}
+
+impl<S: Storage> Driver<S> {
+    /// Wraps a disconnected `device`. It starts offline.
+    pub fn new(device: Device<S>, connector: GatewayConnector) -> Self {
+        Self {
+            device,
+            connector,
+            connect_options: ConnectOptions::default(),
+            link: Link::Offline,
+            socket_error: None,
+            commit_deadline: Some(Instant::now()),
+            last_error: None,
+        }
+    }
+
+    /// Returns the device.
+    pub fn get_device(&self) -> &Device<S> {
+        &self.device
+    }
+
+    /// Returns the device, for the app's calls. Follow them with [`Self::commit`].
+    pub fn get_device_mut(&mut self) -> &mut Device<S> {
+        &mut self.device
+    }
+
+    /// Drops the connection and returns the device.
+    pub fn into_device(mut self) -> Device<S> {
+        self.set_online(false);
+        self.device
+    }
+
+    /// Returns the connector.
+    pub fn get_connector(&self) -> &GatewayConnector {
+        &self.connector
+    }
+
+    /// Uses `connector` for later attempts, and skips the current backoff.
+    pub fn set_connector(&mut self, connector: GatewayConnector) {
+        self.connector = connector;
+        self.skip_backoff();
+    }
+
+    /// Uses `connect_options` for later attempts.
+    pub fn set_connect_options(&mut self, connect_options: ConnectOptions) {
+        self.connect_options = connect_options;
+    }
+
+    /// Starts connecting, or drops the socket at once with whatever is unsent or unread.
+    pub fn set_online(&mut self, is_online: bool) {
+        if !is_online {
+            if let Link::Connected(_) = self.link {
+                self.disconnect();
+            }
+            self.link = Link::Offline;
+            self.last_error = None;
+        } else if let Link::Offline = self.link {
+            self.start_connecting();
+        }
+    }
+
+    /// Makes the next attempt now, unless a gateway asked for the delay.
+    pub fn skip_backoff(&mut self) {
+        if let Link::Backoff { is_imposed, .. } = self.link
+            && !is_imposed
+        {
+            self.last_error = None;
+            self.start_connecting();
+        }
+    }
+
+    /// Returns the state of the connection.
+    pub fn get_connection_state(&self) -> ConnectionState {
+        match self.link {
+            Link::Offline => ConnectionState::Offline,
+            Link::Connected(_) => ConnectionState::Connected,
+            Link::Backoff { .. } | Link::Connecting(_) => ConnectionState::Connecting {
+                last_error: self.last_error.clone(),
+            },
+        }
+    }
+
+    /// Returns whether the device is idle and the kernel has all its messages, so that a process
+    /// can exit without causing a redelivery.
+    pub fn is_idle(&self) -> bool {
+        matches!(&self.link, Link::Connected(socket) if socket.get_unflushed_bytes() == 0)
+            && self.device.is_idle()
+    }
+
+    /// Connects, writes and reads until [`Self::commit`] is due. Cancel-safe.
+    pub async fn wait_for_input(&mut self) {
+        let retry_time = match self.link {
+            Link::Backoff { retry_time, .. } => Some(retry_time),
+            _ => None,
+        };
+        let deadline = self.commit_deadline.into_iter().chain(retry_time).min();
+        let mut timer = pin!(deadline.map(sleep_until));
+        poll_fn(|context| {
+            // The socket goes first, so that no request times out with its response unread.
+            if self.poll_link(context).is_ready() {
+                return Poll::Ready(());
+            }
+            match timer.as_mut().as_pin_mut() {
+                Some(timer) => timer.poll(context),
+                None => Poll::Pending,
+            }
+        })
+        .await;
+    }
+
+    /// Commits the inputs and queues the resulting messages, which the
+    /// next [`Self::wait_for_input`] writes. After an error, everything since the previous commit
+    /// is undone, and the driver stays usable.
+    pub fn commit(&mut self) -> Result<(), DeviceError> {
+        self.commit_at(Timestamp::from_system_time(SystemTime::now()))
+    }
+
+    /// [`Self::commit`] with `now` as the wall clock.
+    pub fn commit_at(&mut self, now: Timestamp) -> Result<(), DeviceError> {
+        let start = Instant::now();
+        let result = self.device.commit(now);
+        if let Some(error) = self.queue_messages() {
+            let backoff = self.disconnect();
+            self.start_backoff(backoff, error);
+        }
+        self.commit_deadline = match result {
+            Ok(()) => (self.device.poll_timeout()).and_then(|delay| start.checked_add(delay)),
+            Err(_) => Some(Instant::now() + COMMIT_RETRY_DELAY),
+        };
+        result
+    }
+
+    /// Returns the next event of the commits so far.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.device.poll_event()
+    }
+
+    /// Is ready when the device has new input or [`Self::is_idle`] has become true.
+    fn poll_link(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if let Link::Backoff { retry_time, .. } = self.link
+            && retry_time <= Instant::now()
+        {
+            self.start_connecting();
+        }
+        match &mut self.link {
+            Link::Offline | Link::Backoff { .. } => Poll::Pending,
+            Link::Connecting(attempt) => {
+                attempt.as_mut().poll(context).map(|result| match result {
+                    Ok(socket) => {
+                        self.link = Link::Connected(socket);
+                        self.device.handle_connected();
+                    }
+                    Err(error) => {
+                        let backoff = self.device.handle_disconnected();
+                        self.start_backoff(backoff, ConnectionError::Connect(error));
+                    }
+                })
+            }
+            Link::Connected(socket) => {
+                let had_unflushed_bytes = socket.get_unflushed_bytes() > 0;
+                let mut batch_bytes = 0;
+                while batch_bytes < MAX_BATCH_BYTES && self.socket_error.is_none() {
+                    match socket.poll_receive(context) {
+                        Poll::Ready(Ok(message)) if message.is_empty() => {}
+                        Poll::Ready(Ok(message)) => {
+                            batch_bytes += message.len();
+                            self.device.handle_message(&message);
+                        }
+                        Poll::Ready(Err(error)) => self.socket_error = Some(error),
+                        Poll::Pending => break,
+                    }
+                }
+                let has_input = batch_bytes > 0 || self.socket_error.is_some();
+                if has_input || had_unflushed_bytes && self.is_idle() {
+                    Poll::Ready(())
+                } else {
+                    Poll::Pending
+                }
+            }
+        }
+    }
+
+    /// Moves the device's messages to the socket. Returns the reason if the connection must end.
+    fn queue_messages(&mut self) -> Option<ConnectionError> {
+        let close_reason = self.device.poll_close();
+        let Link::Connected(socket) = &mut self.link else {
+            return None;
+        };
+        if let Some(reason) = close_reason {
+            return Some(ConnectionError::Device(reason));
+        }
+        // The device bounds what it has in flight, and with it the socket's queue.
+        let queue_error = || {
+            std::iter::from_fn(|| self.device.poll_transmit())
+                .find_map(|message| socket.queue_message(message).err())
+        };
+        (self.socket_error.take().or_else(queue_error)).map(ConnectionError::Socket)
+    }
+
+    fn start_connecting(&mut self) {
+        let (connector, options) = (self.connector.clone(), self.connect_options);
+        self.link = Link::Connecting(Box::pin(async move { connector.connect(options).await }));
+    }
+
+    /// Tells the device that the connection has ended, and returns its backoff.
+    fn disconnect(&mut self) -> Duration {
+        self.socket_error = None;
+        // Going offline may cancel a timer or start one.
+        self.commit_deadline = Some(Instant::now());
+        self.device.handle_disconnected()
+    }
+
+    fn start_backoff(&mut self, backoff: Duration, error: ConnectionError) {
+        let retry_after = match error {
+            ConnectionError::Connect(ConnectError::Overloaded { retry_after }) => retry_after,
+            _ => Duration::ZERO,
+        };
+        // A sum, so that devices with the same `retry_after` keep their jitter.
+        self.link = Link::Backoff {
+            retry_time: Instant::now() + retry_after + backoff,
+            is_imposed: !retry_after.is_zero(),
+        };
+        self.last_error = Some(Arc::new(error));
+    }
+}

@@ -1,0 +1,99 @@
+//! The error type of [`Client`](crate::Client).
+
+use std::sync::Arc;
+
+use sorrel_sync::{DeviceError, DeviceId, StorageError};
+use sorrel_wire::mailbox::RefusalReason;
+
+use crate::OpenError;
+
+/// Why a call failed. A failed call changed nothing, unless its variant says otherwise.
+///
+/// Causes are shared because one failed commit fails every call of its group.
+#[derive(Debug, Clone, thiserror::Error)]
+#[non_exhaustive]
+pub enum ClientError {
+    /// The directory could not be created or opened.
+    #[error(transparent)]
+    Open(Arc<OpenError>),
+
+    /// The device rejected the call, or its storage failed.
+    #[error(transparent)]
+    Device(Arc<DeviceError>),
+
+    /// The relay has no room for one recipient's copy. The blob stays in the outbox, and the
+    /// client retries it by itself.
+    #[error("the relay refused the copy for recipient={recipient}: {reason}")]
+    Refused {
+        /// The device whose mailbox refused.
+        recipient: DeviceId,
+        /// The limit that was reached.
+        reason: RefusalReason,
+    },
+
+    /// This device has sent no blob with that sequence number.
+    #[error("this device has no blob with seq={seq}")]
+    UnknownBlob {
+        /// The sequence number.
+        seq: u64,
+    },
+
+    /// A replacement relay URL names another relay.
+    #[error("the URL belongs to another relay: its verifying key differs from the pinned one")]
+    RelayKeyMismatch,
+
+    /// The client's thread or runtime could not be started.
+    #[error("cannot start the client: {0}")]
+    Startup(Arc<std::io::Error>),
+
+    /// The client was closed. A call that was in progress may have been committed.
+    #[error("the client is closed")]
+    Closed,
+}
+
+impl ClientError {
+    /// Returns whether the same call can succeed later without a change to its arguments: after
+    /// disk space is freed, a lock is released, the device is added or a mailbox has room.
+    pub fn is_retryable(&self) -> bool {
+        let is_transient = |error: &StorageError| !matches!(error, StorageError::Corrupt(_));
+        match self {
+            Self::Open(error) => match &**error {
+                OpenError::Storage(error) => is_transient(error),
+                _ => false,
+            },
+            Self::Device(error) => match &**error {
+                DeviceError::Storage(error) => is_transient(error),
+                DeviceError::NotInGroup => true,
+                _ => false,
+            },
+            Self::Refused { .. } | Self::Startup(_) => true,
+            Self::UnknownBlob { .. } | Self::RelayKeyMismatch | Self::Closed => false,
+        }
+    }
+
+    /// Returns the cause, if the device reported one.
+    pub fn get_device_error(&self) -> Option<&DeviceError> {
+        match self {
+            Self::Device(error) => Some(error),
+            _ => None,
+        }
+    }
+}
+
+impl From<OpenError> for ClientError {
+    fn from(error: OpenError) -> Self {
+        Self::Open(Arc::new(error))
+    }
+}
+
+impl From<DeviceError> for ClientError {
+    fn from(error: DeviceError) -> Self {
+        Self::Device(Arc::new(error))
+    }
+}
+
+impl From<StorageError> for ClientError {
+    fn from(error: StorageError) -> Self {
+        DeviceError::Storage(error).into()
+    }
+}

@@ -1,0 +1,375 @@
+//! A device's durable state: one SQLite database that several processes may share.
+
+mod cipher;
+mod files;
+mod write_lock;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension};
+use sorrel_sync::{Storage, StorageError};
+
+pub use self::cipher::StorageKey;
+use self::cipher::ValueCipher;
+use self::write_lock::WriteLock;
+
+/// Stored as `user_version`. Zero means that no device was committed yet.
+const SCHEMA_VERSION: u32 = 1;
+
+/// `entries` is a rowid table, so that its index holds keys only. In a `WITHOUT ROWID` table, a
+/// lookup reads the whole value of every large row that it compares with.
+const SCHEMA: &str = "
+    CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL) STRICT;
+    CREATE TABLE settings (
+        encryption_salt BLOB, relay_url BLOB NOT NULL, file_identity TEXT NOT NULL
+    ) STRICT;
+";
+
+/// `synchronous` and `fullfsync` make a commit survive power loss, which an ack promises.
+/// `secure_delete` overwrites erased keys. The page cache is 16 MiB, and the write-ahead log
+/// shrinks to 32 MiB after a larger transaction.
+const CONNECTION_PRAGMAS: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+    PRAGMA secure_delete = ON;
+    PRAGMA temp_store = MEMORY;
+    PRAGMA cache_size = -16384;
+    PRAGMA journal_size_limit = 33554432;
+";
+
+const RELAY_URL_ASSOCIATED_DATA: &[u8] = b"settings.relay_url";
+
+/// How to open a [`SqliteStorage`].
+#[derive(Debug, Clone)]
+pub struct StorageOptions {
+    /// Encrypts every value. A database that was created with a key opens only with that key.
+    pub key: Option<StorageKey>,
+    /// Size of the database above which writes fail as on a full disk. Default: no limit.
+    pub max_database_bytes: Option<u64>,
+    /// How long to wait for another process's transaction. Default: 10 s.
+    pub lock_timeout: Duration,
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self {
+            key: None,
+            max_database_bytes: None,
+            lock_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Why a device directory could not be created or opened. An existing device is unchanged.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum OpenError {
+    #[error("directory={directory:?} already holds a device")]
+    AlreadyExists { directory: PathBuf },
+
+    #[error("directory={directory:?} holds no device")]
+    NotFound { directory: PathBuf },
+
+    #[error("schema_version={schema_version} is not supported, expected {SCHEMA_VERSION}")]
+    UnsupportedSchema { schema_version: u32 },
+
+    #[error("the device is encrypted, and no storage key was given")]
+    KeyMissing,
+
+    #[error("the storage key does not decrypt this device")]
+    KeyMismatch,
+
+    #[error("the device is not encrypted, but a storage key was given")]
+    KeyUnexpected,
+
+    #[error("cannot access directory={directory:?}: {error}")]
+    Io {
+        directory: PathBuf,
+        error: io::Error,
+    },
+
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// The cause in a [`StorageError::Backend`] after [`StorageOptions::lock_timeout`].
+#[derive(Debug, thiserror::Error)]
+#[error("another process holds the write lock beyond lock_timeout; is it suspended?")]
+pub struct LockTimeoutError;
+
+/// [`Storage`] in the file `device.sqlite` of a directory. Every method blocks.
+pub struct SqliteStorage {
+    connection: Connection,
+    write_lock: WriteLock,
+    cipher: Option<ValueCipher>,
+    /// `PRAGMA data_version` at the last `begin`. Only other connections' commits change it.
+    data_version: i64,
+    file_identity: String,
+}
+
+impl SqliteStorage {
+    /// Creates the database in `directory`, with its first transaction still open: the schema and
+    /// `relay_url` become durable with the device's first commit, so a crash never leaves half a
+    /// device.
+    pub fn create(
+        directory: &Path,
+        relay_url: &str,
+        options: &StorageOptions,
+    ) -> Result<Self, OpenError> {
+        files::create_database_file(directory).map_err(|error| wrap_io_error(directory, error))?;
+        let mut storage = Self::connect(directory, options)?;
+        storage.begin()?;
+        if storage.query_value::<u32>("PRAGMA user_version")? != 0 {
+            return Err(OpenError::AlreadyExists {
+                directory: directory.to_owned(),
+            });
+        }
+
+        let salt: [u8; 32] = rand::random();
+        storage.cipher = options.key.as_ref().map(|key| ValueCipher::new(key, &salt));
+        let stored_salt = storage.cipher.is_some().then_some(salt);
+        storage
+            .connection
+            .execute_batch(&format!("{SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};"))
+            .map_err(convert_error)?;
+        storage.execute("INSERT INTO settings VALUES (?1, x'', '')", [stored_salt])?;
+        storage.record_file_identity()?;
+        storage.write_relay_url(relay_url)?;
+        Ok(storage)
+    }
+
+    /// Opens the database in `directory`.
+    pub fn open(directory: &Path, options: &StorageOptions) -> Result<Self, OpenError> {
+        let not_found = || OpenError::NotFound {
+            directory: directory.to_owned(),
+        };
+        let exists = directory.join(files::DATABASE_FILE_NAME).try_exists();
+        if !exists.map_err(|error| wrap_io_error(directory, error))? {
+            return Err(not_found());
+        }
+        let mut storage = Self::connect(directory, options)?;
+        match storage.query_value("PRAGMA user_version")? {
+            0 => return Err(not_found()),
+            SCHEMA_VERSION => {}
+            schema_version => return Err(OpenError::UnsupportedSchema { schema_version }),
+        }
+
+        let salt: Option<Vec<u8>> = storage.query_value("SELECT encryption_salt FROM settings")?;
+        match (&options.key, salt) {
+            (None, None) => {}
+            (None, Some(_)) => return Err(OpenError::KeyMissing),
+            (Some(_), None) => return Err(OpenError::KeyUnexpected),
+            (Some(key), Some(salt)) => {
+                let cipher = ValueCipher::new(key, &salt);
+                let sealed_url = storage.query_value("SELECT relay_url FROM settings")?;
+                cipher
+                    .open_value(RELAY_URL_ASSOCIATED_DATA, sealed_url)
+                    .map_err(|_| OpenError::KeyMismatch)?;
+                storage.cipher = Some(cipher);
+            }
+        }
+        Ok(storage)
+    }
+
+    /// Returns whether another process committed since the last `begin`. It takes no write lock,
+    /// so it is cheap to poll, and a process that is suspended here blocks nobody.
+    pub fn has_foreign_commit(&self) -> Result<bool, StorageError> {
+        Ok(self.query_value::<i64>("PRAGMA data_version")? != self.data_version)
+    }
+
+    /// Returns whether the database is another file than at [`Self::record_file_identity`]: a clone
+    /// or a restored backup. A backup that was written over the same file is not detected here.
+    pub fn is_copy(&self) -> Result<bool, StorageError> {
+        Ok(self.query_value::<String>("SELECT file_identity FROM settings")? != self.file_identity)
+    }
+
+    /// Makes this file the original, in the open transaction if there is one and durably otherwise.
+    pub fn record_file_identity(&self) -> Result<(), StorageError> {
+        self.execute(
+            "UPDATE settings SET file_identity = ?1",
+            [&self.file_identity],
+        )
+    }
+
+    /// Returns the stored relay URL.
+    pub fn read_relay_url(&self) -> Result<String, StorageError> {
+        let stored_value = self.query_value("SELECT relay_url FROM settings")?;
+        let value = self.decode_value(RELAY_URL_ASSOCIATED_DATA, stored_value)?;
+        String::from_utf8(value.into())
+            .map_err(|_| StorageError::Corrupt("relay_url is not UTF-8".into()))
+    }
+
+    /// Replaces the relay URL, in the open transaction if there is one and durably otherwise.
+    pub fn write_relay_url(&self, relay_url: &str) -> Result<(), StorageError> {
+        let value = Bytes::copy_from_slice(relay_url.as_bytes());
+        let stored_value = self.encode_value(RELAY_URL_ASSOCIATED_DATA, value);
+        self.execute("UPDATE settings SET relay_url = ?1", [&*stored_value])
+    }
+
+    fn connect(directory: &Path, options: &StorageOptions) -> Result<Self, OpenError> {
+        let waiter_file =
+            files::open_waiter_file(directory).map_err(|error| wrap_io_error(directory, error))?;
+        let write_lock = WriteLock::new(waiter_file, options.lock_timeout);
+        // An absolute path never starts with `file:`, which SQLite would parse as a URI.
+        let database_path = std::path::absolute(directory.join(files::DATABASE_FILE_NAME))
+            .map_err(|error| wrap_io_error(directory, error))?;
+        let file_identity = files::read_file_identity(&database_path)
+            .map_err(|error| wrap_io_error(directory, error))?;
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection =
+            Connection::open_with_flags(database_path, flags).map_err(convert_error)?;
+        connection
+            .busy_timeout(Duration::ZERO)
+            .map_err(convert_error)?;
+        write_lock
+            .retry_while_busy(|| connection.execute_batch(CONNECTION_PRAGMAS))
+            .map_err(convert_error)?;
+
+        let storage = Self {
+            connection,
+            write_lock,
+            cipher: None,
+            data_version: 0,
+            file_identity,
+        };
+        if let Some(max_database_bytes) = options.max_database_bytes {
+            let page_bytes: u32 = storage.query_value("PRAGMA page_size")?;
+            let page_count = max_database_bytes.div_ceil(page_bytes.into()).max(1);
+            storage.query_value::<i64>(&format!("PRAGMA max_page_count = {page_count}"))?;
+        }
+        let data_version = storage.query_value("PRAGMA data_version")?;
+        Ok(Self {
+            data_version,
+            ..storage
+        })
+    }
+
+    /// Runs a statement that returns one value, inside or outside a transaction.
+    fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str) -> Result<T, StorageError> {
+        self.write_lock
+            .retry_while_busy(|| {
+                self.connection
+                    .prepare_cached(sql)?
+                    .query_one([], |row| row.get(0))
+            })
+            .map_err(convert_error)
+    }
+
+    fn execute(
+        &self,
+        sql: &str,
+        parameters: impl rusqlite::Params + Copy,
+    ) -> Result<(), StorageError> {
+        self.write_lock
+            .retry_while_busy(|| self.connection.prepare_cached(sql)?.execute(parameters))
+            .map(drop)
+            .map_err(convert_error)
+    }
+
+    fn encode_value(&self, key: &[u8], value: Bytes) -> Bytes {
+        match &self.cipher {
+            Some(cipher) => cipher.seal_value(key, &value).into(),
+            None => value,
+        }
+    }
+
+    fn decode_value(&self, key: &[u8], stored_value: Vec<u8>) -> Result<Bytes, StorageError> {
+        match &self.cipher {
+            Some(cipher) => cipher.open_value(key, stored_value),
+            None => Ok(stored_value.into()),
+        }
+    }
+}
+
+impl Storage for SqliteStorage {
+    fn begin(&mut self) -> Result<bool, StorageError> {
+        // The transaction of `create` is already open at the device's first `begin`.
+        if self.connection.is_autocommit() {
+            self.write_lock
+                .begin_transaction(&self.connection)
+                .map_err(convert_error)?;
+        }
+        let data_version = self
+            .query_value("PRAGMA data_version")
+            .inspect_err(|_| self.rollback())?;
+        Ok(std::mem::replace(&mut self.data_version, data_version) != data_version)
+    }
+
+    fn commit(&mut self) -> Result<(), StorageError> {
+        self.execute("COMMIT", ()).inspect_err(|_| self.rollback())
+    }
+
+    fn rollback(&mut self) {
+        // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
+        let _ = self.execute("ROLLBACK", ());
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.connection
+            .prepare_cached("SELECT value FROM entries WHERE key = ?1")
+            .and_then(|mut statement| statement.query_row([key], |row| row.get(0)).optional())
+            .map_err(convert_error)?
+            .map(|stored_value| self.decode_value(key, stored_value))
+            .transpose()
+    }
+
+    fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
+        self.execute(
+            "INSERT INTO entries VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2",
+            [key, &self.encode_value(key, value)],
+        )
+    }
+
+    fn delete(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.execute("DELETE FROM entries WHERE key = ?1", [key])
+    }
+
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+    ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError> {
+        let mut statement = self
+            .connection
+            .prepare_cached(
+                "SELECT key, value FROM entries WHERE key >= ?1 AND key < ?2 ORDER BY key",
+            )
+            .map_err(convert_error)?;
+        statement
+            .query_map([start, end], |row| Ok((row.get(0)?, row.get(1)?)))
+            .map_err(convert_error)?
+            .take(limit)
+            .map(|row| {
+                let (key, stored_value): (Vec<u8>, _) = row.map_err(convert_error)?;
+                let value = self.decode_value(&key, stored_value)?;
+                Ok((key, value))
+            })
+            .collect()
+    }
+}
+
+fn convert_error(error: rusqlite::Error) -> StorageError {
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => StorageError::Full,
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+            StorageError::Corrupt(error.to_string())
+        }
+        Some(ErrorCode::DatabaseBusy) => StorageError::Backend(Box::new(LockTimeoutError)),
+        _ => StorageError::Backend(Box::new(error)),
+    }
+}
+
+fn wrap_io_error(directory: &Path, error: io::Error) -> OpenError {
+    match error.kind() {
+        io::ErrorKind::StorageFull => StorageError::Full.into(),
+        _ => OpenError::Io {
+            directory: directory.to_owned(),
+            error,
+        },
+    }
+}

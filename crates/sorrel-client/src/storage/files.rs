@@ -1,0 +1,65 @@
+//! The files of a device directory, which only their owner can read.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
+const WAITER_FILE_NAME: &str = "device.lock";
+const DIRECTORY_MODE: u32 = 0o700;
+const FILE_MODE: u32 = 0o600;
+
+/// Durably creates `directory` and an empty database file, unless they exist. SQLite gives its
+/// other files the mode of that one.
+pub(super) fn create_database_file(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let new_directory_count = directory
+        .ancestors()
+        .take_while(|ancestor| !ancestor.exists())
+        .count();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(DIRECTORY_MODE)
+        .create(&directory)?;
+    // A directory that has other content is not the device's alone, so it keeps its mode.
+    if fs::read_dir(&directory)?.next().is_none() {
+        fs::set_permissions(&directory, Permissions::from_mode(DIRECTORY_MODE))?;
+    }
+
+    // An existing database must not be opened here: closing any descriptor of a file drops every
+    // POSIX lock that SQLite holds on it in this process.
+    let creation = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(FILE_MODE)
+        .open(directory.join(DATABASE_FILE_NAME));
+    match creation {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
+        creation => drop(creation?),
+    }
+    directory
+        .ancestors()
+        .take(new_directory_count + 1)
+        .try_for_each(|ancestor| File::open(ancestor)?.sync_all())
+}
+
+/// Returns a value that survives a rename and differs for a copy: the inode number, and the birth
+/// time where the file system has one, because inode numbers are reused.
+pub(super) fn read_file_identity(path: &Path) -> io::Result<String> {
+    let metadata = fs::metadata(path)?;
+    let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
+    let birth_time = birth_time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(format!("{}/{}", metadata.ino(), birth_time.as_nanos()))
+}
+
+/// Opens the empty file on which processes announce that they wait for the write lock.
+pub(super) fn open_waiter_file(directory: &Path) -> io::Result<File> {
+    OpenOptions::new()
+        .read(true)
+        .append(true)
+        .create(true)
+        .mode(FILE_MODE)
+        .open(directory.join(WAITER_FILE_NAME))
+}

@@ -1,0 +1,285 @@
+//! The thread behind a [`Client`](crate::Client). It owns the device, its database and its socket,
+//! so SQLite never blocks the app's executor.
+//!
+//! Each iteration is one group commit: every queued call and every received message, then one
+//! fsync, and only then the results, the events and the outgoing messages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sorrel_net::RelayUrl;
+use sorrel_net::device::GatewayConnector;
+use sorrel_sync::{BlobState, Device, DeviceError, Event, SendReceipt, StorageError};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::time::sleep;
+
+use crate::events::Subscriber;
+use crate::{ClientError, ClientEvent, Driver, Progress, SqliteStorage, SyncPhase};
+
+/// Most calls that wait for the worker, and most calls in one commit. Further callers wait.
+pub(crate) const CALL_QUEUE_CAPACITY: usize = 1024;
+
+pub(crate) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
+
+/// Runs inside the transaction. Returns what to do once its fate is known.
+pub(crate) type Operation = Box<dyn FnOnce(&mut Worker) -> Completion + Send>;
+pub(crate) type Completion = Box<dyn FnOnce(Result<(), ClientError>)>;
+
+pub(crate) enum Call {
+    Operation(Operation),
+    Send {
+        key: Option<String>,
+        data: Bytes,
+        reply: Reply<SendReceipt>,
+        queued_bytes: OwnedSemaphorePermit,
+    },
+    Close,
+}
+
+struct UncommittedSend {
+    key: Option<String>,
+    receipt: SendReceipt,
+    reply: Reply<SendReceipt>,
+    /// Held until the commit, which bounds the size of a transaction too.
+    _queued_bytes: OwnedSemaphorePermit,
+}
+
+pub(crate) struct Worker {
+    driver: Driver<SqliteStorage>,
+    foreign_commit_interval: Duration,
+    subscribers: Vec<Subscriber>,
+    progress: Progress,
+    progress_sender: watch::Sender<Progress>,
+    uncommitted_operations: Vec<Completion>,
+    uncommitted_sends: Vec<UncommittedSend>,
+    /// The app wants a connection.
+    is_online: bool,
+    /// Number of running `sync_once` and `flush` calls, which need one regardless.
+    connection_lease_count: usize,
+}
+
+impl Worker {
+    pub(crate) fn new(
+        device: Device<SqliteStorage>,
+        relay_url: RelayUrl,
+        foreign_commit_interval: Duration,
+        progress_sender: watch::Sender<Progress>,
+    ) -> Self {
+        Self {
+            driver: Driver::new(device, GatewayConnector::new(relay_url)),
+            foreign_commit_interval,
+            subscribers: Vec::new(),
+            progress: Progress::default(),
+            progress_sender,
+            uncommitted_operations: Vec::new(),
+            uncommitted_sends: Vec::new(),
+            is_online: false,
+            connection_lease_count: 0,
+        }
+    }
+
+    /// Runs until [`Call::Close`] or until every client handle is dropped. `leases` counts the
+    /// calls that need a connection.
+    pub(crate) async fn run(
+        mut self,
+        mut calls: mpsc::Receiver<Call>,
+        mut leases: watch::Receiver<usize>,
+    ) {
+        let mut is_closing = false;
+        while !is_closing {
+            // Lets the runtime poll the socket even if calls never stop arriving.
+            tokio::task::yield_now().await;
+            let first_call = tokio::select! {
+                biased;
+                () = self.driver.wait_for_input() => None,
+                call = calls.recv() => Some(call.unwrap_or(Call::Close)),
+                Ok(()) = leases.changed() => None,
+                () = sleep(self.foreign_commit_interval) => {
+                    // After a storage error, the driver's timer paces the retries.
+                    let is_healthy = self.progress.storage_error.is_none();
+                    if !(is_healthy && self.get_storage().has_foreign_commit().unwrap_or(true)) {
+                        continue;
+                    }
+                    None
+                }
+            };
+            let lease_count = *leases.borrow_and_update();
+            if lease_count > std::mem::replace(&mut self.connection_lease_count, lease_count) {
+                self.driver.skip_backoff();
+            }
+
+            let queued_calls = std::iter::from_fn(|| calls.try_recv().ok());
+            for call in (first_call.into_iter().chain(queued_calls)).take(CALL_QUEUE_CAPACITY) {
+                match call {
+                    Call::Operation(operation) => {
+                        let completion = operation(&mut self);
+                        self.uncommitted_operations.push(completion);
+                    }
+                    Call::Send {
+                        key,
+                        data,
+                        reply,
+                        queued_bytes,
+                    } => self.send_blob(key, data, reply, queued_bytes),
+                    Call::Close => is_closing = true,
+                }
+            }
+            self.commit();
+        }
+    }
+
+    /// Runs `operation` in the open transaction. A storage error has rolled that transaction back,
+    /// so it fails the earlier calls of the group too.
+    pub(crate) fn run_on_device<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, DeviceError>,
+    ) -> Result<T, ClientError> {
+        let result = operation(self.driver.get_device_mut()).map_err(ClientError::from);
+        if let Err(error) = &result
+            && let Some(DeviceError::Storage(_)) = error.get_device_error()
+        {
+            self.fail_uncommitted_calls(error);
+        }
+        result
+    }
+
+    pub(crate) fn set_online(&mut self, is_online: bool) {
+        self.is_online = is_online;
+        self.driver.skip_backoff();
+    }
+
+    pub(crate) fn add_subscriber(&mut self, mut subscriber: Subscriber) {
+        // The device reports an earlier removal at its first commit, before anyone can subscribe.
+        if self.progress.phase == SyncPhase::Removed {
+            subscriber.publish_event(&ClientEvent::Device(Event::Removed));
+        }
+        self.subscribers.push(subscriber);
+    }
+
+    /// Stores `relay_url`. Every process on the directory, this one too, reads it back after a
+    /// commit.
+    pub(crate) fn set_relay_url(&mut self, relay_url: &RelayUrl) -> Result<(), ClientError> {
+        if relay_url.verifying_key != self.driver.get_connector().get_url().verifying_key {
+            return Err(ClientError::RelayKeyMismatch);
+        }
+        // A failure inside the device's transaction could roll it back without its knowledge.
+        self.commit();
+        Ok(self.get_storage().write_relay_url(&relay_url.to_string())?)
+    }
+
+    fn get_storage(&self) -> &SqliteStorage {
+        self.driver.get_device().get_storage()
+    }
+
+    fn send_blob(
+        &mut self,
+        key: Option<String>,
+        data: Bytes,
+        reply: Reply<SendReceipt>,
+        queued_bytes: OwnedSemaphorePermit,
+    ) {
+        match self.run_on_device(|device| device.send(key.as_deref(), data)) {
+            Ok(receipt) => self.uncommitted_sends.push(UncommittedSend {
+                key,
+                receipt,
+                reply,
+                _queued_bytes: queued_bytes,
+            }),
+            Err(error) => drop(reply.send(Err(error))),
+        }
+    }
+
+    fn commit(&mut self) {
+        self.driver
+            .set_online(self.is_online || self.connection_lease_count > 0);
+        let result = self.commit_device().map_err(ClientError::from);
+        if let Err(error) = &result {
+            self.fail_uncommitted_calls(error);
+        }
+        self.progress.storage_error = result.err();
+        self.reload_relay_url();
+
+        let events: Vec<_> = std::iter::from_fn(|| self.driver.poll_event()).collect();
+        for event in &events {
+            self.progress.apply_event(event);
+        }
+        self.progress
+            .set_connection(self.driver.get_connection_state());
+        self.progress.is_idle = self.driver.is_idle();
+        self.progress.counters = self.driver.get_device().get_counters();
+
+        // A repeated key is reported after the events, so that a blob's state never goes back.
+        let mut sends = std::mem::take(&mut self.uncommitted_sends);
+        for send in sends.iter().filter(|send| !send.receipt.is_repeat) {
+            self.publish_accepted(send);
+        }
+        for event in events {
+            self.publish_event(&ClientEvent::Device(event));
+        }
+        for send in sends.iter_mut().filter(|send| send.receipt.is_repeat) {
+            if send.receipt.seq <= self.progress.last_delivered_seq {
+                send.receipt.state = BlobState::Delivered;
+            } else if send.receipt.seq <= self.progress.last_sent_seq {
+                send.receipt.state = send.receipt.state.max(BlobState::Sent);
+            }
+            self.publish_accepted(send);
+        }
+
+        // Callers resume last, so that they find the events and the progress of their commit.
+        self.progress_sender.send_replace(self.progress.clone());
+        for send in sends {
+            let _ = send.reply.send(Ok(send.receipt));
+        }
+        for completion in self.uncommitted_operations.drain(..) {
+            completion(Ok(()));
+        }
+    }
+
+    fn commit_device(&mut self) -> Result<(), DeviceError> {
+        self.driver.commit()?;
+        if !self.progress.is_added {
+            // No event reports the add record before the mailbox is drained.
+            let status = self.driver.get_device_mut().get_status();
+            self.driver.commit()?;
+            self.progress.is_added = !status?.members.is_empty();
+        }
+        Ok(())
+    }
+
+    /// Keeps the current URL on an error: the next commit reads it again. An established
+    /// connection does not need the URL.
+    fn reload_relay_url(&mut self) {
+        if !self.driver.get_connection_state().is_connected()
+            && let Ok(relay_url) = read_relay_url(self.get_storage())
+            && relay_url != *self.driver.get_connector().get_url()
+        {
+            self.driver.set_connector(GatewayConnector::new(relay_url));
+        }
+    }
+
+    fn fail_uncommitted_calls(&mut self, error: &ClientError) {
+        for send in self.uncommitted_sends.drain(..) {
+            let _ = send.reply.send(Err(error.clone()));
+        }
+        for completion in self.uncommitted_operations.drain(..) {
+            completion(Err(error.clone()));
+        }
+    }
+
+    fn publish_accepted(&mut self, send: &UncommittedSend) {
+        self.publish_event(&ClientEvent::Accepted {
+            key: send.key.clone(),
+            receipt: send.receipt.clone(),
+        });
+    }
+
+    fn publish_event(&mut self, event: &ClientEvent) {
+        self.subscribers
+            .retain_mut(|subscriber| subscriber.publish_event(event));
+    }
+}
+
+pub(crate) fn read_relay_url(storage: &SqliteStorage) -> Result<RelayUrl, StorageError> {
+    (storage.read_relay_url()?.parse())
+        .map_err(|error| StorageError::Corrupt(format!("relay_url is malformed: {error}")))
+}

@@ -1,0 +1,333 @@
+//! `SqliteStorage` against its contract: transactions, sharing, limits, modes and encryption.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use sorrel_client::{LockTimeoutError, OpenError, SqliteStorage, StorageKey, StorageOptions};
+use sorrel_sync::{Storage, StorageError};
+use tempfile::tempdir;
+
+const RELAY_URL: &str = "sorrel://relay.example/access-token";
+
+fn create_storage(directory: &Path, options: &StorageOptions) -> SqliteStorage {
+    let mut storage = SqliteStorage::create(directory, RELAY_URL, options).unwrap();
+    storage.commit().unwrap();
+    storage
+}
+
+fn build_encrypted_options(key_byte: u8) -> StorageOptions {
+    StorageOptions {
+        key: Some(StorageKey::new([key_byte; 32])),
+        ..StorageOptions::default()
+    }
+}
+
+fn commit_value(storage: &mut SqliteStorage, key: &[u8], value: &[u8]) {
+    storage.begin().unwrap();
+    storage.put(key, Bytes::copy_from_slice(value)).unwrap();
+    storage.commit().unwrap();
+}
+
+fn read_value(storage: &mut SqliteStorage, key: &[u8]) -> Option<Bytes> {
+    storage.begin().unwrap();
+    let value = storage.get(key).unwrap();
+    storage.commit().unwrap();
+    value
+}
+
+fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
+    fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .map(|path| (path.display().to_string(), fs::read(path).unwrap()))
+        .collect()
+}
+
+fn contains_bytes(directory: &Path, needle: &[u8]) -> bool {
+    read_files(directory)
+        .values()
+        .any(|content| content.windows(needle.len()).any(|window| window == needle))
+}
+
+#[test]
+fn matches_ordered_map_across_rollbacks_and_reopens() {
+    for options in [StorageOptions::default(), build_encrypted_options(1)] {
+        let directory = tempdir().unwrap();
+        let mut storage = create_storage(directory.path(), &options);
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let generate_key = |rng: &mut ChaCha8Rng| -> Vec<u8> {
+            (0..rng.random_range(0..4))
+                .map(|_| [0, 1, 0x80, 0xff][rng.random_range(0..4)])
+                .collect()
+        };
+        let mut committed = BTreeMap::<Vec<u8>, Bytes>::new();
+        for _ in 0..100 {
+            let mut expected = committed.clone();
+            storage.begin().unwrap();
+            for _ in 0..40 {
+                let key = generate_key(&mut rng);
+                match rng.random_range(0..4) {
+                    0 => {
+                        let value_bytes = [0, 50, 3000, 70_000][rng.random_range(0..4)];
+                        let value = Bytes::from(vec![rng.random::<u8>(); value_bytes]);
+                        storage.put(&key, value.clone()).unwrap();
+                        expected.insert(key, value);
+                    }
+                    1 => {
+                        storage.delete(&key).unwrap();
+                        expected.remove(&key);
+                    }
+                    2 => assert_eq!(storage.get(&key).unwrap().as_ref(), expected.get(&key)),
+                    _ => {
+                        let (end, limit) = (generate_key(&mut rng), rng.random_range(0..20));
+                        let expected_entries: Vec<_> = (expected.clone().into_iter())
+                            .filter(|(candidate, _)| key <= *candidate && *candidate < end)
+                            .take(limit)
+                            .collect();
+                        assert_eq!(storage.scan(&key, &end, limit).unwrap(), expected_entries);
+                    }
+                }
+            }
+            match rng.random_range(0..4) {
+                0 => storage.rollback(),
+                1 => {
+                    drop(storage);
+                    storage = SqliteStorage::open(directory.path(), &options).unwrap();
+                }
+                _ => {
+                    storage.commit().unwrap();
+                    committed = expected;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn refuses_to_create_over_existing_device_and_leaves_it_unchanged() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    commit_value(&mut create_storage(directory.path(), &options), b"k", b"v");
+    let expected_files = read_files(directory.path());
+
+    let result = SqliteStorage::create(directory.path(), "other", &options);
+
+    assert!(matches!(result, Err(OpenError::AlreadyExists { .. })));
+    assert_eq!(read_files(directory.path()), expected_files);
+}
+
+#[test]
+fn leaves_no_device_when_creation_is_not_committed() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    drop(SqliteStorage::create(directory.path(), "first", &options).unwrap());
+
+    let result = SqliteStorage::open(directory.path(), &options);
+
+    assert!(matches!(result, Err(OpenError::NotFound { .. })));
+    let storage = create_storage(directory.path(), &options);
+    assert_eq!(storage.read_relay_url().unwrap(), RELAY_URL);
+}
+
+#[test]
+fn creates_nothing_when_opening_directory_without_device() {
+    let directory = tempdir().unwrap();
+    let result = SqliteStorage::open(directory.path(), &StorageOptions::default());
+    assert!(matches!(result, Err(OpenError::NotFound { .. })));
+    assert!(read_files(directory.path()).is_empty());
+}
+
+#[test]
+fn restricts_files_to_owner() {
+    let parent = tempdir().unwrap();
+    let directory = parent.path().join("nested/device");
+    let _storage = create_storage(&directory, &StorageOptions::default());
+
+    let get_mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    assert_eq!(get_mode(&directory), 0o700);
+    let modes: Vec<_> = fs::read_dir(&directory)
+        .unwrap()
+        .map(|entry| get_mode(&entry.unwrap().path()))
+        .collect();
+    assert_eq!(modes, [0o600; 4]);
+}
+
+#[test]
+fn reports_only_foreign_commits_that_wrote() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    let mut first = create_storage(directory.path(), &options);
+    let mut second = SqliteStorage::open(directory.path(), &options).unwrap();
+
+    commit_value(&mut first, b"k", b"v");
+    assert!(!first.has_foreign_commit().unwrap());
+    assert!(second.has_foreign_commit().unwrap());
+    assert!(second.begin().unwrap());
+    assert_eq!(second.get(b"k").unwrap().unwrap(), "v");
+    second.commit().unwrap();
+
+    assert!(!second.has_foreign_commit().unwrap());
+    assert!(!first.begin().unwrap());
+}
+
+#[test]
+fn times_out_on_held_write_lock_and_recovers() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions {
+        lock_timeout: Duration::from_millis(50),
+        ..StorageOptions::default()
+    };
+    let mut holder = create_storage(directory.path(), &options);
+    holder.begin().unwrap();
+    let mut waiter = SqliteStorage::open(directory.path(), &options).unwrap();
+
+    let error = waiter.begin().unwrap_err();
+
+    assert!(matches!(error, StorageError::Backend(cause) if cause.is::<LockTimeoutError>()));
+    drop(holder);
+    commit_value(&mut waiter, b"k", b"v");
+}
+
+#[test]
+fn does_not_starve_waiter_behind_continuous_writer() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    let mut writer = create_storage(directory.path(), &options);
+    let mut waiter = SqliteStorage::open(directory.path(), &options).unwrap();
+    let is_finished = AtomicBool::new(false);
+
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let is_finished = &is_finished;
+        scope.spawn(move || {
+            while !is_finished.load(Ordering::Relaxed) {
+                writer.begin().unwrap();
+                std::thread::sleep(Duration::from_millis(100));
+                writer.commit().unwrap();
+            }
+        });
+        let results = (0..5).map(|_| {
+            std::thread::sleep(Duration::from_millis(30));
+            waiter.begin().and_then(|_| waiter.commit())
+        });
+        let results = results.collect();
+        is_finished.store(true, Ordering::Relaxed);
+        results
+    });
+
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
+#[test]
+fn reports_full_and_keeps_committed_entries() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions {
+        max_database_bytes: Some(1 << 20),
+        ..StorageOptions::default()
+    };
+    let mut storage = create_storage(directory.path(), &options);
+    commit_value(&mut storage, b"kept", b"v");
+
+    storage.begin().unwrap();
+    storage.put(b"undone", Bytes::new()).unwrap();
+    let result = (storage.put(b"large", vec![7; 2 << 20].into())).and_then(|()| storage.commit());
+    assert!(matches!(result, Err(StorageError::Full)));
+    storage.rollback();
+
+    assert_eq!(read_value(&mut storage, b"undone"), None);
+    assert_eq!(read_value(&mut storage, b"kept").unwrap(), "v");
+}
+
+#[test]
+fn hides_values_and_relay_url_only_when_encrypted() {
+    for (options, is_visible) in [
+        (StorageOptions::default(), true),
+        (build_encrypted_options(1), false),
+    ] {
+        let directory = tempdir().unwrap();
+        let mut storage = create_storage(directory.path(), &options);
+        commit_value(&mut storage, b"k", b"a private note");
+
+        for needle in [b"a private note", RELAY_URL.as_bytes()] {
+            assert_eq!(contains_bytes(directory.path(), needle), is_visible);
+        }
+    }
+}
+
+#[test]
+fn overwrites_deleted_values() {
+    let directory = tempdir().unwrap();
+    let mut storage = create_storage(directory.path(), &StorageOptions::default());
+    commit_value(&mut storage, b"k", &b"an erased key".repeat(2000));
+    commit_value(&mut storage, b"k", b"its replacement");
+    drop(storage);
+
+    assert!(contains_bytes(directory.path(), b"its replacement"));
+    assert!(!contains_bytes(directory.path(), b"an erased key"));
+}
+
+#[test]
+fn distinguishes_missing_wrong_and_unexpected_keys() {
+    let (encrypted, plain) = (tempdir().unwrap(), tempdir().unwrap());
+    create_storage(encrypted.path(), &build_encrypted_options(1));
+    create_storage(plain.path(), &StorageOptions::default());
+
+    assert!(matches!(
+        SqliteStorage::open(encrypted.path(), &StorageOptions::default()),
+        Err(OpenError::KeyMissing)
+    ));
+    assert!(matches!(
+        SqliteStorage::open(encrypted.path(), &build_encrypted_options(2)),
+        Err(OpenError::KeyMismatch)
+    ));
+    assert!(matches!(
+        SqliteStorage::open(plain.path(), &build_encrypted_options(1)),
+        Err(OpenError::KeyUnexpected)
+    ));
+}
+
+#[test]
+fn rejects_unknown_schema_version_and_foreign_file() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    let database_path = directory.path().join("device.sqlite");
+    create_storage(directory.path(), &options);
+
+    rusqlite::Connection::open(&database_path)
+        .unwrap()
+        .execute_batch("PRAGMA user_version = 99")
+        .unwrap();
+    assert!(matches!(
+        SqliteStorage::open(directory.path(), &options),
+        Err(OpenError::UnsupportedSchema { schema_version: 99 })
+    ));
+
+    fs::write(&database_path, [b'x'; 8192]).unwrap();
+    assert!(matches!(
+        SqliteStorage::open(directory.path(), &options),
+        Err(OpenError::Storage(StorageError::Corrupt(_)))
+    ));
+}
+
+#[test]
+fn detects_copy_but_not_rename() {
+    let parent = tempdir().unwrap();
+    let [original, renamed, copy] = ["a", "b", "c"].map(|name| parent.path().join(name));
+    let options = StorageOptions::default();
+    create_storage(&original, &options);
+    fs::rename(&original, &renamed).unwrap();
+    fs::create_dir(&copy).unwrap();
+    fs::copy(renamed.join("device.sqlite"), copy.join("device.sqlite")).unwrap();
+    let open_storage = |directory| SqliteStorage::open(directory, &options).unwrap();
+
+    assert!(!open_storage(&renamed).is_copy().unwrap());
+    assert!(open_storage(&copy).is_copy().unwrap());
+    open_storage(&copy).record_file_identity().unwrap();
+    assert!(!open_storage(&copy).is_copy().unwrap());
+}
