@@ -1,0 +1,40 @@
+# Restored devices, pruning and removal
+
+These three meet in one question: given a position in a stream, is it one that this device has, one that
+it lacks, or one that is void? The entries are arguments on paper, checked afterwards by the simulator.
+
+## Restores
+
+A device restored from a backup writes a second record 91. With numbers alone, peers drop it as a duplicate
+and their "100" marks it delivered.
+
+| Option | Why not |
+|---|---|
+| A new stream per incarnation | The device cannot know that it was restored before it writes. A file's inode does not change with a disk snapshot. |
+| A new stream per process start | Sound, but every acknowledgment vector grows with each start. |
+| Positions are (number, hash), and a fork is a branch | Chosen. |
+
+A restored device also lacks blobs that it had acked, and nothing in its mailbox says so. A marker cell in
+its own mailbox would detect a rollback without any peer, but misses a backup taken while the device runs,
+and leaves a cell per device on the relay forever. So it polls its peers at each start, under a rate limit.
+
+## Pruning
+
+The first plan deleted pruned records and gave a new device a *floor* per stream. A position below a floor
+cannot be resolved, so a fork below it is either dropped or delivered twice. Keeping each record's header
+removes floors from the protocol: a pruned record is repaired like any other, without its blob. It costs
+about 300 bytes per blob forever, or 22 MB a year at 200 blobs a day.
+
+## Removal
+
+- A cutoff by sequence number lets a removed device sign another record with a lower number. The cutoff
+  names hashes, and a record of a removed author applies only when the chain from a named head reaches it.
+- The remover names the ends of its runs of orphans too. Otherwise a remover whose own copies had been
+  released would void later blobs that were already reported `sent`.
+- "The highest of several removes wins" became a separate `Keep` entry. As a second `Remove`, it would let
+  the removed device remove its author under the mutual rule.
+- Retiring an old mailbox for good cuts off a device that is restored from before the move: it writes where
+  nobody reads, and reads where nobody writes. Hence read keys that derive from a generation number, and a
+  home mailbox that is always read with limited credit.
+- Announcing every move to a sleeper would make each member read one old mailbox per removal. A move is
+  announced only after the previous one is acknowledged, which bounds it at two per peer.
