@@ -43,6 +43,10 @@ pub struct NodeConfig {
     /// Threads for replication, TLS and sealed channels. The default is one per CPU, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
+    /// Least time between two polls of a thread that is not saturated, in microseconds. It trades
+    /// latency on each hop for CPU.
+    #[serde(default = "get_default_batch_interval_us")]
+    pub batch_interval_us: u16,
     /// Identical on every node of the cluster.
     pub cluster: ClusterConfig,
 }
@@ -94,6 +98,7 @@ impl NodeConfig {
             scrub_rate: get_default_scrub_rate(),
             tombstone_retention_s: get_default_tombstone_retention_s(),
             worker_threads: None,
+            batch_interval_us: get_default_batch_interval_us(),
             cluster,
         }
     }
@@ -118,6 +123,10 @@ impl ClusterConfig {
 
 fn get_default_mailbox_quota() -> ByteSize {
     ByteSize::mib(64)
+}
+
+fn get_default_batch_interval_us() -> u16 {
+    1000
 }
 
 fn get_default_repair_rate() -> ByteSize {

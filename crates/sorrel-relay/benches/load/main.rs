@@ -43,6 +43,9 @@ struct Arguments {
     /// Threads per node.
     #[arg(long, default_value = "1")]
     threads: NonZeroUsize,
+    /// The nodes' `batch_interval_us`.
+    #[arg(long, default_value_t = 1000)]
+    batch_interval_us: u16,
     /// Gateway links per node.
     #[arg(long, default_value_t = 2)]
     links: usize,
@@ -141,6 +144,7 @@ fn spawn_node(config: &NodeConfig, arguments: &Arguments) -> Child {
     let path = config.data_directory.with_file_name("node.toml");
     let config = NodeConfig {
         worker_threads: Some(arguments.threads),
+        batch_interval_us: arguments.batch_interval_us,
         ..config.clone()
     };
     save_toml(&path, &config).unwrap();

@@ -22,6 +22,11 @@ const EVENT_QUEUE_CAPACITY: usize = 256;
 /// Batches handled between two flushes.
 const MAX_EVENTS_PER_FLUSH: usize = 32;
 
+/// The same for gateways. Each of their batches causes three on peer links, so under overload they
+/// must wait, or replicas would fall behind on writes that were already accepted.
+const GATEWAY_QUEUE_CAPACITY: usize = 16;
+const MAX_GATEWAY_EVENTS_PER_FLUSH: usize = 8;
+
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a stopping node keeps answering the writes that it has accepted.
@@ -42,6 +47,8 @@ pub enum Event {
 #[derive(Clone)]
 pub struct Handle {
     pub events: mpsc::Sender<Event>,
+    /// For the events of gateway links, which have the lower priority.
+    pub gateway_events: mpsc::Sender<Event>,
     /// At most [`STATUS_INTERVAL`] old. `None` once the node is stopping.
     pub status: watch::Receiver<Option<NodeStatus>>,
 }
@@ -50,6 +57,7 @@ pub struct Driver<S> {
     node: Node<S>,
     origin: Instant,
     events: mpsc::Receiver<Event>,
+    gateway_events: mpsc::Receiver<Event>,
     store_signal: Arc<Notify>,
     gateways: BTreeMap<GatewayId, GatewayQueue>,
     peer_links: PeerLinks,
@@ -71,15 +79,18 @@ impl<S: Store + 'static> Driver<S> {
         store_signal: Arc<Notify>,
     ) -> (Self, Handle) {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let (gateway_sender, gateway_events) = mpsc::channel(GATEWAY_QUEUE_CAPACITY);
         let (status, status_receiver) = watch::channel(Some(node.get_status()));
         let handle = Handle {
             events: event_sender,
+            gateway_events: gateway_sender,
             status: status_receiver,
         };
         let driver = Self {
             node,
             origin: Instant::now(),
             events,
+            gateway_events,
             store_signal,
             gateways: BTreeMap::new(),
             peer_links: PeerLinks::new(node_id, connector, handle.clone()),
@@ -100,6 +111,13 @@ impl<S: Store + 'static> Driver<S> {
                 tracing::info!("node stopping");
                 return self.node.get_store_mut().write_checkpoint();
             }
+            let gateway_event_count = match self.events.is_empty() {
+                true => MAX_GATEWAY_EVENTS_PER_FLUSH,
+                false => 1,
+            };
+            events.extend(
+                (0..gateway_event_count).map_while(|_| self.gateway_events.try_recv().ok()),
+            );
             for event in events.drain(..) {
                 self.handle_event(now, event)?;
             }
@@ -122,6 +140,7 @@ impl<S: Store + 'static> Driver<S> {
                     self.status.send_replace(None);
                 }
                 _ = self.events.recv_many(&mut events, MAX_EVENTS_PER_FLUSH) => {}
+                Some(event) = self.gateway_events.recv() => events.push(event),
                 () = self.store_signal.notified() => {}
                 () = &mut timer => {}
                 () = std::future::ready(()), if has_work => {}

@@ -21,7 +21,10 @@ pub async fn serve_link(
     let session = GatewaySession::new(cache, rand::random());
     exchange_frames(link, gateway_id, session, &handle).await;
     // It fails only if the node has stopped.
-    let _ = handle.events.send(Event::GatewayClosed(gateway_id)).await;
+    let _ = handle
+        .gateway_events
+        .send(Event::GatewayClosed(gateway_id))
+        .await;
 }
 
 /// Returns when the link or the node ends.
@@ -34,7 +37,7 @@ async fn exchange_frames(
     let (mut reader, sender) = link.split(SEND_QUEUE_BYTES);
     let (event_sender, mut events) = mpsc::unbounded_channel();
     let opened = Event::GatewayOpened(gateway_id, event_sender);
-    handle.events.send(opened).await.ok()?;
+    handle.gateway_events.send(opened).await.ok()?;
     let mut output = SessionOutput::default();
     loop {
         tokio::select! {
@@ -62,7 +65,7 @@ async fn exchange_frames(
         if !output.requests.is_empty() {
             let requests = std::mem::take(&mut output.requests);
             let event = Event::GatewayRequests(gateway_id, requests);
-            handle.events.send(event).await.ok()?;
+            handle.gateway_events.send(event).await.ok()?;
         }
     }
 }

@@ -7,10 +7,10 @@ mod driver;
 mod gateway_link;
 mod metrics;
 mod peer_links;
+mod runtime;
 mod status;
 
 use std::io;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +25,6 @@ use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::keys::derive_bytes;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -37,8 +36,6 @@ use crate::{ChannelCache, GatewayId, Node, NodeConfig, NodeOptions};
 
 /// About 180 MiB when full.
 const CHANNEL_CACHE_CAPACITY: usize = 1 << 18;
-
-const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
 /// Why a node could not start, or stopped. Safe to log.
 #[derive(Debug, thiserror::Error)]
@@ -87,7 +84,8 @@ pub enum NodeError {
 /// Runs a node on its own runtime until SIGINT or SIGTERM.
 pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
     raise_open_file_limit()?;
-    build_runtime(config)?.block_on(async { serve_node(config, listen_for_shutdown()?).await })
+    runtime::build_runtime(config)?
+        .block_on(async { serve_node(config, listen_for_shutdown()?).await })
 }
 
 /// Runs a node until `shutdown` completes, then finishes its writes and empties its log.
@@ -191,22 +189,4 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
         scrub_cells_per_s: to_cells("scrub_rate", config.scrub_rate)?,
         tombstone_retention: Duration::from_secs(config.tombstone_retention_s.into()),
     })
-}
-
-/// With one thread, nothing is handed between threads. With more, the calling thread runs the
-/// node and the others run the links.
-fn build_runtime(config: &NodeConfig) -> io::Result<Runtime> {
-    let thread_count = match config.worker_threads {
-        Some(thread_count) => thread_count.get(),
-        None => std::thread::available_parallelism()
-            .map_or(1, NonZeroUsize::get)
-            .min(MAX_DEFAULT_THREAD_COUNT),
-    };
-    if thread_count == 1 {
-        return Builder::new_current_thread().enable_all().build();
-    }
-    Builder::new_multi_thread()
-        .worker_threads(thread_count - 1)
-        .enable_all()
-        .build()
 }

@@ -1,0 +1,47 @@
+//! The threads of a node, and the pacing that makes them work in batches.
+
+use std::cell::Cell;
+use std::io;
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::{Builder, Runtime};
+
+use crate::NodeConfig;
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+
+/// With one thread, nothing is handed between threads. With more, the calling thread runs the
+/// node and the others run the links.
+pub fn build_runtime(config: &NodeConfig) -> io::Result<Runtime> {
+    let thread_count = match config.worker_threads {
+        Some(thread_count) => thread_count.get(),
+        None => std::thread::available_parallelism()
+            .map_or(1, NonZeroUsize::get)
+            .min(MAX_DEFAULT_THREAD_COUNT),
+    };
+    let mut builder = if thread_count == 1 {
+        Builder::new_current_thread()
+    } else {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(thread_count - 1);
+        builder
+    };
+    let interval = Duration::from_micros(config.batch_interval_us.into());
+    builder.on_thread_park(move || pace_thread(interval));
+    builder.enable_all().build()
+}
+
+/// Keeps a thread that has run out of work from polling again within `interval`.
+///
+/// Without it a thread wakes for each packet, and wake-ups and system calls cost as much as the
+/// work. A saturated thread never parks, and an idle one has slept long enough already.
+fn pace_thread(interval: Duration) {
+    thread_local! {
+        static NEXT_POLL_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+    }
+    let now = Instant::now();
+    let poll_at = NEXT_POLL_AT.get().map_or(now, |poll_at| poll_at.max(now));
+    std::thread::sleep(poll_at - now);
+    NEXT_POLL_AT.set(Some(poll_at + interval));
+}
