@@ -3,6 +3,7 @@
 use clap::{Parser, Subcommand};
 
 use crate::cluster::ClusterCommand;
+use crate::device::DeviceCommand;
 pub use crate::server::ServerCommand;
 
 /// A blind replicated relay and its device sync protocol.
@@ -17,6 +18,13 @@ pub struct Arguments {
 /// The subcommands of `sorrel`. Each creates the runtime that it needs.
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    /// Watch a sleeping laptop get every note after the relay has evicted its mailbox
+    Demo,
+
+    /// Create devices, group them, and send and receive blobs
+    #[command(subcommand)]
+    Device(DeviceCommand),
+
     /// Run and inspect a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -30,6 +38,8 @@ impl Command {
     /// Runs the command to completion.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo => crate::demo::run_demo(),
+            Self::Device(command) => command.run(),
             Self::Cluster(command) => command.run(),
             Self::Server(command) => command.run(),
         }

@@ -2,4 +2,6 @@
 
 pub mod cli;
 pub mod cluster;
+mod demo;
+pub mod device;
 mod server;

@@ -1,0 +1,262 @@
+//! `sorrel demo`: a laptop sleeps, the relay evicts its mailbox, and it still gets every note.
+//!
+//! The relay is a [`LocalCluster`] of real processes and the devices are real [`Client`]s. Only
+//! `release_after` is shortened. Every claim that the demo prints is checked first.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use sorrel_client::{Client, ClientOptions, DeviceConfig, DeviceId, SyncPhase};
+use sorrel_net::process::listen_for_shutdown;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{ClusterOptions, LocalCluster, ProcessId};
+
+const RELEASE_AFTER: Duration = Duration::from_secs(3);
+const STEP_TIMEOUT: Duration = Duration::from_secs(90);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const NOTE_COUNT: usize = 1000;
+const LATE_NOTE_COUNT: usize = 50;
+
+/// The notes of each sender, in order.
+type Notes = BTreeMap<DeviceId, Vec<Bytes>>;
+
+/// Plays the story in a temporary directory, which it deletes on every exit, SIGINT included.
+pub fn run_demo() -> anyhow::Result<()> {
+    let directory = tempfile::Builder::new().prefix("sorrel-demo-").tempdir();
+    let directory = directory.context("cannot create a temporary directory")?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let shutdown = listen_for_shutdown()?;
+        tokio::select! {
+            result = play_story(directory.path()) => result,
+            () = shutdown => bail!("interrupted"),
+        }
+    })?;
+    let path = directory.path().to_owned();
+    (directory.close()).with_context(|| format!("cannot delete {path:?}"))
+}
+
+async fn play_story(directory: &Path) -> anyhow::Result<()> {
+    let mut story = Story::start(directory).await?;
+    let [phone, tablet, desktop, laptop] = story.create_family().await?;
+    let laptop_id = laptop.get_device_id();
+    laptop.close().await;
+    story.narrate("Solveig's laptop goes into a drawer.")?;
+
+    story.send_notes(&phone, NOTE_COUNT).await?;
+    let peak_cell_count = story.count_stored_cells().await?;
+    story.narrate(&format!(
+        "Astrid's phone sends {NOTE_COUNT} notes. The relay stores {peak_cell_count} cells of \
+         ciphertext, counting every replica."
+    ))?;
+
+    // The laptop's copies alone take at least one cell per note and replica.
+    let eviction = async {
+        loop {
+            match story.count_stored_cells().await? {
+                cell_count if cell_count < NOTE_COUNT as u64 / 10 => return Ok(cell_count),
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    };
+    let cell_count = run_step("eviction", eviction).await?;
+    story.narrate(&format!(
+        "The laptop stays away for longer than release_after ({RELEASE_AFTER:?} here, 7 days by \
+         default). Two devices prove that they hold the notes, and the relay evicts the laptop's \
+         copies: {cell_count} cells are left."
+    ))?;
+
+    for holder in [&tablet, &desktop] {
+        story.verify_inbox(holder).await?;
+    }
+    phone.close().await;
+    std::fs::remove_dir_all(story.get_device_directory("phone"))?;
+    story.narrate("Astrid's phone is destroyed.")?;
+
+    desktop.close().await;
+    story.cluster.kill(ProcessId::Node(0)).await?;
+    story.send_notes(&tablet, LATE_NOTE_COUNT).await?;
+    tablet.close().await;
+    story.narrate(&format!(
+        "A relay node is killed. The other two confirm {LATE_NOTE_COUNT} more notes from the \
+         tablet. Then every device goes offline."
+    ))?;
+
+    let laptop = story.open_device("laptop").await?;
+    ensure!(laptop.get_device_id() == laptop_id);
+    let is_waiting = |phase| matches!(phase, SyncPhase::Waiting { .. });
+    wait_for_phase(&laptop, is_waiting).await?;
+    let missing_count = laptop.get_status().await?.missing_count;
+    story.narrate(&format!(
+        "The laptop wakes. It knows that {missing_count} notes are missing, and waits for a peer."
+    ))?;
+
+    let tablet = story.open_device("tablet").await?;
+    let note_count = story.verify_inbox(&laptop).await?;
+    wait_for_phase(&laptop, |phase| matches!(phase, SyncPhase::Synced { .. })).await?;
+    story.narrate("The tablet comes online and sends them again through the relay.")?;
+    story.narrate(&format!(
+        "Verified: the laptop has all {note_count} notes, byte for byte, each once and in order."
+    ))?;
+
+    tablet.close().await;
+    laptop.close().await;
+    story.cluster.stop().await?;
+    Ok(())
+}
+
+struct Story {
+    directory: PathBuf,
+    cluster: LocalCluster,
+    sent_notes: Notes,
+    start_time: Instant,
+}
+
+impl Story {
+    async fn start(directory: &Path) -> anyhow::Result<Self> {
+        let start_time = Instant::now();
+        let options = ClusterOptions::new(std::env::current_exe()?);
+        let story = Self {
+            directory: directory.to_owned(),
+            cluster: LocalCluster::start(&directory.join("cluster"), options).await?,
+            sent_notes: Notes::new(),
+            start_time,
+        };
+        story.narrate("A relay of three nodes and a gateway starts, one process each.")?;
+        Ok(story)
+    }
+
+    async fn create_family(&self) -> anyhow::Result<[Client; 4]> {
+        let relay_url = self.cluster.get_url();
+        let describe_device = |name: &str| {
+            let config = DeviceConfig {
+                name: name.into(),
+                release_after: RELEASE_AFTER,
+            };
+            (self.get_device_directory(name), config)
+        };
+        let (directory, config) = describe_device("phone");
+        let phone = Client::create(directory, relay_url, config, ClientOptions::default()).await?;
+        let link_device = async |name| {
+            let (directory, config) = describe_device(name);
+            let client =
+                Client::link(directory, relay_url, config, ClientOptions::default()).await?;
+            phone.add_device(client.get_link_code()).await?;
+            anyhow::Ok(client)
+        };
+        let (tablet, desktop) = (link_device("tablet").await?, link_device("desktop").await?);
+        let laptop = link_device("laptop").await?;
+
+        let family = [phone, tablet, desktop, laptop];
+        for client in &family {
+            wait_for_phase(client, |phase| {
+                phase == SyncPhase::Synced { member_count: 4 }
+            })
+            .await?;
+        }
+        self.narrate("A family links a phone, a tablet, a desktop and a laptop.")?;
+        Ok(family)
+    }
+
+    async fn open_device(&self, name: &str) -> anyhow::Result<Client> {
+        Ok(Client::open(self.get_device_directory(name), ClientOptions::default()).await?)
+    }
+
+    /// Sends `note_count` notes of 30 bytes to 3 KB, and waits until the relay has confirmed them.
+    async fn send_notes(&mut self, author: &Client, note_count: usize) -> anyhow::Result<()> {
+        let author_id = author.get_device_id();
+        let notes: Vec<Bytes> = (1..=note_count)
+            .map(|index| format!("Note {index} of {author_id}. ").repeat(1 + index * index % 60))
+            .map(Bytes::from)
+            .collect();
+        let mut pending_sends = Vec::new();
+        for note in &notes {
+            pending_sends.push(author.start_send(None, note.clone()).await?);
+        }
+        let mut last_seq = 0;
+        for pending_send in pending_sends {
+            last_seq = pending_send.await?.seq;
+        }
+        self.sent_notes.entry(author_id).or_default().extend(notes);
+        let confirmation = async { Ok(author.wait_until_sent(last_seq).await?) };
+        run_step("the relay's confirmation", confirmation).await
+    }
+
+    /// Waits until the inbox of `client`, which has sent nothing, has as many entries as were sent,
+    /// and compares them. Returns their number.
+    async fn verify_inbox(&self, client: &Client) -> anyhow::Result<usize> {
+        let expected_count = self.sent_notes.values().map(Vec::len).sum();
+        let mut entries = Vec::<sorrel_client::InboxEntry>::new();
+        let reading = async {
+            loop {
+                let cursor = entries.last().map(|entry| entry.cursor);
+                let page = client.read_inbox(cursor, usize::MAX).await?;
+                if page.is_empty() && entries.len() >= expected_count {
+                    return Ok(());
+                } else if page.is_empty() {
+                    sleep(POLL_INTERVAL).await;
+                }
+                entries.extend(page);
+            }
+        };
+        run_step("a complete inbox", reading).await?;
+
+        let mut received_notes = Notes::new();
+        for entry in entries {
+            let notes = received_notes.entry(entry.sender).or_default();
+            notes.push(entry.data);
+            let (seq, expected_seq) = (entry.seq, notes.len() as u64);
+            ensure!(
+                seq == expected_seq,
+                "got seq={seq}, expected {expected_seq}"
+            );
+        }
+        ensure!(
+            received_notes == self.sent_notes,
+            "the inbox differs from the sent notes"
+        );
+        Ok(expected_count)
+    }
+
+    async fn count_stored_cells(&self) -> anyhow::Result<u64> {
+        Ok(self.cluster.get_status().await?.stored_cells)
+    }
+
+    fn get_device_directory(&self, name: &str) -> PathBuf {
+        self.directory.join(name)
+    }
+
+    fn narrate(&self, text: &str) -> anyhow::Result<()> {
+        let elapsed_s = self.start_time.elapsed().as_secs_f64();
+        writeln!(io::stdout(), "{elapsed_s:5.1}s  {text}")
+            .context("cannot write to standard output")
+    }
+}
+
+async fn wait_for_phase(
+    client: &Client,
+    condition: impl Fn(SyncPhase) -> bool,
+) -> anyhow::Result<()> {
+    let mut progress = client.watch_progress();
+    let waiting = async {
+        drop(
+            progress
+                .wait_for(|progress| condition(progress.phase))
+                .await?,
+        );
+        Ok(())
+    };
+    run_step("a device to sync", waiting).await
+}
+
+async fn run_step<T>(
+    description: &str,
+    step: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    (timeout(STEP_TIMEOUT, step).await)
+        .with_context(|| format!("waited {STEP_TIMEOUT:?} for {description}"))?
+}

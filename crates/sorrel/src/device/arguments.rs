@@ -1,0 +1,222 @@
+//! The arguments of `sorrel device`. Doc comments here are the `--help` text.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use clap::{Args, Subcommand};
+use humantime::parse_duration;
+use sorrel_client::{
+    Client, ClientError, ClientOptions, Cursor, DeviceId, OpenError, RelayUrl, StorageKey,
+};
+use zeroize::Zeroizing;
+
+/// The subcommands of `sorrel device`.
+#[derive(Debug, Subcommand)]
+pub enum DeviceCommand {
+    /// Create a device and a new group, and print the device ID.
+    Create(CreateArguments),
+    /// Create a device that waits to be added, and print its one-time link code.
+    ///
+    /// Give the code to `sorrel device add` on a device that is already in the group.
+    Link(CreateArguments),
+    /// Add a device to this group by its link code, and print its device ID.
+    ///
+    /// The new device need not be online. It receives the group's history when it connects.
+    Add(AddArguments),
+    /// Remove a device from this group.
+    Remove(RemoveArguments),
+    /// Send a file or standard input to the group, and wait until the relay has stored it.
+    Send(SendArguments),
+    /// Sync with the relay and print the inbox.
+    Recv(RecvArguments),
+    /// Show the members, the outbox by state and recipient, and the missing blobs.
+    Status(StatusArguments),
+    /// Stay connected and speak JSON Lines until standard input closes.
+    ///
+    /// Input: {"op": "send", "key": "IDEMPOTENCY KEY", "data": "BASE64"}
+    ///
+    /// Output: one object a line, whose "event" is queued, sent, delivered, refused, blob, waiting,
+    /// synced, restored, removed or error.
+    Run(RunArguments),
+    /// Delete old inbox entries, and the blobs that every member has acknowledged.
+    ///
+    /// A device that is added later does not receive the deleted blobs from this one.
+    Prune(PruneArguments),
+    /// Replace the relay URL, after its access token or its gateways have changed.
+    SetRelay(SetRelayArguments),
+}
+
+#[derive(Debug, Args)]
+pub struct DirectoryArguments {
+    /// The device's directory.
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: PathBuf,
+    /// A file with 64 hexadecimal digits: the key that encrypts the device's storage.
+    #[arg(long, value_name = "FILE")]
+    pub storage_key_file: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The relay URL: "url" in the cluster.json of `sorrel cluster up`.
+    #[arg(long, value_name = "URL")]
+    pub relay: String,
+    /// The name that the other members see. The relay never does.
+    #[arg(long, default_value = "unnamed")]
+    pub name: String,
+    /// How long a member may stay away before the relay's copies for it are evicted.
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+    pub release_after: Duration,
+}
+
+#[derive(Debug, Args)]
+pub struct AddArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The output of `sorrel device link`. Spaces and line breaks are ignored.
+    #[arg(required = true)]
+    pub code: Vec<String>,
+    /// How long to wait for the relay.
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Args)]
+pub struct RemoveArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The device to remove, as `sorrel device status` lists it.
+    pub device_id: DeviceId,
+    /// How long to wait for the relay.
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Args)]
+pub struct SendArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The blob, at most 16 MiB. Default, or "-": standard input.
+    pub file: Option<PathBuf>,
+    /// An idempotency key: repeating the command with it sends nothing new.
+    #[arg(long)]
+    pub key: Option<String>,
+    /// How long to wait for the relay. Default: 20s, plus 20s for each MiB.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+}
+
+#[derive(Debug, Args)]
+pub struct RecvArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// Print only the entries after this cursor.
+    #[arg(long, value_name = "CURSOR")]
+    pub after: Option<Cursor>,
+    /// Stay connected, and print entries as they arrive.
+    #[arg(long)]
+    pub follow: bool,
+    /// Print one JSON object a line, with the exact bytes in base64.
+    #[arg(long)]
+    pub json: bool,
+    /// Stop syncing when nothing has arrived for this long.
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    #[arg(conflicts_with = "follow")]
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// Print one JSON object.
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// Report only the inbox entries after this cursor.
+    #[arg(long, value_name = "CURSOR")]
+    pub after: Option<Cursor>,
+}
+
+#[derive(Debug, Args)]
+pub struct PruneArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// Delete the inbox entries up to and including this cursor. Default: none.
+    #[arg(long, value_name = "CURSOR")]
+    pub through: Option<Cursor>,
+}
+
+#[derive(Debug, Args)]
+pub struct SetRelayArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The new URL of the same relay.
+    #[arg(long, value_name = "URL")]
+    pub relay: String,
+}
+
+impl DirectoryArguments {
+    /// Returns options with which the client starts offline.
+    pub fn build_options(&self) -> anyhow::Result<ClientOptions> {
+        let mut options = ClientOptions {
+            is_online: false,
+            ..ClientOptions::default()
+        };
+        if let Some(path) = &self.storage_key_file {
+            let key = read_storage_key(path).with_context(|| format!("cannot use {path:?}"))?;
+            options.storage.key = Some(key);
+        }
+        Ok(options)
+    }
+
+    /// Opens the device offline, runs `command`, and closes the device whatever the result.
+    pub async fn run_with_client(
+        &self,
+        command: impl AsyncFnOnce(&Client) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let opening = Client::open(&self.directory, self.build_options()?);
+        let client = opening.await.map_err(add_open_hint)?;
+        let result = command(&client).await;
+        client.close().await;
+        result
+    }
+}
+
+/// Parses outside `clap`, whose errors would repeat the URL and with it the access token.
+pub fn parse_relay_url(text: &str) -> anyhow::Result<RelayUrl> {
+    text.parse().context("--relay is not a relay URL")
+}
+
+fn read_storage_key(path: &Path) -> anyhow::Result<StorageKey> {
+    let text = Zeroizing::new(std::fs::read_to_string(path)?);
+    let digits = text.trim_start_matches('\u{feff}').trim();
+    let key = data_encoding::HEXLOWER_PERMISSIVE.decode(digits.as_bytes());
+    let key = Zeroizing::new(key.unwrap_or_default());
+    let key = key.as_slice().try_into();
+    Ok(StorageKey::new(
+        key.map_err(|_| anyhow!("expected 64 hexadecimal digits"))?,
+    ))
+}
+
+fn add_open_hint(error: ClientError) -> anyhow::Error {
+    let hint = match &error {
+        ClientError::Open(cause) => match **cause {
+            OpenError::NotFound { .. } => {
+                "run `sorrel device create` or `sorrel device link` first"
+            }
+            OpenError::KeyMissing => "pass --storage-key-file",
+            _ => return error.into(),
+        },
+        _ => return error.into(),
+    };
+    anyhow!("{error}; {hint}")
+}

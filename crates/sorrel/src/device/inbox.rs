@@ -1,0 +1,193 @@
+//! `recv` and `prune`.
+
+use std::collections::HashMap;
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use sorrel_client::{
+    Client, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxEntry, Progress, SyncOutcome,
+    SyncPhase,
+};
+use tokio::time::timeout;
+
+use super::arguments::{PruneArguments, RecvArguments};
+use super::output::{escape_text, print_line, write_blob_event};
+use super::send::EXIT_FLUSH_TIMEOUT;
+use super::syncing::{
+    ProgressDisplay, explain_timeout, flush_device, is_unreachable, wait_for_connect_error,
+};
+
+const PAGE_ENTRY_COUNT: usize = 1024;
+
+/// Reads the inbox a page at a time, so a slow consumer holds one page in memory.
+pub struct InboxReader<'client> {
+    client: &'client Client,
+    cursor: Option<Cursor>,
+}
+
+impl<'client> InboxReader<'client> {
+    /// Fails if the inbox has no entry `after`.
+    pub async fn open(client: &'client Client, after: Option<Cursor>) -> anyhow::Result<Self> {
+        let first_page = client.read_inbox(after, 1).await;
+        first_page.context("cannot read the inbox")?;
+        Ok(Self {
+            client,
+            cursor: after,
+        })
+    }
+
+    /// Returns the next entries, or none at the end.
+    pub async fn read_page(&mut self) -> anyhow::Result<Vec<InboxEntry>> {
+        let page = self
+            .client
+            .read_inbox(self.cursor, PAGE_ENTRY_COUNT)
+            .await?;
+        self.cursor = page.last().map(|entry| entry.cursor).or(self.cursor);
+        Ok(page)
+    }
+}
+
+pub async fn receive_blobs(arguments: RecvArguments) -> anyhow::Result<()> {
+    let command = async |client: &Client| {
+        let mut inbox = InboxReader::open(client, arguments.after).await?;
+        let display = ProgressDisplay::start(client, None);
+        if arguments.follow {
+            return follow_inbox(&mut inbox, &display, arguments.json).await;
+        }
+        let sync_result = sync_inbox(client, arguments.timeout).await;
+        print_entries(&mut inbox, &display, arguments.json).await?;
+        sync_result.context("the inbox may be incomplete")
+    };
+    match arguments.device.run_with_client(command).await {
+        // The reader has seen enough, as `head` does.
+        Err(error) if is_broken_pipe(&error) => Ok(()),
+        result => result,
+    }
+}
+
+pub async fn prune_inbox(arguments: PruneArguments) -> anyhow::Result<()> {
+    let command = async |client: &Client| {
+        let record_count = client.prune(arguments.through).await?;
+        print_line(format_args!("pruned record_count={record_count}"))
+    };
+    arguments.device.run_with_client(command).await
+}
+
+/// Syncs until the inbox is complete, or no cell has arrived for `stall_timeout`.
+async fn sync_inbox(client: &Client, stall_timeout: Duration) -> anyhow::Result<()> {
+    client.set_online(true).await?;
+    tokio::select! {
+        outcome = client.sync_once(Duration::MAX) => match outcome? {
+            SyncOutcome::NotInGroup => Err(DeviceError::NotInGroup.into()),
+            SyncOutcome::Removed => Err(DeviceError::Removed.into()),
+            _ => Ok(()),
+        },
+        error = wait_for_connect_error(client, is_unreachable) => Err(error),
+        () = wait_for_stall(client, stall_timeout) => {
+            let phase = client.watch_progress().borrow().phase;
+            match phase {
+                // Only the outbox is unfinished.
+                SyncPhase::Synced { .. } => Ok(()),
+                SyncPhase::Waiting { missing_count } => {
+                    let _ = flush_device(client, EXIT_FLUSH_TIMEOUT).await;
+                    bail!(
+                        "waiting for {missing_count} missing blobs, which arrive after another \
+                         device of the group has been online"
+                    )
+                }
+                _ => Err(anyhow!(explain_timeout(client, stall_timeout))),
+            }
+        }
+    }
+}
+
+async fn wait_for_stall(client: &Client, stall_timeout: Duration) {
+    let count_cells = |progress: &Progress| {
+        progress.counters.data_cells_received + progress.counters.control_cells_received
+    };
+    let mut receiver = client.watch_progress();
+    loop {
+        let cell_count = count_cells(&receiver.borrow());
+        let arrival = receiver.wait_for(|progress| count_cells(progress) != cell_count);
+        if !matches!(timeout(stall_timeout, arrival).await, Ok(Ok(_))) {
+            return;
+        }
+    }
+}
+
+async fn follow_inbox(
+    inbox: &mut InboxReader<'_>,
+    display: &ProgressDisplay,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let client = inbox.client;
+    client.set_online(true).await?;
+    loop {
+        // A subscription per round cannot stay behind a slow reader: an overflow starts the next.
+        let mut events = client.subscribe_events(PAGE_ENTRY_COUNT).await?;
+        print_entries(inbox, display, is_json).await?;
+        while let Ok(event) = events.receive_event().await {
+            match event {
+                ClientEvent::Device(Event::InboxAdvanced) => {
+                    print_entries(inbox, display, is_json).await?;
+                }
+                ClientEvent::Device(Event::Removed) => {
+                    print_entries(inbox, display, is_json).await?;
+                    bail!(DeviceError::Removed);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Prints the rest of the inbox.
+async fn print_entries(
+    inbox: &mut InboxReader<'_>,
+    display: &ProgressDisplay,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    loop {
+        let page = inbox.read_page().await?;
+        if page.is_empty() {
+            return Ok(());
+        }
+        let members = inbox.client.get_status().await?.members;
+        let names: HashMap<_, _> = (members.iter())
+            .map(|member| (member.device_id, escape_text(&member.name)))
+            .collect();
+        let write_page = || {
+            let mut output = BufWriter::new(io::stdout().lock());
+            for entry in &page {
+                if is_json {
+                    write_blob_event(&mut output, entry)?;
+                } else {
+                    write_entry_text(&mut output, entry, &names)?;
+                }
+            }
+            output.flush()
+        };
+        (display.suspend(write_page)).context("cannot write to standard output")?;
+    }
+}
+
+fn write_entry_text(
+    output: &mut impl Write,
+    entry: &InboxEntry,
+    names: &HashMap<DeviceId, String>,
+) -> io::Result<()> {
+    let sender = names.get(&entry.sender).cloned();
+    let sender = sender.unwrap_or_else(|| entry.sender.to_string());
+    let content = match str::from_utf8(&entry.data) {
+        Ok(text) => escape_text(text.trim_end_matches(['\r', '\n'])),
+        Err(_) => format!("({} bytes of binary data; use --json)", entry.data.len()),
+    };
+    let InboxEntry { cursor, seq, .. } = entry;
+    writeln!(output, "{cursor}  {sender} #{seq}  {content}")
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    (error.downcast_ref::<io::Error>())
+        .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

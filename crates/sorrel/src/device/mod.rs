@@ -1,0 +1,38 @@
+//! `sorrel device`: one device in a directory, driven from the command line.
+
+mod arguments;
+mod inbox;
+mod membership;
+mod output;
+mod run;
+mod send;
+mod status;
+mod syncing;
+
+pub use arguments::DeviceCommand;
+
+impl DeviceCommand {
+    /// Runs the command to completion.
+    pub fn run(self) -> anyhow::Result<()> {
+        // Commands write to standard output with blocking calls on this thread. The device has its
+        // own thread, and the worker keeps the progress bar and the input of `run` going.
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        runtime.block_on(async {
+            match self {
+                Self::Create(arguments) => membership::create_device(arguments).await,
+                Self::Link(arguments) => membership::link_device(arguments).await,
+                Self::Add(arguments) => membership::add_device(arguments).await,
+                Self::Remove(arguments) => membership::remove_device(arguments).await,
+                Self::Send(arguments) => send::send_blob(arguments).await,
+                Self::Recv(arguments) => inbox::receive_blobs(arguments).await,
+                Self::Status(arguments) => status::print_status(arguments).await,
+                Self::Run(arguments) => run::run_device(arguments).await,
+                Self::Prune(arguments) => inbox::prune_inbox(arguments).await,
+                Self::SetRelay(arguments) => membership::set_relay_url(arguments).await,
+            }
+        })
+    }
+}

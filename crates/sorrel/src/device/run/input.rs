@@ -1,0 +1,172 @@
+//! The input of `run`: lines become sends, in their order.
+
+use std::io::{self, BufRead, Read};
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
+use serde::Deserialize;
+use serde_json::Value;
+use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::device::send::EXIT_FLUSH_TIMEOUT;
+use crate::device::syncing::flush_device;
+
+/// Leaves room for the base64 of a blob that is somewhat too large, whose error then has its key.
+const MAX_LINE_BYTES: usize = 2 * MAX_BLOB_BYTES;
+
+/// Most lines, and most of their bytes, that are read ahead. Reading stops at either limit.
+const READ_AHEAD_LINE_COUNT: usize = 1024;
+const READ_AHEAD_BYTES: usize = MAX_LINE_BYTES;
+
+/// Most lines whose outcome is not yet written. A blocked standard output stops reading here.
+const MAX_UNREPORTED_LINE_COUNT: usize = 65_536;
+
+/// What became of one input line.
+pub struct LineOutcome {
+    pub key: Option<String>,
+    pub result: Result<PendingSend, String>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum Request {
+    Send { key: Option<String>, data: String },
+}
+
+struct QueuedSend {
+    key: Option<String>,
+    data: Vec<u8>,
+    _read_ahead_bytes: OwnedSemaphorePermit,
+}
+
+/// Starts reading standard input. The channel closes after the outcome of its last line.
+pub fn start_reading(client: &Client) -> mpsc::Receiver<LineOutcome> {
+    let (outcomes, outcome_receiver) = mpsc::channel(MAX_UNREPORTED_LINE_COUNT);
+    let (sends, send_receiver) = mpsc::channel(READ_AHEAD_LINE_COUNT);
+    let (end_sender, end_receiver) = oneshot::channel::<()>();
+    let submission = submit_sends(
+        client.clone(),
+        send_receiver,
+        end_receiver,
+        outcomes.clone(),
+    );
+    tokio::spawn(submission);
+    // Not a blocking task: the runtime would wait for that at exit, and a read cannot be cancelled.
+    let runtime = Handle::current();
+    std::thread::spawn(move || {
+        runtime.block_on(read_lines(io::stdin().lock(), sends, outcomes));
+        drop(end_sender);
+    });
+    outcome_receiver
+}
+
+async fn read_lines(
+    mut input: impl BufRead,
+    sends: mpsc::Sender<QueuedSend>,
+    outcomes: mpsc::Sender<LineOutcome>,
+) {
+    let read_ahead_bytes = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
+    let report_error = async |key, message| {
+        let result = Err(message);
+        let _ = outcomes.send(LineOutcome { key, result }).await;
+    };
+    loop {
+        let request = match read_line(&mut input) {
+            Ok(Line::End) => return,
+            Ok(Line::Complete(line)) if line.trim_ascii().is_empty() => continue,
+            Ok(Line::Complete(line)) => parse_request(&line),
+            Ok(Line::TooLong) => Err((
+                None,
+                format!(
+                    "the line exceeds {MAX_LINE_BYTES} bytes; a blob has at most {MAX_BLOB_BYTES} bytes"
+                ),
+            )),
+            Err(error) => {
+                return report_error(None, format!("cannot read standard input: {error}")).await;
+            }
+        };
+        match request {
+            Ok((key, data)) => {
+                let request_bytes = data.len() + key.as_ref().map_or(0, String::len);
+                let permits =
+                    Arc::clone(&read_ahead_bytes).acquire_many_owned(request_bytes as u32);
+                let send = QueuedSend {
+                    key,
+                    data,
+                    _read_ahead_bytes: permits.await.expect("the semaphore is never closed"),
+                };
+                let _ = sends.send(send).await;
+            }
+            Err((key, message)) => report_error(key, message).await,
+        }
+    }
+}
+
+/// Holds sends back until the device is in a group. If the input ends first, the add record gets a
+/// last chance to arrive, and the device then refuses them.
+async fn submit_sends(
+    client: Client,
+    mut sends: mpsc::Receiver<QueuedSend>,
+    input_end: oneshot::Receiver<()>,
+    outcomes: mpsc::Sender<LineOutcome>,
+) {
+    tokio::select! {
+        biased;
+        _ = client.wait_until_added() => {}
+        () = async {
+            let _ = input_end.await;
+            if !sends.is_empty() {
+                let _ = flush_device(&client, EXIT_FLUSH_TIMEOUT).await;
+            }
+        } => {}
+    }
+    while let Some(send) = sends.recv().await {
+        let result = client.start_send(send.key.as_deref(), send.data).await;
+        let outcome = LineOutcome {
+            key: send.key,
+            result: result.map_err(|error| error.to_string()),
+        };
+        let _ = outcomes.send(outcome).await;
+    }
+}
+
+enum Line {
+    Complete(Vec<u8>),
+    TooLong,
+    End,
+}
+
+fn read_line(input: &mut impl BufRead) -> io::Result<Line> {
+    let mut line = Vec::new();
+    (input.take(MAX_LINE_BYTES as u64)).read_until(b'\n', &mut line)?;
+    Ok(if line.is_empty() {
+        Line::End
+    } else if line.len() == MAX_LINE_BYTES && !line.ends_with(b"\n") {
+        input.skip_until(b'\n')?;
+        Line::TooLong
+    } else {
+        Line::Complete(line)
+    })
+}
+
+type Parsed<T> = (Option<String>, T);
+
+/// Returns the key with the blob, or with the error message.
+fn parse_request(line: &[u8]) -> Result<Parsed<Vec<u8>>, Parsed<String>> {
+    let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+    let value: Value = serde_json::from_slice(line)
+        .map_err(|error| (None, format!("the line is not JSON: {error}")))?;
+    if !value.is_object() {
+        return Err((None, "the line is not a JSON object".into()));
+    }
+    let reported_key = value["key"].as_str().map(str::to_owned);
+    let Request::Send { key, data } = serde_json::from_value(value)
+        .map_err(|error| (reported_key, format!("invalid request: {error}")))?;
+    match STANDARD_PAD_INDIFFERENT.decode(data.replace(['\r', '\n'], "")) {
+        Ok(data) => Ok((key, data)),
+        Err(error) => Err((key, format!("data is not base64: {error}"))),
+    }
+}

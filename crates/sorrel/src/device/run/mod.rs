@@ -1,0 +1,187 @@
+//! `run`: JSON Lines on standard input and output.
+//!
+//! A blocked standard output never stalls syncing. Blobs wait in the inbox on disk, input stops at
+//! a bound, and the only events that accumulate are those of blobs already in the outbox.
+
+mod input;
+
+use std::io::{self, BufWriter, Stdout, Write};
+use std::pin::pin;
+
+use anyhow::Context;
+use serde_json::{Value, json};
+use sorrel_client::{BlobState, Client, ClientEvent, Event, EventStream};
+
+use self::input::LineOutcome;
+use super::arguments::RunArguments;
+use super::inbox::InboxReader;
+use super::output::{print_note, write_blob_event, write_json_line};
+use super::send::EXIT_FLUSH_TIMEOUT;
+use super::syncing::{describe_fault, flush_device};
+
+const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
+const OUTPUT_ERROR: &str = "cannot write to standard output";
+
+pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
+    let command = async |client: &Client| {
+        let mut reporter = Reporter {
+            events: client.subscribe_events(usize::MAX).await?,
+            inbox: InboxReader::open(client, arguments.after).await?,
+            has_unread_entries: true,
+            output: BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout()),
+        };
+        client.set_online(true).await?;
+        tokio::spawn(report_faults(client.clone()));
+
+        let mut outcomes = input::start_reading(client);
+        while let Some(outcome) = reporter.report_until(outcomes.recv()).await? {
+            reporter.report_outcome(outcome).await?;
+        }
+
+        // What does not finish in time stays in the outbox.
+        let flush = flush_device(client, EXIT_FLUSH_TIMEOUT);
+        let _ = reporter.report_until(flush).await?;
+        client.set_online(false).await?;
+        reporter.report_remainder().await
+    };
+    arguments.device.run_with_client(command).await
+}
+
+struct Reporter<'client> {
+    events: EventStream,
+    inbox: InboxReader<'client>,
+    has_unread_entries: bool,
+    output: BufWriter<Stdout>,
+}
+
+impl Reporter<'_> {
+    /// Writes events and inbox entries until `future` completes.
+    async fn report_until<T>(&mut self, future: impl Future<Output = T>) -> anyhow::Result<T> {
+        let mut future = pin!(future);
+        loop {
+            let has_work = self.has_unread_entries || !self.output.buffer().is_empty();
+            tokio::select! {
+                biased;
+                event = self.events.receive_event() => self.report_event(event?).await?,
+                value = &mut future => return Ok(value),
+                () = std::future::ready(()), if has_work => {
+                    self.report_inbox_page().await?;
+                    self.output.flush().context(OUTPUT_ERROR)?;
+                }
+            }
+        }
+    }
+
+    async fn report_remainder(&mut self) -> anyhow::Result<()> {
+        while let Some(event) = self.events.poll_event()? {
+            self.report_event(event).await?;
+        }
+        self.report_inbox().await?;
+        self.output.flush().context(OUTPUT_ERROR)
+    }
+
+    /// A successful send is reported from the event stream, which orders it before its `sent`.
+    async fn report_outcome(&mut self, outcome: LineOutcome) -> anyhow::Result<()> {
+        let message = match outcome.result {
+            Ok(pending_send) => match self.report_until(pending_send).await? {
+                Ok(_) => return Ok(()),
+                Err(error) => error.to_string(),
+            },
+            Err(message) => message,
+        };
+        let mut line = json!({"event": "error", "message": message});
+        if let Some(key) = outcome.key {
+            line["key"] = key.into();
+        }
+        self.write_line(&line)
+    }
+
+    async fn report_event(&mut self, event: ClientEvent) -> anyhow::Result<()> {
+        let line = match event {
+            ClientEvent::Accepted { key, receipt } => {
+                let state = match receipt.state {
+                    // In a group of one, a new blob's later states follow as events.
+                    _ if !receipt.is_repeat => "queued",
+                    BlobState::Queued => "queued",
+                    BlobState::Sent => "sent",
+                    BlobState::Delivered => "delivered",
+                };
+                let mut line = json!({"event": state, "key": key, "seq": receipt.seq});
+                if receipt.is_repeat {
+                    line["repeat"] = true.into();
+                }
+                line
+            }
+            ClientEvent::Device(event) => match event {
+                Event::Sent { seq, key } => json!({"event": "sent", "key": key, "seq": seq}),
+                Event::Delivered { seq, key } => {
+                    json!({"event": "delivered", "key": key, "seq": seq})
+                }
+                Event::Refused {
+                    seq,
+                    key,
+                    recipient,
+                    reason,
+                } => json!({
+                    "event": "refused",
+                    "key": key,
+                    "seq": seq,
+                    "recipient": recipient.to_string(),
+                    "reason": reason,
+                }),
+                Event::InboxAdvanced => {
+                    self.has_unread_entries = true;
+                    return Ok(());
+                }
+                Event::Waiting { missing } => {
+                    self.report_inbox().await?;
+                    json!({"event": "waiting", "missing": missing})
+                }
+                Event::Synced { members } => {
+                    self.report_inbox().await?;
+                    json!({"event": "synced", "members": members})
+                }
+                Event::Restored => json!({"event": "restored"}),
+                Event::Removed => json!({"event": "removed"}),
+            },
+        };
+        self.write_line(&line)
+    }
+
+    async fn report_inbox(&mut self) -> anyhow::Result<()> {
+        // The `InboxAdvanced` of the same commit may come after the event that is being reported.
+        self.has_unread_entries = true;
+        while self.has_unread_entries {
+            self.report_inbox_page().await?;
+        }
+        Ok(())
+    }
+
+    async fn report_inbox_page(&mut self) -> anyhow::Result<()> {
+        if self.has_unread_entries {
+            let page = self.inbox.read_page().await?;
+            self.has_unread_entries = !page.is_empty();
+            for entry in &page {
+                write_blob_event(&mut self.output, entry).context(OUTPUT_ERROR)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_line(&mut self, line: &Value) -> anyhow::Result<()> {
+        write_json_line(&mut self.output, line).context(OUTPUT_ERROR)
+    }
+}
+
+/// Writes each new reason for not syncing to standard error.
+async fn report_faults(client: Client) {
+    let mut progress = client.watch_progress();
+    let mut reported_fault = None;
+    while progress.changed().await.is_ok() {
+        let fault = describe_fault(&progress.borrow_and_update());
+        if let Some(fault) = fault.as_ref().filter(|_| fault != reported_fault) {
+            print_note(format_args!("warning: {fault}; retrying"));
+        }
+        reported_fault = fault;
+    }
+}

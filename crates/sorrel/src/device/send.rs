@@ -1,0 +1,80 @@
+//! `send`.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use bytes::Bytes;
+use sorrel_client::{Client, ConnectError, MAX_BLOB_BYTES};
+
+use super::arguments::SendArguments;
+use super::membership::call_with_current_roster;
+use super::output::print_line;
+use super::syncing::{ProgressDisplay, explain_timeout, flush_device, wait_for_connect_error};
+
+/// The default timeout, and its increase per MiB, which allows for one copy at 0.5 Mbit/s.
+const TIMEOUT_STEP: Duration = Duration::from_secs(20);
+
+/// How long a finished command waits to upload its acknowledgments.
+pub const EXIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
+    let command = async |client: &Client| {
+        let data = match arguments.file.as_deref().filter(|&path| path != "-") {
+            Some(path) => read_file(path).with_context(|| format!("cannot send {path:?}"))?,
+            None => read_blob(io::stdin()).context("cannot send standard input")?,
+        };
+        let default_timeout = TIMEOUT_STEP * (1 + (data.len() >> 20) as u32);
+        let timeout = arguments.timeout.unwrap_or(default_timeout);
+
+        let send = async || client.send(arguments.key.as_deref(), data.clone()).await;
+        let seq = call_with_current_roster(client, timeout, send).await?.seq;
+        let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
+        let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));
+        wait_until_sent(client, seq, timeout).await.map_err(|error| {
+            anyhow!(
+                "blob seq={seq} is not sent yet: {error}. It stays in the outbox, and is retried \
+                 whenever this device is connected"
+            )
+        })?;
+        // The blob is sent either way, and unsent acknowledgments stay due.
+        let _ = flush_device(client, EXIT_FLUSH_TIMEOUT).await;
+        drop(display);
+        print_line(format_args!("sent seq={seq}"))
+    };
+    arguments.device.run_with_client(command).await
+}
+
+async fn wait_until_sent(client: &Client, seq: u64, timeout: Duration) -> anyhow::Result<()> {
+    client.set_online(true).await?;
+    tokio::select! {
+        result = client.wait_until_sent(seq) => Ok(result?),
+        error = wait_for_connect_error(client, ConnectError::is_permanent) => Err(error),
+        () = tokio::time::sleep(timeout) => Err(anyhow!(explain_timeout(client, timeout))),
+    }
+}
+
+fn read_file(path: &Path) -> anyhow::Result<Bytes> {
+    let file = File::open(path)?;
+    let blob_bytes = file.metadata()?.len();
+    ensure!(
+        blob_bytes <= MAX_BLOB_BYTES as u64,
+        "the blob is too large: blob_bytes={blob_bytes} exceeds the limit of {MAX_BLOB_BYTES}"
+    );
+    read_blob(file)
+}
+
+/// Reads at most one byte beyond the limit, since a pipe has no size and may have no end.
+fn read_blob(input: impl Read) -> anyhow::Result<Bytes> {
+    let mut data = Vec::new();
+    input
+        .take(MAX_BLOB_BYTES as u64 + 1)
+        .read_to_end(&mut data)?;
+    ensure!(
+        data.len() <= MAX_BLOB_BYTES,
+        "the blob is too large: it exceeds the limit of {MAX_BLOB_BYTES} bytes"
+    );
+    Ok(data.into())
+}

@@ -1,0 +1,126 @@
+//! Waiting for the relay in a command: timeouts, their explanations, and the progress bar.
+
+use std::time::Duration;
+
+use anyhow::{anyhow, bail};
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use sorrel_client::{Client, ConnectError, ConnectionError, Progress, SyncPhase};
+use tokio::task::JoinHandle;
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Drains the mailbox and uploads everything pending, acknowledgments included. Fails with the
+/// cause at `timeout`, or at once if the relay is unreachable.
+pub async fn flush_device(client: &Client, timeout: Duration) -> anyhow::Result<()> {
+    client.set_online(true).await?;
+    tokio::select! {
+        result = client.flush() => Ok(result?),
+        error = wait_for_connect_error(client, is_unreachable) => Err(error),
+        () = tokio::time::sleep(timeout) => bail!(explain_timeout(client, timeout)),
+    }
+}
+
+/// Returns whether a command that does not need the relay should stop trying.
+pub fn is_unreachable(error: &ConnectError) -> bool {
+    !matches!(error, ConnectError::Overloaded { .. })
+}
+
+/// Completes when a connection attempt has failed with an error that satisfies `is_fatal`.
+pub async fn wait_for_connect_error(
+    client: &Client,
+    is_fatal: impl Fn(&ConnectError) -> bool,
+) -> anyhow::Error {
+    let mut progress = client.watch_progress();
+    loop {
+        if let Some(ConnectionError::Connect(error)) =
+            progress.borrow_and_update().connection.get_error()
+            && is_fatal(error)
+        {
+            return anyhow!("{error}");
+        }
+        if progress.changed().await.is_err() {
+            return sorrel_client::ClientError::Closed.into();
+        }
+    }
+}
+
+/// Describes what the client was waiting for when `timeout` expired.
+pub fn explain_timeout(client: &Client, timeout: Duration) -> String {
+    let progress = client.watch_progress().borrow().clone();
+    let cause = describe_fault(&progress).unwrap_or_else(|| {
+        if progress.connection.is_connected() {
+            "the relay has not confirmed everything yet".into()
+        } else {
+            "no gateway has answered".into()
+        }
+    });
+    let timeout = humantime::format_duration(timeout);
+    format!("timeout after {timeout}: {cause}")
+}
+
+/// Describes what keeps the client from syncing, if anything does.
+pub fn describe_fault(progress: &Progress) -> Option<String> {
+    let storage_error = progress.storage_error.as_ref().map(ToString::to_string);
+    storage_error.or_else(|| progress.connection.get_error().map(ToString::to_string))
+}
+
+/// Shows a client's progress on standard error until it is dropped, if that is a terminal.
+pub struct ProgressDisplay {
+    bar: ProgressBar,
+    task: JoinHandle<()>,
+}
+
+impl ProgressDisplay {
+    /// `upload_bytes` is the expected size of an upload, which then is what the bar measures.
+    pub fn start(client: &Client, upload_bytes: Option<u64>) -> Self {
+        let bar = ProgressBar::new_spinner();
+        let (progress, task_bar) = (client.watch_progress(), bar.clone());
+        let task = tokio::spawn(async move {
+            while !task_bar.is_hidden() {
+                // Sleeps first, so that a short command shows nothing.
+                tokio::time::sleep(REDRAW_INTERVAL).await;
+                let snapshot = progress.borrow().clone();
+                draw_progress(&task_bar, &snapshot, upload_bytes);
+            }
+        });
+        Self { bar, task }
+    }
+
+    /// Hides the bar while `write_output` runs.
+    pub fn suspend<T>(&self, write_output: impl FnOnce() -> T) -> T {
+        self.bar.suspend(write_output)
+    }
+}
+
+impl Drop for ProgressDisplay {
+    fn drop(&mut self) {
+        self.task.abort();
+        self.bar.finish_and_clear();
+    }
+}
+
+fn draw_progress(bar: &ProgressBar, progress: &Progress, upload_bytes: Option<u64>) {
+    let counters = progress.counters;
+    let template = if let Some(fault) = describe_fault(progress) {
+        bar.set_message(format!("retrying: {fault}"));
+        "{spinner} {wide_msg}"
+    } else if let Some(upload_bytes) = upload_bytes {
+        bar.set_length(upload_bytes.max(counters.uploaded_bytes));
+        bar.set_position(counters.uploaded_bytes);
+        "uploading {wide_bar} {bytes}/{total_bytes}"
+    } else if let SyncPhase::Waiting { missing_count } = progress.phase {
+        let total_count = bar.length().unwrap_or(0).max(missing_count);
+        bar.set_length(total_count);
+        bar.set_position(total_count - missing_count);
+        "fetching from a peer {wide_bar} {human_pos}/{human_len} blobs"
+    } else if progress.phase == SyncPhase::Pending && !progress.is_idle {
+        let received_bytes = HumanBytes(counters.downloaded_bytes);
+        bar.set_message(format!("syncing, {received_bytes} received"));
+        "{spinner} {wide_msg}"
+    } else {
+        bar.unset_length();
+        ""
+    };
+    bar.set_style(ProgressStyle::with_template(template).expect("the templates are valid"));
+    bar.tick();
+}

@@ -1,0 +1,211 @@
+//! The Rust API.
+
+use std::time::Duration;
+
+use sorrel::cluster::ProcessId;
+use sorrel_client::*;
+use sorrel_net::AccessToken;
+
+use crate::support::*;
+
+async fn open_offline(directory: &std::path::Path) -> Client {
+    let options = ClientOptions {
+        is_online: false,
+        ..ClientOptions::default()
+    };
+    Client::open(directory, options).await.unwrap()
+}
+
+#[tokio::test]
+async fn syncs_once_and_returns_to_offline() {
+    let mut relay = TestRelay::start().await;
+    let [sender, recipient] = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    let (sender, recipient) = (open_offline(&sender).await, open_offline(&recipient).await);
+    let mut events = sender.subscribe_events(16).await.unwrap();
+    let receipt = sender.send(Some("key"), "note").await.unwrap();
+    assert_eq!((receipt.seq, receipt.state), (1, BlobState::Queued));
+
+    for (client, expected_state) in [
+        (&sender, BlobState::Sent),
+        (&recipient, BlobState::Sent),
+        (&sender, BlobState::Delivered),
+    ] {
+        let outcome = client.sync_once(TIMEOUT).await.unwrap();
+        assert!(matches!(outcome, SyncOutcome::Synced), "{outcome:?}");
+        assert_eq!(
+            sender.get_blob_state(1).await.unwrap(),
+            Some(expected_state)
+        );
+        wait_for_progress(client, |progress| {
+            matches!(progress.connection, ConnectionState::Offline)
+        })
+        .await;
+    }
+
+    assert_inbox_becomes(&recipient, &["note".into()]).await;
+    let key = Some("key".to_owned());
+    let blob_events: Vec<_> = std::iter::from_fn(|| events.poll_event().unwrap())
+        .filter(|event| !matches!(event, ClientEvent::Device(Event::Synced { .. })))
+        .collect();
+    let expected_events = [
+        ClientEvent::Accepted {
+            key: key.clone(),
+            receipt,
+        },
+        ClientEvent::Device(Event::Sent {
+            seq: 1,
+            key: key.clone(),
+        }),
+        ClientEvent::Device(Event::Delivered { seq: 1, key }),
+    ];
+    assert_eq!(blob_events, expected_events);
+
+    relay.cluster.kill(ProcessId::Gateway(0)).await.unwrap();
+    let outcome = sender.sync_once(Duration::from_millis(300)).await.unwrap();
+    assert!(
+        matches!(outcome, SyncOutcome::TimedOut { .. }),
+        "{outcome:?}"
+    );
+}
+
+#[tokio::test]
+async fn reports_state_per_recipient() {
+    let relay = TestRelay::start().await;
+    let names = ["sender", "awake", "asleep"];
+    let [sender, _awake, asleep] = relay.create_group(names, LONG_RELEASE_AFTER).await;
+    asleep.close().await;
+    send_blobs(&sender, &generate_blobs(3, 10)).await;
+
+    let get_counts = async |name: &str| {
+        let members = sender.get_status().await.unwrap().members;
+        let member = members.iter().find(|member| member.name == name).unwrap();
+        (
+            member.queued_count,
+            member.sent_count,
+            member.delivered_count,
+        )
+    };
+    wait_until(async || get_counts("awake").await == (0, 0, 3)).await;
+    assert_eq!(get_counts("asleep").await, (0, 3, 0));
+    assert_eq!(
+        sender.get_blob_state(3).await.unwrap(),
+        Some(BlobState::Sent)
+    );
+}
+
+#[tokio::test]
+async fn says_which_errors_to_retry() {
+    let relay = TestRelay::start().await;
+    let [member] = relay.create_group(["member"], LONG_RELEASE_AFTER).await;
+    let config = DeviceConfig {
+        name: "newcomer".into(),
+        release_after: LONG_RELEASE_AFTER,
+    };
+    let directory = relay.get_path("newcomer");
+    let newcomer = Client::link(directory, relay.get_url(), config, ClientOptions::default());
+    let newcomer = newcomer.await.unwrap();
+
+    let error = newcomer.send(None, "early").await.unwrap_err();
+    assert!(matches!(
+        error.get_device_error(),
+        Some(DeviceError::NotInGroup)
+    ));
+    assert!(error.is_retryable());
+    let outcome = newcomer.sync_once(TIMEOUT).await.unwrap();
+    assert!(matches!(outcome, SyncOutcome::NotInGroup), "{outcome:?}");
+
+    member.add_device(newcomer.get_link_code()).await.unwrap();
+    run_with_timeout(newcomer.wait_until_added()).await.unwrap();
+    let error = newcomer
+        .send(None, vec![0; MAX_BLOB_BYTES + 1])
+        .await
+        .unwrap_err();
+    assert!(matches!(
+        error.get_device_error(),
+        Some(DeviceError::BlobTooLarge { .. })
+    ));
+    assert!(!error.is_retryable());
+    let error = newcomer.wait_until_sent(1).await.unwrap_err();
+    assert!(matches!(error, ClientError::UnknownBlob { seq: 1 }));
+    assert_eq!(newcomer.send(None, "note").await.unwrap().seq, 1);
+
+    newcomer.clone().close().await;
+    assert!(matches!(
+        newcomer.get_status().await,
+        Err(ClientError::Closed)
+    ));
+}
+
+#[tokio::test]
+async fn connects_after_access_token_is_replaced_by_other_handle() {
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    let administrator = open_offline(&sender).await;
+    let mut stale_url = relay.get_url().clone();
+    stale_url.access_token = AccessToken::generate();
+    administrator
+        .set_relay_url(stale_url.clone())
+        .await
+        .unwrap();
+
+    let client = open_client(&sender).await;
+    client.send(None, "note").await.unwrap();
+    wait_for_progress(&client, |progress| {
+        let error = progress.connection.get_error();
+        matches!(
+            error,
+            Some(ConnectionError::Connect(ConnectError::Unauthorized))
+        )
+    })
+    .await;
+    stale_url.verifying_key.0[0] ^= 1;
+    let result = administrator.set_relay_url(stale_url).await;
+    assert!(matches!(result, Err(ClientError::RelayKeyMismatch)));
+    administrator
+        .set_relay_url(relay.get_url().clone())
+        .await
+        .unwrap();
+
+    assert_inbox_becomes(&open_client(&recipient).await, &["note".into()]).await;
+}
+
+#[tokio::test]
+async fn acknowledges_nothing_unsaved_when_storage_is_full() {
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    let expected_id = recipient.get_device_id();
+    recipient.close().await;
+    let mut options = ClientOptions::default();
+    options.storage.max_database_bytes = Some(1 << 20);
+    let recipient = Client::open(relay.get_path("b"), options).await.unwrap();
+    let is_full = |error: &ClientError| {
+        let cause = error.get_device_error();
+        matches!(cause, Some(DeviceError::Storage(StorageError::Full))) && error.is_retryable()
+    };
+
+    assert!(is_full(
+        &recipient.send(None, vec![0; 2 << 20]).await.unwrap_err()
+    ));
+    let expected_blobs = generate_blobs(30, 100_000);
+    send_blobs(&sender, &expected_blobs).await;
+    wait_for_progress(&recipient, |progress| {
+        progress.storage_error.as_ref().is_some_and(is_full)
+    })
+    .await;
+    recipient.close().await;
+    assert_eq!(
+        sender.get_blob_state(30).await.unwrap(),
+        Some(BlobState::Sent)
+    );
+    // With the sender gone, a cell that was acked without being saved would be a loss.
+    sender.close().await;
+
+    let recipient = open_client(&relay.get_path("b")).await;
+    assert_eq!(recipient.get_device_id(), expected_id);
+    assert_inbox_becomes(&recipient, &expected_blobs).await;
+    assert_eq!(recipient.send(None, "note").await.unwrap().seq, 1);
+}

@@ -1,0 +1,123 @@
+//! Several processes on one device directory.
+
+use std::collections::BTreeSet;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::support::command::*;
+use crate::support::*;
+
+#[tokio::test]
+async fn applies_commands_to_running_device() {
+    let relay = TestRelay::start().await;
+    let [phone] = relay
+        .create_closed_group(["phone"], LONG_RELEASE_AFTER)
+        .await;
+    let laptop = relay.get_path("laptop");
+    let mut process = DeviceProcess::start(&phone);
+    process
+        .wait_for_event(json!({"event": "synced", "members": 1}))
+        .await;
+
+    let code = run_command("link", &laptop, &["--relay", &relay.get_url().to_string()]).await;
+    let output = run_command("add", &phone, &[&code.expect_success()]).await;
+    let laptop_id = output.expect_success();
+    process
+        .wait_for_event(json!({"event": "synced", "members": 2}))
+        .await;
+
+    let mut follower = DeviceProcess::start_command("recv", &laptop, &["--follow", "--json"]);
+    let output = run_command_with_input("send", &phone, &["--key", "key"], b"out").await;
+    output.expect_success();
+    follower
+        .wait_for_event(json!({"event": "blob", "seq": 1}))
+        .await;
+    process
+        .wait_for_event(json!({"event": "delivered", "key": "key"}))
+        .await;
+    let output = run_command_with_input("send", &laptop, &[], b"back").await;
+    output.expect_success();
+    process
+        .wait_for_event(json!({"event": "blob", "sender": laptop_id}))
+        .await;
+    assert_eq!(
+        list_event_kinds(&process.events, "key"),
+        ["sent", "delivered"]
+    );
+
+    process.events.clear();
+    let output = run_command("remove", &phone, &[&laptop_id]).await;
+    output.expect_success();
+    process
+        .wait_for_event(json!({"event": "synced", "members": 1}))
+        .await;
+    assert_eq!(
+        get_status(&phone).await["members"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+}
+
+#[tokio::test]
+async fn numbers_concurrent_sends_once_and_shows_each_reader_every_blob() {
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    let mut readers = [(); 2].map(|()| DeviceProcess::start(&recipient));
+    let mut writers = [(); 3].map(|()| DeviceProcess::start(&sender));
+
+    // Each key goes to two of the three writers.
+    let blobs = generate_blobs(300, 1500);
+    for (index, data) in blobs.iter().enumerate() {
+        for writer_index in [index % 3, (index + 1) % 3] {
+            writers[writer_index]
+                .send_blob(&index.to_string(), data)
+                .await;
+        }
+    }
+
+    for writer in &mut writers {
+        writer
+            .wait_for_event(json!({"event": "delivered", "seq": 300}))
+            .await;
+    }
+    for reader in &mut readers {
+        reader
+            .wait_for_event(json!({"event": "blob", "seq": 300}))
+            .await;
+    }
+    let [first_blobs, second_blobs] = readers.map(|reader| decode_blobs(&reader.events));
+    assert!(first_blobs == second_blobs);
+    assert!(first_blobs.iter().map(|(seq, _)| *seq).eq(1..=300));
+    let contents: BTreeSet<_> = first_blobs.into_iter().map(|(_, data)| data).collect();
+    assert!(contents == blobs.into_iter().collect());
+    assert_eq!(get_status(&recipient).await["inbox"], 300);
+}
+
+#[tokio::test]
+async fn works_beside_suspended_idle_process() {
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    recipient.close().await;
+    let directory = relay.get_path("b");
+    let mut suspended = DeviceProcess::start(&directory);
+    suspended.wait_for_event(json!({"event": "synced"})).await;
+
+    // Holding the write lock here shows that the process is stopped outside a transaction.
+    let pid = Pid::from_raw(suspended.child.id().unwrap() as i32).unwrap();
+    let mut storage = sorrel_client::SqliteStorage::open(&directory, &Default::default()).unwrap();
+    sorrel_sync::Storage::begin(&mut storage).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    send_blobs(&sender, &["note".into()]).await;
+    drop(storage);
+
+    let events = receive_events(&directory, &[]).await;
+    assert_blobs_equal(&decode_blobs(&events), &["note".into()]);
+    kill_process(pid, Signal::CONT).unwrap();
+    suspended.wait_for_event(json!({"event": "blob"})).await;
+    assert_blobs_equal(&decode_blobs(&suspended.finish().await), &["note".into()]);
+}

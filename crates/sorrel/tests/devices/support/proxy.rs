@@ -1,0 +1,112 @@
+//! A loopback TCP proxy in front of a test's gateway that counts, throttles and disconnects.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use sorrel_client::{Client, RelayUrl};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep_until};
+
+/// Limits on what a device uploads.
+#[derive(Debug, Clone, Copy)]
+pub struct UplinkLimits {
+    pub bits_per_second: u64,
+    /// A connection is cut after this many bytes. A count, unlike a duration, makes a test
+    /// independent of the machine's load.
+    pub bytes_per_connection: u64,
+}
+
+/// What crossed the proxy, TLS included.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub uploaded_bytes: AtomicU64,
+    pub downloaded_bytes: AtomicU64,
+    pub connection_count: AtomicU64,
+}
+
+pub struct Proxy {
+    /// The relay's URL with the proxy as its only gateway.
+    pub url: RelayUrl,
+    pub traffic: Arc<Traffic>,
+    task: JoinHandle<()>,
+}
+
+impl Proxy {
+    pub async fn start(relay_url: &RelayUrl, limits: Option<UplinkLimits>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut url = relay_url.clone();
+        url.gateways = vec![listener.local_addr().unwrap().into()];
+        let gateway_address = relay_url.gateways[0].to_string();
+        let traffic = Arc::<Traffic>::default();
+        let task_traffic = Arc::clone(&traffic);
+        let task = tokio::spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((device, _)) = listener.accept().await {
+                let (address, traffic) = (gateway_address.clone(), Arc::clone(&task_traffic));
+                connections.spawn(forward_connection(device, address, limits, traffic));
+            }
+        });
+        Self { url, traffic, task }
+    }
+
+    /// Makes `client` reconnect through this proxy.
+    pub async fn route_client(&self, client: &Client) {
+        client.set_online(false).await.unwrap();
+        client.set_relay_url(self.url.clone()).await.unwrap();
+        client.set_online(true).await.unwrap();
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn forward_connection(
+    mut device: TcpStream,
+    gateway_address: String,
+    limits: Option<UplinkLimits>,
+    traffic: Arc<Traffic>,
+) -> io::Result<()> {
+    traffic.connection_count.fetch_add(1, Ordering::Relaxed);
+    let mut gateway = TcpStream::connect(gateway_address).await?;
+    device.set_nodelay(true)?;
+    gateway.set_nodelay(true)?;
+    let (device_reader, device_writer) = device.split();
+    let (gateway_reader, gateway_writer) = gateway.split();
+    tokio::select! {
+        result = copy_bytes(device_reader, gateway_writer, limits, &traffic.uploaded_bytes) => result,
+        result = copy_bytes(gateway_reader, device_writer, None, &traffic.downloaded_bytes) => result,
+    }
+}
+
+async fn copy_bytes(
+    reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    limits: Option<UplinkLimits>,
+    total_bytes: &AtomicU64,
+) -> io::Result<()> {
+    let mut reader = reader.take(limits.map_or(u64::MAX, |limits| limits.bytes_per_connection));
+    let mut buffer = vec![0; if limits.is_some() { 8 << 10 } else { 256 << 10 }];
+    let mut transfer_end = Instant::now();
+    loop {
+        let byte_count = reader.read(&mut buffer).await?;
+        if byte_count == 0 {
+            return Ok(());
+        }
+        if let Some(limits) = limits {
+            // A few milliseconds of credit make up for the timer's resolution.
+            transfer_end = transfer_end.max(Instant::now() - Duration::from_millis(5));
+            transfer_end +=
+                Duration::from_secs_f64(byte_count as f64 * 8.0 / limits.bits_per_second as f64);
+            sleep_until(transfer_end).await;
+        }
+        total_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        writer.write_all(&buffer[..byte_count]).await?;
+    }
+}
