@@ -3,4 +3,5 @@
 pub mod ground_truth;
 pub mod history;
 pub mod report;
+pub mod simulate;
 pub mod workload;

@@ -3,6 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Parser, Subcommand};
+use sorrel_sim::simulate;
 use sorrel_sim::workload::{Population, Workload};
 
 #[global_allocator]
@@ -23,6 +24,10 @@ enum Command {
         /// The workload file.
         workload: PathBuf,
     },
+    /// Run real devices against a model relay in virtual time, under seeded random faults.
+    Simulate(simulate::SimulateArguments),
+    /// Simulate months of a population with dormant devices, and count what the relay stores.
+    Retention(simulate::RetentionArguments),
 }
 
 fn main() -> ExitCode {
@@ -34,6 +39,8 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Simulate(arguments) => simulate::run_simulate_command(&arguments),
+        Command::Retention(arguments) => simulate::run_retention_command(&arguments),
         Command::Check { workload } => {
             let population = Population::generate(&Workload::load(&workload)?);
             println!(

@@ -1,0 +1,181 @@
+//! A device's disk: a [`MemoryStorage`] that several processes share and that can fail.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use sorrel_sync::{MemoryStorage, Storage, StorageError};
+
+/// Clones refer to the same disk.
+#[derive(Clone, Default)]
+pub(super) struct Disk(Rc<RefCell<DiskState>>);
+
+#[derive(Default)]
+struct DiskState {
+    storage: MemoryStorage,
+    /// Counts the commits that wrote.
+    version: u64,
+    is_full: bool,
+    /// Storage calls that succeed before one fails.
+    calls_until_error: Option<u32>,
+}
+
+impl Disk {
+    pub fn from_backup(storage: MemoryStorage) -> Self {
+        Self(Rc::new(RefCell::new(DiskState {
+            storage,
+            ..DiskState::default()
+        })))
+    }
+
+    pub fn take_backup(&self) -> MemoryStorage {
+        self.0.borrow().storage.clone()
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.0.borrow().version
+    }
+
+    /// A full disk fails every `put`.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.borrow_mut().is_full = is_full;
+    }
+
+    pub fn set_calls_until_error(&self, call_count: Option<u32>) {
+        self.0.borrow_mut().calls_until_error = call_count;
+    }
+
+    pub fn open_storage(&self) -> ProcessStorage {
+        ProcessStorage {
+            disk: self.clone(),
+            seen_version: self.get_version(),
+            has_written: false,
+        }
+    }
+
+    pub fn open_read_only_storage(&self) -> ReadOnlyStorage {
+        ReadOnlyStorage(self.clone())
+    }
+
+    fn call_with_faults<T>(
+        &self,
+        call: impl FnOnce(&mut MemoryStorage) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let mut state = self.0.borrow_mut();
+        let is_failing = state.calls_until_error == Some(0);
+        state.calls_until_error = state
+            .calls_until_error
+            .and_then(|count| count.checked_sub(1));
+        if is_failing {
+            return Err(StorageError::Backend("injected I/O error".into()));
+        }
+        call(&mut state.storage)
+    }
+
+    fn read_committed<T>(
+        &self,
+        read: impl FnOnce(&mut MemoryStorage) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let storage = &mut self.0.borrow_mut().storage;
+        storage.begin()?;
+        let result = read(storage);
+        storage.rollback();
+        result
+    }
+}
+
+/// One process's handle on a [`Disk`]. The simulator ends each transaction within one step, so
+/// transactions of different processes never overlap.
+pub(super) struct ProcessStorage {
+    disk: Disk,
+    seen_version: u64,
+    has_written: bool,
+}
+
+impl Storage for ProcessStorage {
+    fn begin(&mut self) -> Result<bool, StorageError> {
+        self.disk.call_with_faults(MemoryStorage::begin)?;
+        self.has_written = false;
+        let version = self.disk.get_version();
+        Ok(std::mem::replace(&mut self.seen_version, version) != version)
+    }
+
+    fn commit(&mut self) -> Result<(), StorageError> {
+        self.disk.call_with_faults(MemoryStorage::commit)?;
+        if self.has_written {
+            self.seen_version += 1;
+            self.disk.0.borrow_mut().version = self.seen_version;
+        }
+        Ok(())
+    }
+
+    fn rollback(&mut self) {
+        self.disk.0.borrow_mut().storage.rollback();
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.disk.call_with_faults(|storage| storage.get(key))
+    }
+
+    fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
+        if self.disk.0.borrow().is_full {
+            return Err(StorageError::Full);
+        }
+        self.has_written = true;
+        self.disk
+            .call_with_faults(|storage| storage.put(key, value))
+    }
+
+    fn delete(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.has_written = true;
+        self.disk.call_with_faults(|storage| storage.delete(key))
+    }
+
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+    ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError> {
+        self.disk
+            .call_with_faults(|storage| storage.scan(start, end, limit))
+    }
+}
+
+/// A view of the committed state of a [`Disk`] for the invariant checks. It holds no transaction
+/// between calls, never fails and discards writes, so it cannot influence a run.
+pub(super) struct ReadOnlyStorage(Disk);
+
+impl Storage for ReadOnlyStorage {
+    fn begin(&mut self) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
+    fn commit(&mut self) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn rollback(&mut self) {}
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.0.read_committed(|storage| storage.get(key))
+    }
+
+    fn put(&mut self, _: &[u8], _: Bytes) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn delete(&mut self, _: &[u8]) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+    ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError> {
+        self.0
+            .read_committed(|storage| storage.scan(start, end, limit))
+    }
+}

@@ -1,0 +1,107 @@
+//! Runs until a condition holds, and the liveness checks: convergence, and then silence.
+
+use std::time::Duration;
+
+use super::faults::FaultRates;
+use super::mailboxes::RelayLimits;
+use super::network::LinkProperties;
+use super::relay::Availability;
+use super::simulation::{Presence, Simulation};
+use super::time::{DAY, HOUR, MINUTE, SECOND};
+
+/// The virtual time after which a wait fails. It covers the slowest retry timers of a device.
+const WAIT_TIMEOUT: Duration = DAY.saturating_mul(4);
+
+/// The length of each session in [`Simulation::run_sessions`]. It covers the acknowledgment delay
+/// of the largest group.
+const SESSION_LENGTH: Duration = MINUTE.saturating_mul(10);
+
+impl Simulation {
+    /// Runs until `condition` holds. It is evaluated after every event.
+    #[track_caller]
+    pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.get_now() + WAIT_TIMEOUT;
+        while !condition(self) {
+            if !self.run_next_event(deadline) {
+                self.fail(format_args!("condition is false after {WAIT_TIMEOUT:?}"));
+            }
+        }
+    }
+
+    /// Runs until no message is in flight and every online device has nothing to upload. Delayed
+    /// acknowledgments may be pending.
+    #[track_caller]
+    pub fn run_until_idle(&mut self) {
+        self.run_until(|simulation| {
+            let hosts = simulation.hosts.iter();
+            simulation.in_flight_message_count == 0
+                && (hosts.filter(|host| host.presence == Presence::Online))
+                    .flat_map(|host| &host.processes)
+                    .all(|process| process.device.is_idle())
+        });
+    }
+
+    /// Runs until the members agree on the roster, every owed blob is in every inbox, and every
+    /// blob is acknowledged to its author. It changes no presence and stops no fault.
+    #[track_caller]
+    pub fn run_until_converged(&mut self) {
+        let start_time = self.get_now();
+        self.run_for(SECOND);
+        while let Err(violation) = self.oracle.check_convergence() {
+            let elapsed = self.get_now() - start_time;
+            if elapsed > WAIT_TIMEOUT {
+                self.fail(format_args!("no convergence: {violation}"));
+            }
+            self.run_for((elapsed / 2).min(HOUR));
+        }
+        for device in self.list_live_devices() {
+            let result = self.oracle.check_pruning(device);
+            self.enforce(result);
+        }
+    }
+
+    /// Lets `duration` pass cheaply: `session_count` times, every device is suspended and then has
+    /// its own presence for ten minutes.
+    pub fn run_sessions(&mut self, duration: Duration, session_count: u32) {
+        for _ in 0..session_count {
+            self.skip_time((duration / session_count).saturating_sub(SESSION_LENGTH));
+            self.run_for(SESSION_LENGTH);
+        }
+    }
+
+    /// Ends every fault, lifts the relay's limits and puts every device online. Wrong clocks stay
+    /// wrong, because nothing promises that they are corrected.
+    pub fn stop_faults(&mut self) {
+        self.set_fault_rates(FaultRates::default());
+        self.cancel_update_faults();
+        self.set_availability(Availability::Up);
+        self.set_relay_limits(RelayLimits {
+            tombstone_lifetime: self.relay.mailboxes.limits.tombstone_lifetime,
+            ..RelayLimits::default()
+        });
+        for device in self.list_live_devices() {
+            self.set_disk_full(device, false);
+            self.set_link(device, LinkProperties::default());
+            self.set_presence(device, Presence::Online);
+        }
+    }
+
+    /// Requires that a converged group stops writing: after a period for its last timers, it makes
+    /// no write request for four times `release_after`, across reconnects and a restart.
+    #[track_caller]
+    pub fn assert_silence(&mut self) {
+        let period = (4 * self.config.release_after).max(4 * DAY);
+        self.run_sessions(period, 4);
+        self.log(format_args!("silence is expected from here"));
+        let initial_count = self.relay.write_request_count;
+        self.run_sessions(period / 2, 1);
+        for device in self.list_live_devices() {
+            self.restart(device);
+        }
+        self.run_sessions(period / 2, 1);
+        let write_requests = self.relay.write_request_count - initial_count;
+        if write_requests > 0 {
+            self.fail(format_args!("no silence: write_requests={write_requests}"));
+        }
+    }
+}

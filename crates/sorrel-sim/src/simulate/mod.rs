@@ -1,0 +1,50 @@
+//! The deterministic simulator: real devices against a model relay, in virtual time.
+//!
+//! A [`Simulation`] runs the production device protocol with real cryptography. An oracle checks
+//! every promise against the ground truth after each step. `docs/simulation.md` lists the faults
+//! and the checks.
+//!
+//! ```
+//! use sorrel_sim::simulate::{Simulation, UpdateFault};
+//!
+//! let mut simulation = Simulation::from_seed(7);
+//! let [sender, recipient] = simulation.create_group();
+//!
+//! simulation.inject_update_fault(recipient, UpdateFault::LostConfirmation);
+//! let blob = simulation.send_blob(sender, b"note");
+//! simulation.run_until_converged();
+//!
+//! assert_eq!(simulation.list_inbox(recipient), [blob]);
+//! ```
+
+mod command;
+mod disk;
+mod driver;
+mod faults;
+mod liveness;
+mod mailboxes;
+mod network;
+mod oracle;
+mod parallel;
+mod query;
+mod relay;
+mod retention;
+mod schedule;
+mod script;
+mod simulation;
+mod time;
+mod trace;
+
+pub use command::{SimulateArguments, run_simulate_command};
+pub use faults::FaultRates;
+pub use mailboxes::RelayLimits;
+pub use network::LinkProperties;
+pub use oracle::{BlobId, CellCounts, DeviceHandle};
+pub use parallel::map_in_parallel;
+pub use query::{DeviceTraffic, RelayTraffic};
+pub use relay::{Availability, UpdateFault};
+pub use retention::{Retention, RetentionArguments, measure_retention, run_retention_command};
+pub use schedule::{Profile, RunSummary, ScheduleOptions, run_schedule};
+pub use script::Backup;
+pub use simulation::{Presence, Simulation, SimulationConfig};
+pub use time::{DAY, HOUR, MINUTE, SECOND};

@@ -1,0 +1,138 @@
+//! The state that a group must reach once faults stop: one roster, every owed blob in every inbox,
+//! and every blob acknowledged to its author.
+
+use std::collections::BTreeSet;
+
+use sorrel_sync::DeviceId;
+
+use super::{BlobId, DeviceHandle, Oracle, Violation};
+use crate::history::Observation;
+
+impl Oracle {
+    /// Returns what is still outstanding. Destroyed devices are owed nothing.
+    pub fn check_convergence(&mut self) -> Result<(), Violation> {
+        let roster = self.check_rosters()?;
+        let members: Vec<DeviceHandle> = self.list_live_installations(&roster).collect();
+        self.check_inboxes(&roster, &members)?;
+        let live_ids: BTreeSet<_> = members.iter().map(|m| self.get_device_id(*m)).collect();
+        // Members may know of a blob that was never reported sent, and that its author can no
+        // longer supply. They are right to report it missing.
+        let has_lost_tail = self.installations.iter().any(|author| {
+            author.is_destroyed
+                && roster.contains(&author.device_id)
+                && author.owed_count < author.authored_blobs.len() as u64
+        });
+        for &device in &members {
+            let status = self.inspect(device).get_status();
+            let status = status.expect("the disk is intact");
+            let is_unacknowledged = status.members.iter().any(|member| {
+                live_ids.contains(&member.device_id) && member.queued_count + member.sent_count > 0
+            });
+            let app = self.get_app(device);
+            let last_seq = app.outbox.keys().next_back().copied().unwrap_or(0);
+            let is_unreported = live_ids == roster && app.delivered_through < last_seq;
+            if is_unacknowledged || is_unreported || (status.missing_count > 0 && !has_lost_tail) {
+                let status = format!("delivered_through={} {status:?}", app.delivered_through);
+                return Err(Violation::Unsettled { device, status });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the roster that all remaining members agree on.
+    fn check_rosters(&mut self) -> Result<BTreeSet<DeviceId>, Violation> {
+        let reference = (0..self.installations.len())
+            .map(DeviceHandle)
+            .find(|&device| {
+                !self.is_destroyed(device) && !self.has_removal(self.get_device_id(device))
+            })
+            .expect("a device that is neither destroyed nor removed remains");
+        let roster: BTreeSet<DeviceId> = self.list_roster(reference).into_iter().collect();
+        for (&device_id, identity) in &self.identities {
+            let is_removed = (identity.removers.iter()).any(|&remover| self.is_reliable(remover));
+            let is_listed = roster.contains(&device_id);
+            if (is_listed && is_removed) || (!is_listed && self.is_certain_member(device_id)) {
+                let member = self.get_handle(device_id);
+                let expectation = format!("is_listed={} for {member:?}", !is_listed);
+                return Err(self.build_roster_violation(reference, &roster, expectation));
+            }
+        }
+        for device in self.list_live_installations(&roster).collect::<Vec<_>>() {
+            let own_roster = self.list_roster(device).into_iter().collect();
+            if own_roster != roster {
+                let expectation = format!("that of {reference:?}");
+                return Err(self.build_roster_violation(device, &own_roster, expectation));
+            }
+        }
+        Ok(roster)
+    }
+
+    /// Ends a copy of the history now, and requires a clean verdict.
+    fn check_inboxes(
+        &self,
+        roster: &BTreeSet<DeviceId>,
+        members: &[DeviceHandle],
+    ) -> Result<(), Violation> {
+        let mut history = self.history.clone();
+        for (index, installation) in self.installations.iter().enumerate() {
+            let device = DeviceHandle(index);
+            // The blobs of a device whose add record is void are owed to nobody.
+            if roster.contains(&installation.device_id) || self.has_removal(installation.device_id)
+            {
+                let (sender, seq) = (device, installation.owed_count);
+                history.record(Observation::Sent { sender, seq });
+            }
+            if !members.contains(&device) {
+                history.record(Observation::Removed { device });
+                continue;
+            }
+            for blob in (0..self.blobs.len()).map(BlobId) {
+                if self.is_excused(device, blob) && !installation.app.seen_blobs.contains(&blob) {
+                    history.record(self.blobs[blob.0].build_reception(device));
+                }
+            }
+        }
+        let verdict = history.compute_final_verdict();
+        // The caller checks the delivered reports, against the roster.
+        match verdict.violations.lost {
+            0 => Ok(()),
+            _ => Err(Violation::History(verdict)),
+        }
+    }
+
+    fn list_live_installations(
+        &self,
+        roster: &BTreeSet<DeviceId>,
+    ) -> impl Iterator<Item = DeviceHandle> {
+        (0..self.installations.len())
+            .map(DeviceHandle)
+            .filter(|&device| !self.is_destroyed(device))
+            .filter(|&device| roster.contains(&self.get_device_id(device)))
+    }
+
+    /// Returns whether every roster operation of `device` must take effect. One by a device that
+    /// is removed or destroyed may or may not, as long as the members agree.
+    fn is_reliable(&self, device: DeviceHandle) -> bool {
+        !self.is_destroyed(device) && self.is_certain_member(self.get_device_id(device))
+    }
+
+    fn is_certain_member(&self, device_id: DeviceId) -> bool {
+        let identity = &self.identities[&device_id];
+        let is_founder = identity.installations[0] == DeviceHandle(0);
+        identity.removers.is_empty()
+            && (is_founder || identity.adder.is_some_and(|adder| self.is_reliable(adder)))
+    }
+
+    fn build_roster_violation(
+        &self,
+        device: DeviceHandle,
+        roster: &BTreeSet<DeviceId>,
+        expectation: String,
+    ) -> Violation {
+        Violation::Roster {
+            device,
+            roster: roster.iter().map(|id| self.get_handle(*id)).collect(),
+            expectation,
+        }
+    }
+}

@@ -1,0 +1,452 @@
+//! The event loop that connects devices, links and the model relay.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use sorrel_sync::{Device, Event, RuntimeConfig, SeededBug, Timestamp};
+use sorrel_wire::frame::MessageQueue;
+
+use super::disk::{Disk, ProcessStorage};
+use super::faults::FaultRates;
+use super::mailboxes::RelayLimits;
+use super::network::{ConnectionId, LinkProperties, Transmitter};
+use super::oracle::{DeviceHandle, Oracle, Violation};
+use super::relay::{Availability, ModelRelay, RelayAction, RelayTask};
+use super::time::{DAY, EventKey, EventQueue};
+use super::trace::{Trace, VirtualTime};
+use crate::workload::{SeededRng, derive_rng};
+
+/// A correct wall clock at the start of a simulation: 2027-01-01T00:00:00Z.
+pub(super) const START_TIME_MS: u64 = 1_798_761_600_000;
+
+/// The fixed parameters of a [`Simulation`].
+#[derive(Debug, Clone)]
+pub struct SimulationConfig {
+    /// Determines every random choice, in the devices too.
+    pub seed: u64,
+    /// The `release_after` of every device.
+    pub release_after: Duration,
+    /// The initial limits of the relay.
+    pub relay_limits: RelayLimits,
+    /// A deliberate defect in every device, to show that the checks detect it.
+    pub seeded_bug: Option<SeededBug>,
+    /// Prints a trace to standard output, as does the variable `SORREL_SIM_TRACE`.
+    pub is_tracing: bool,
+}
+
+impl SimulationConfig {
+    /// Returns the product's defaults.
+    pub fn from_seed(seed: u64) -> Self {
+        Self {
+            seed,
+            release_after: 7 * DAY,
+            relay_limits: RelayLimits::default(),
+            seeded_bug: None,
+            is_tracing: false,
+        }
+    }
+}
+
+/// Whether a device runs and has a network. A script can call a device in every state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    /// It runs and stays connected. This costs a keepalive exchange every 30 s.
+    Online,
+    /// Its timers run, and its connection attempts fail.
+    Offline,
+    /// It is suspended, which costs nothing.
+    Asleep,
+    /// It alternates between `Online` and `Asleep`.
+    Sessions {
+        /// The length of a session.
+        online: Duration,
+        /// The mean time between sessions. Each is uniform between zero and twice this.
+        asleep: Duration,
+    },
+}
+
+/// One sync group of real devices and a model relay, in virtual time.
+///
+/// Every method panics, with the seed and the virtual time, as soon as a promise is broken.
+pub struct Simulation {
+    pub(super) config: SimulationConfig,
+    pub(super) rng: SeededRng,
+    pub(super) events: EventQueue<ScheduledEvent>,
+    pub(super) relay: ModelRelay,
+    pub(super) oracle: Oracle,
+    pub(super) faults: FaultRates,
+    pub(super) trace: Trace,
+    /// Indexed by [`DeviceHandle`].
+    pub(super) hosts: Vec<Host>,
+    pub(super) connections: BTreeMap<ConnectionId, Connection>,
+    next_connection_id: u64,
+    pub(super) in_flight_message_count: usize,
+}
+
+/// The machine of one installation.
+pub(super) struct Host {
+    pub disk: Disk,
+    /// Empty once the installation is destroyed.
+    pub processes: Vec<Process>,
+    pub presence: Presence,
+    pub is_awake: bool,
+    pub session_event: Option<EventKey>,
+    pub link: LinkProperties,
+    /// Owners of the mailboxes to which every write request of this host is lost.
+    pub blocked_recipients: Vec<DeviceHandle>,
+    pub clock_offset_ms: i64,
+    pub events: Vec<Event>,
+    pub connection_attempt_count: u64,
+    /// Bytes sent on connections that have closed.
+    pub uploaded_bytes: u64,
+    pub downloaded_bytes: u64,
+    pub overloaded_message_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ProcessId {
+    pub device: DeviceHandle,
+    pub index: usize,
+}
+
+pub(super) struct Process {
+    pub device: Device<ProcessStorage>,
+    pub connection_id: Option<ConnectionId>,
+    pub connected_at: Duration,
+    pub connect_event: Option<EventKey>,
+    pub timer_event: Option<EventKey>,
+    /// The app has not yet compared its own state with that of the device.
+    pub is_just_opened: bool,
+    /// The sequence numbers of the last `Sent` and `Delivered` events.
+    pub last_reported_seqs: [u64; 2],
+}
+
+pub(super) struct Connection {
+    pub process_id: ProcessId,
+    pub uplink: Transmitter,
+    downlink: Transmitter,
+    is_stalled: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Direction {
+    Upstream,
+    Downstream,
+}
+
+pub(super) enum ScheduledEvent {
+    Timer(ProcessId),
+    Connect(ProcessId),
+    Reset(ConnectionId),
+    Message(ConnectionId, Direction, Bytes),
+    ToggleSession(DeviceHandle),
+    Relay(RelayTask),
+}
+
+impl Simulation {
+    /// Creates a simulation with the product's defaults and no faults.
+    pub fn from_seed(seed: u64) -> Self {
+        Self::new(SimulationConfig::from_seed(seed))
+    }
+
+    /// Creates a simulation with no faults.
+    pub fn new(config: SimulationConfig) -> Self {
+        let mut rng = derive_rng(config.seed, "simulation", 0);
+        let mut relay = ModelRelay::new(rng.random());
+        relay.mailboxes.limits = config.relay_limits;
+        Self {
+            oracle: Oracle::new(RuntimeConfig::new(relay.get_verifying_key(), [0; 32])),
+            trace: Trace::new(config.is_tracing),
+            config,
+            rng,
+            events: EventQueue::new(),
+            relay,
+            faults: FaultRates::default(),
+            hosts: Vec::new(),
+            connections: BTreeMap::new(),
+            next_connection_id: 0,
+            in_flight_message_count: 0,
+        }
+    }
+
+    /// Returns the virtual time since the start.
+    pub fn get_now(&self) -> Duration {
+        self.events.get_now()
+    }
+
+    /// Advances virtual time by `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.get_now() + duration;
+        while self.run_next_event(deadline) {}
+    }
+
+    /// Returns false, with the clock at `deadline`, if no event is due by then.
+    pub(super) fn run_next_event(&mut self, deadline: Duration) -> bool {
+        let Some(event) = self.events.pop_until(deadline) else {
+            return false;
+        };
+        match event {
+            ScheduledEvent::Timer(process_id) => self.step_process(process_id, |_| Ok(())),
+            ScheduledEvent::Connect(process_id) => self.connect(process_id),
+            ScheduledEvent::Reset(connection_id) => self.reset_connection(connection_id),
+            ScheduledEvent::Message(connection_id, direction, message) => {
+                self.deliver_message(connection_id, direction, &message);
+            }
+            ScheduledEvent::ToggleSession(device) => {
+                self.set_awake(device, !self.hosts[device.0].is_awake);
+            }
+            ScheduledEvent::Relay(task) => self.relay.handle_task(self.get_now(), task),
+        }
+        self.drain_relay_actions();
+        true
+    }
+
+    /// Wakes or suspends the processes of `device`, and schedules its next session change.
+    pub(super) fn set_awake(&mut self, device: DeviceHandle, is_awake: bool) {
+        let host = &mut self.hosts[device.0];
+        let was_awake = std::mem::replace(&mut host.is_awake, is_awake);
+        self.events.cancel(host.session_event.take());
+        if let Presence::Sessions { online, asleep } = host.presence {
+            let delay = match is_awake {
+                true => online,
+                false => asleep.mul_f64(self.rng.random_range(0.0..2.0)),
+            };
+            let event = ScheduledEvent::ToggleSession(device);
+            host.session_event = Some(self.events.schedule(delay, event));
+        }
+        let is_reachable = is_awake && host.presence != Presence::Offline;
+        if was_awake != is_awake {
+            self.log(format_args!("{device:?} is_awake={is_awake}"));
+        }
+        for process_id in self.list_process_ids(device) {
+            match self.get_process(process_id).connection_id {
+                Some(_) if is_reachable => {}
+                Some(connection_id) => self.reset_connection(connection_id),
+                None => {
+                    self.schedule_connect(process_id, Duration::ZERO);
+                    self.step_process(process_id, |_| Ok(()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn schedule_connect(&mut self, process_id: ProcessId, delay: Duration) {
+        let host = &mut self.hosts[process_id.device.0];
+        let process = &mut host.processes[process_id.index];
+        self.events.cancel(process.connect_event.take());
+        if host.is_awake {
+            let event = ScheduledEvent::Connect(process_id);
+            process.connect_event = Some(self.events.schedule(delay + host.link.latency, event));
+        }
+    }
+
+    fn connect(&mut self, process_id: ProcessId) {
+        let now = self.get_now();
+        let host = &mut self.hosts[process_id.device.0];
+        host.connection_attempt_count += 1;
+        if host.presence == Presence::Offline || self.relay.availability == Availability::Down {
+            return self.notify_disconnected(process_id);
+        }
+        let connection_id = ConnectionId(self.next_connection_id);
+        self.next_connection_id += 1;
+        if let Some(lifetime) = host.link.connection_lifetime {
+            let event = ScheduledEvent::Reset(connection_id);
+            self.events.schedule(lifetime, event);
+        }
+        let process = &mut host.processes[process_id.index];
+        process.connection_id = Some(connection_id);
+        process.connected_at = now;
+        let connection = Connection {
+            process_id,
+            uplink: Transmitter::default(),
+            downlink: Transmitter::default(),
+            is_stalled: false,
+        };
+        self.connections.insert(connection_id, connection);
+        self.log(format_args!("{process_id} connected"));
+        self.relay.handle_connected(connection_id);
+        self.step_process(process_id, |device| {
+            device.handle_connected();
+            Ok(())
+        });
+    }
+
+    /// Closes a connection, if it is open, and tells its device.
+    pub(super) fn reset_connection(&mut self, connection_id: ConnectionId) {
+        if let Some(process_id) = self.close_connection(connection_id) {
+            self.log(format_args!("{process_id} disconnected"));
+            self.notify_disconnected(process_id);
+        }
+    }
+
+    /// Closes a connection without telling its device. Messages in flight are lost.
+    pub(super) fn close_connection(&mut self, connection_id: ConnectionId) -> Option<ProcessId> {
+        let connection = self.connections.remove(&connection_id)?;
+        self.relay.handle_disconnected(connection_id);
+        let now = self.get_now();
+        let host = &mut self.hosts[connection.process_id.device.0];
+        host.uploaded_bytes += connection.uplink.count_transmitted_bytes(now, &host.link);
+        host.processes[connection.process_id.index].connection_id = None;
+        Some(connection.process_id)
+    }
+
+    fn notify_disconnected(&mut self, process_id: ProcessId) {
+        let backoff = self.get_process(process_id).device.handle_disconnected();
+        self.schedule_connect(process_id, backoff);
+        self.step_process(process_id, |_| Ok(()));
+    }
+
+    pub(super) fn transmit_message(
+        &mut self,
+        connection_id: ConnectionId,
+        direction: Direction,
+        message: Bytes,
+    ) {
+        let now = self.get_now();
+        let Some(connection) = self.connections.get_mut(&connection_id) else {
+            return;
+        };
+        let transmitter = match direction {
+            Direction::Upstream => {
+                self.trace.add_message(now, &message);
+                &mut connection.uplink
+            }
+            Direction::Downstream => &mut connection.downlink,
+        };
+        let link = &self.hosts[connection.process_id.device.0].link;
+        let delay = transmitter.queue_message(now, link, message.len());
+        self.in_flight_message_count += 1;
+        let event = ScheduledEvent::Message(connection_id, direction, message);
+        self.events.schedule(delay, event);
+    }
+
+    fn deliver_message(
+        &mut self,
+        connection_id: ConnectionId,
+        direction: Direction,
+        message: &[u8],
+    ) {
+        self.in_flight_message_count -= 1;
+        let Some(connection) = self.connections.get_mut(&connection_id) else {
+            return;
+        };
+        let process_id = connection.process_id;
+        if connection.is_stalled {
+            return;
+        }
+        if self.rng.random_bool(self.faults.connection_stall) {
+            connection.is_stalled = true;
+            return self.log(format_args!("{process_id} connection stalled"));
+        }
+        if self.rng.random_bool(self.faults.connection_reset) {
+            return self.reset_connection(connection_id);
+        }
+        match direction {
+            Direction::Upstream => {
+                let host = &mut self.hosts[process_id.device.0];
+                for &recipient in &host.blocked_recipients {
+                    let mailbox_ids = self.oracle.list_mailbox_ids(recipient).iter();
+                    let routes = mailbox_ids.map(|mailbox_id| (connection_id, *mailbox_id));
+                    self.relay.blocked_routes.extend(routes);
+                }
+                let now = self.events.get_now();
+                if self.relay.handle_message(now, connection_id, message) {
+                    host.overloaded_message_count += 1;
+                }
+            }
+            Direction::Downstream => {
+                self.hosts[process_id.device.0].downloaded_bytes += message.len() as u64;
+                self.step_process(process_id, |device| device.handle_message(message));
+            }
+        }
+    }
+
+    pub(super) fn drain_relay_actions(&mut self) {
+        let mut outputs: BTreeMap<ConnectionId, MessageQueue> = BTreeMap::new();
+        while let Some(action) = self.relay.poll_action() {
+            match action {
+                RelayAction::Transmit(connection_id, frame) => {
+                    outputs.entry(connection_id).or_default().push_frame(&frame);
+                }
+                RelayAction::Reset(connection_id) => self.reset_connection(connection_id),
+                RelayAction::Schedule(delay, task) => {
+                    self.events.schedule(delay, ScheduledEvent::Relay(task));
+                }
+                RelayAction::Appended(mailbox_id, cell_ids) => {
+                    self.log_cells("append", mailbox_id, &cell_ids);
+                    self.oracle.record_append(mailbox_id, &cell_ids);
+                }
+                RelayAction::Acked(mailbox_id, cell_ids) => {
+                    self.log_cells("ack", mailbox_id, &cell_ids);
+                    self.oracle.record_ack(mailbox_id, &cell_ids);
+                }
+                RelayAction::Released(mailbox_id, cell_ids) => {
+                    self.log_cells("release", mailbox_id, &cell_ids);
+                    let result = self.oracle.check_release(mailbox_id, &cell_ids);
+                    self.enforce(result);
+                }
+            }
+        }
+        for (connection_id, mut queue) in outputs {
+            while let Some(message) = queue.pop_message() {
+                self.transmit_message(connection_id, Direction::Downstream, message);
+            }
+        }
+    }
+
+    pub(super) fn get_process(&mut self, process_id: ProcessId) -> &mut Process {
+        &mut self.hosts[process_id.device.0].processes[process_id.index]
+    }
+
+    pub(super) fn list_process_ids(&self, device: DeviceHandle) -> Vec<ProcessId> {
+        let indexes = 0..self.hosts[device.0].processes.len();
+        indexes.map(|index| ProcessId { device, index }).collect()
+    }
+
+    pub(super) fn read_clock(&self, clock_offset_ms: i64) -> Timestamp {
+        let correct_ms = START_TIME_MS + self.get_now().as_millis() as u64;
+        Timestamp(correct_ms.saturating_add_signed(clock_offset_ms))
+    }
+
+    pub(super) fn log(&self, line: fmt::Arguments) {
+        self.trace.print_line(self.get_now(), line);
+    }
+
+    fn log_cells(
+        &self,
+        operation: &str,
+        mailbox_id: sorrel_wire::MailboxId,
+        cell_ids: &[sorrel_wire::CellId],
+    ) {
+        if !cell_ids.is_empty() {
+            let description = fmt::from_fn(|formatter| {
+                let description = self.oracle.describe_cells(mailbox_id, cell_ids);
+                formatter.write_str(&description)
+            });
+            self.log(format_args!("  relay {operation} {description}"));
+        }
+    }
+
+    #[track_caller]
+    pub(super) fn enforce<T>(&self, result: Result<T, Violation>) -> T {
+        match result {
+            Ok(value) => value,
+            Err(violation) => self.fail(violation),
+        }
+    }
+
+    #[track_caller]
+    pub(super) fn fail(&self, reason: impl Display) -> ! {
+        let time = VirtualTime(self.get_now());
+        panic!("seed={} time={time}: {reason}", self.config.seed)
+    }
+}
+
+impl Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}.{}", self.device, self.index)
+    }
+}

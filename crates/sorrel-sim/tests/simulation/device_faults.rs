@@ -1,0 +1,219 @@
+//! Restores, clones, full disks, wrong clocks, shared storage and poison cells.
+
+use sorrel_sim::simulate::{DAY, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sync::{BlobState, DeviceError, Event, StorageError};
+
+use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent};
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+#[test]
+fn delivers_both_branches_when_a_restored_device_reuses_sequence_numbers() {
+    let mut simulation = Simulation::from_seed(1);
+    let [original, peer, other_peer] = simulation.create_group();
+    let mut blobs = send_until_sent(&mut simulation, original, 90);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(original);
+
+    // A year of traffic, so that the link keys of the backup are out of date.
+    let mut peer_blobs = Vec::new();
+    for _ in 0..10 {
+        blobs.extend(send_until_sent(&mut simulation, original, 1));
+        peer_blobs.extend(send_until_sent(&mut simulation, peer, 1));
+        simulation.run_sessions(36 * DAY, 3);
+    }
+    simulation.destroy(original);
+    let restored = simulation.restore_backup(&backup);
+    let branch_blob = simulation.send_blob(restored, b"a second record 91");
+    assert_eq!(simulation.get_seq(branch_blob), 91);
+    blobs.push(branch_blob);
+    simulation.run_until_converged();
+
+    assert_eq!(simulation.list_inbox(peer), blobs);
+    assert_eq!(simulation.list_inbox(other_peer).len(), 111);
+    assert_eq!(simulation.list_inbox(restored), peer_blobs);
+    assert!(simulation.list_events(restored).contains(&Event::Restored));
+    simulation.assert_silence();
+}
+
+#[test]
+fn a_restored_device_that_sends_nothing_gets_back_what_it_had_acknowledged() {
+    let mut simulation = Simulation::from_seed(2);
+    let [author, original] = simulation.create_group();
+    let backup = simulation.take_backup(original);
+    let blobs = send_until_sent(&mut simulation, author, 20);
+    simulation.run_until_converged();
+    simulation.destroy(original);
+    simulation.skip_time(30 * DAY);
+
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(restored), blobs);
+    assert!(simulation.list_events(restored).contains(&Event::Restored));
+}
+
+#[test]
+fn a_restored_device_continues_past_blobs_that_every_peer_has_pruned() {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, original] = simulation.create_group();
+    let backup = simulation.take_backup(original);
+    send_until_sent(&mut simulation, author, 20);
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 20);
+    simulation.destroy(original);
+
+    let restored = simulation.restore_backup(&backup);
+    let blobs = send_until_sent(&mut simulation, author, 5);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(restored), blobs);
+}
+
+#[test]
+fn peers_get_the_blobs_of_two_clones_once_each() {
+    let mut simulation = Simulation::from_seed(4);
+    let [original, peer] = simulation.create_group();
+    let mut blobs = send_until_sent(&mut simulation, original, 5);
+    let backup = simulation.take_backup(original);
+    let clone = simulation.restore_backup(&backup);
+    for sender in [original, clone].repeat(10) {
+        blobs.extend(send_until_sent(&mut simulation, sender, 2));
+        simulation.run_for(MINUTE);
+    }
+    assert_eq!(list_sorted_inbox(&simulation, peer), blobs);
+    let is_told = |device| simulation.list_events(device).contains(&Event::Restored);
+    assert!(is_told(original) || is_told(clone));
+
+    // The user is told, and retires one of the two.
+    let peer_blobs = send_until_sent(&mut simulation, peer, 5);
+    simulation.run_for(MINUTE);
+    simulation.destroy(original);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(clone), peer_blobs);
+}
+
+#[test]
+fn a_device_with_a_full_disk_acknowledges_nothing_and_counts_as_no_holder() {
+    let mut simulation = Simulation::from_seed(5);
+    let [author, full_device, sleeper] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presence(sleeper, Presence::Asleep);
+    simulation.set_disk_full(full_device, true);
+    let result = simulation.try_send_blob(full_device, b"note");
+    assert!(
+        matches!(result, Err(DeviceError::Storage(StorageError::Full))),
+        "{result:?}"
+    );
+
+    let blobs = send_until_sent(&mut simulation, author, 20);
+    simulation.run_sessions(30 * DAY, 10);
+    simulation.restart(full_device);
+    assert_eq!(
+        simulation.get_device_traffic(full_device).acked.data_cells,
+        0
+    );
+    assert_eq!(simulation.get_relay_traffic().released_cells, 0);
+    assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Sent);
+
+    simulation.stop_faults();
+    let own_blob = simulation.send_blob(full_device, b"note");
+    simulation.run_until_converged();
+    assert_eq!(simulation.get_seq(own_blob), 1);
+    assert_eq!(simulation.list_inbox(full_device), blobs);
+}
+
+#[test]
+fn delivers_and_evicts_with_clocks_that_are_years_wrong_and_jump() {
+    let mut simulation = Simulation::from_seed(6);
+    let [author, holder, sleeper] = simulation.create_group();
+    simulation.set_presence(sleeper, Presence::Asleep);
+    let mut blobs = Vec::new();
+    for offset_years in [20, -50, 0, 5, -5] {
+        simulation.set_clock_offset(author, offset_years * YEAR_MS);
+        simulation.set_clock_offset(holder, -offset_years * YEAR_MS);
+        blobs.extend(simulation.send_blobs(author, 10, SMALL_BLOB_BYTES));
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.list_inbox(holder), blobs);
+        simulation.restart(author);
+    }
+    simulation.run_sessions(35 * DAY, 35);
+    assert_eq!(simulation.count_stored_cells(sleeper).data_cells, 0);
+
+    simulation.set_presence(sleeper, Presence::Online);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(sleeper), blobs);
+}
+
+#[test]
+fn two_crashing_processes_on_one_storage_act_as_one_device() {
+    let mut simulation = Simulation::from_seed(7);
+    let [shared_device, peer] = simulation.create_group();
+    simulation.set_process_count(shared_device, 2);
+    simulation.set_fault_rates(FaultRates {
+        crash: 0.05,
+        ..FaultRates::default()
+    });
+    let (mut own_blobs, mut peer_blobs) = (Vec::new(), Vec::new());
+    for _ in 0..200 {
+        own_blobs.extend(simulation.send_blobs(shared_device, 1, 3000));
+        peer_blobs.extend(simulation.send_blobs(peer, 1, 3000));
+        simulation.run_for(SECOND / 10);
+    }
+    simulation.stop_faults();
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(peer), own_blobs);
+    assert_eq!(simulation.list_inbox(shared_device), peer_blobs);
+    assert!(
+        !simulation
+            .list_events(shared_device)
+            .contains(&Event::Restored)
+    );
+    simulation.assert_silence();
+}
+
+#[test]
+fn repairs_a_damaged_blob_and_ignores_random_cells_without_delaying_other_senders() {
+    let mut simulation = Simulation::from_seed(8);
+    let [author, other_author, recipient] = simulation.create_group();
+    simulation.set_presence(recipient, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 50);
+    let other_blobs = send_until_sent(&mut simulation, other_author, 50);
+    simulation.damage_cell(recipient, blobs[10]);
+    simulation.inject_poison_cells(recipient, 20);
+
+    simulation.set_presences(&[author, other_author], Presence::Asleep);
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(
+        list_sorted_inbox(&simulation, recipient),
+        [&blobs[..10], &other_blobs].concat()
+    );
+    assert_eq!(simulation.count_stored_cells(recipient), Default::default());
+    assert_eq!(simulation.get_counters(recipient).invalid_cells, 21);
+
+    simulation.set_presence(other_author, Presence::Online);
+    simulation.run_for(HOUR);
+    assert_eq!(
+        list_sorted_inbox(&simulation, recipient),
+        [blobs, other_blobs].concat()
+    );
+    simulation.set_presence(author, Presence::Online);
+    simulation.run_until_converged();
+    simulation.assert_silence();
+}
+
+#[test]
+fn drains_a_flooded_mailbox_and_then_receives_the_refused_blobs() {
+    let mut simulation = build_simulation_with_quota(9, 20_000);
+    let [author, recipient] = simulation.create_group();
+    simulation.set_presence(recipient, Presence::Asleep);
+    let mut blobs = send_until_sent(&mut simulation, author, 10);
+    simulation.inject_poison_cells(recipient, 20_000);
+    blobs.extend(simulation.send_blobs(author, 10, SMALL_BLOB_BYTES));
+    simulation.run_for(HOUR);
+
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(recipient), blobs);
+    assert_eq!(simulation.count_stored_cells(recipient).data_cells, 0);
+    simulation.assert_silence();
+}

@@ -1,0 +1,146 @@
+//! The cost of acknowledgments, status records and probes.
+
+use std::time::Duration;
+
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use sorrel_sim::simulate::{DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sim::workload::derive_rng;
+use sorrel_sync::BlobState;
+
+use crate::{SMALL_BLOB_BYTES, send_until_sent};
+
+#[test]
+fn an_isolated_blob_costs_at_most_100_control_cells_in_a_group_of_fifty() {
+    let control_cells = measure_isolated_blob(0);
+    assert!(control_cells <= 100, "control_cells={control_cells}");
+}
+
+#[test]
+fn an_isolated_blob_costs_at_most_150_control_cells_with_sleepers() {
+    for sleeper_count in [1, 15] {
+        let control_cells = measure_isolated_blob(sleeper_count);
+        assert!(control_cells <= 150, "control_cells={control_cells}");
+    }
+}
+
+#[test]
+fn steady_traffic_costs_at_most_15_control_cells_per_100_copies() {
+    const BLOB_COUNT: u64 = 1200;
+    // All senders alike, the reference workload's skew, and nearly one sender.
+    for sender_skew in [0.0, 1.0, 8.0] {
+        let (mut simulation, members) = create_silent_group(3, 50);
+        let initial_cells = count_control_cells(&simulation);
+        let weights = (1..=50).map(|rank| f64::from(rank).powf(-sender_skew));
+        let sender_index = WeightedIndex::new(weights).unwrap();
+        let mut rng = derive_rng(3, "senders", 0);
+        let mut sends = Vec::new();
+        for _ in 0..BLOB_COUNT {
+            let sender = members[sender_index.sample(&mut rng)];
+            let blobs = simulation.send_blobs(sender, 1, SMALL_BLOB_BYTES);
+            sends.push((blobs[0], simulation.get_now()));
+            simulation.run_for(SECOND);
+        }
+        simulation.run_for(HOUR);
+
+        let control_cells = count_control_cells(&simulation) - initial_cells;
+        let cells_per_copy = control_cells as f64 / (BLOB_COUNT * 49) as f64;
+        let get_delay = |(blob, send_time)| simulation.get_delivery_time(blob).unwrap() - send_time;
+        let max_delay = sends.into_iter().map(get_delay).max().unwrap();
+        println!("sender_skew={sender_skew} cells_per_copy={cells_per_copy:.3} {max_delay:?}");
+        assert!(cells_per_copy <= 0.15, "cells_per_copy={cells_per_copy}");
+        assert!(max_delay <= 5 * MINUTE, "max_delay={max_delay:?}");
+    }
+}
+
+#[test]
+fn reports_delivered_within_ten_seconds_in_small_groups_and_five_minutes_in_the_largest() {
+    for group_size in [2, 3, 4, 5, 50] {
+        let (mut simulation, members) = create_silent_group(4, group_size);
+        let mut max_delay = Duration::ZERO;
+        for &sender in members.iter().cycle().take(20) {
+            let send_time = simulation.get_now();
+            let blob = simulation.send_blob(sender, b"note");
+            simulation.run_until(|s| s.get_blob_state(blob) == BlobState::Delivered);
+            max_delay = max_delay.max(simulation.get_now() - send_time);
+        }
+        println!("group_size={group_size} max_delay={max_delay:?}");
+        let delay_limit = if group_size <= 5 {
+            10 * SECOND
+        } else {
+            5 * MINUTE
+        };
+        assert!(max_delay <= delay_limit, "max_delay={max_delay:?}");
+    }
+}
+
+#[test]
+fn the_mailbox_of_a_sleeper_holds_at_most_one_status_record_per_peer() {
+    let mut simulation = Simulation::from_seed(5);
+    let [sleeper, peers @ ..]: [_; 5] = simulation.create_group();
+    send_until_sent(&mut simulation, sleeper, 3);
+    simulation.set_presence(sleeper, Presence::Asleep);
+    for peer in peers.repeat(45) {
+        send_until_sent(&mut simulation, peer, 5);
+        simulation.run_sessions(DAY, 1);
+        simulation.restart(peer);
+        // In a group of five, a status record fits in one cell.
+        let status_cells = simulation.count_stored_status_cells(sleeper);
+        assert!(status_cells <= peers.len(), "status_cells={status_cells}");
+    }
+    assert!(simulation.count_stored_status_cells(sleeper) > 0);
+}
+
+#[test]
+fn reconnects_do_not_probe_the_confirmed_cells_of_a_sleeper() {
+    let mut simulation = Simulation::from_seed(6);
+    let [author, sleeper] = simulation.create_group();
+    simulation.set_presence(sleeper, Presence::Asleep);
+    send_until_sent(&mut simulation, author, 1400);
+    let initial_traffic = simulation.get_relay_traffic();
+    for _ in 0..50 {
+        simulation.reset_connections(author);
+        simulation.run_for(MINUTE);
+        simulation.restart(author);
+        simulation.run_for(MINUTE);
+    }
+    let traffic = simulation.get_relay_traffic();
+    assert_eq!(
+        traffic.appended.data_cells,
+        initial_traffic.appended.data_cells
+    );
+    // The slow timer may fire once within these 100 minutes.
+    assert!(
+        traffic.probed_cells - initial_traffic.probed_cells <= 1400,
+        "{traffic:?}"
+    );
+}
+
+/// Returns the control cells that one blob causes in a group of 50, its eviction included.
+fn measure_isolated_blob(sleeper_count: usize) -> u64 {
+    let (mut simulation, members) = create_silent_group(1, 50);
+    let sleepers = &members[50 - sleeper_count..];
+    simulation.set_presences(sleepers, Presence::Asleep);
+    let initial_cells = count_control_cells(&simulation);
+    simulation.send_blob(members[7], b"note");
+    simulation.run_for(HOUR);
+    simulation.run_sessions(90 * DAY, 45);
+    for &sleeper in sleepers {
+        assert_eq!(simulation.count_stored_cells(sleeper).data_cells, 0);
+    }
+    let control_cells = count_control_cells(&simulation) - initial_cells;
+    println!("sleeper_count={sleeper_count} control_cells={control_cells}");
+    control_cells
+}
+
+/// Creates a group whose enrollment traffic has ended.
+fn create_silent_group(seed: u64, group_size: usize) -> (Simulation, Vec<DeviceHandle>) {
+    let mut simulation = Simulation::from_seed(seed);
+    let members = simulation.create_sized_group(group_size);
+    simulation.assert_silence();
+    (simulation, members)
+}
+
+fn count_control_cells(simulation: &Simulation) -> u64 {
+    simulation.get_relay_traffic().appended.control_cells
+}
