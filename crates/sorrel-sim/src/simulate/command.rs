@@ -1,5 +1,6 @@
 //! The `simulate` subcommand.
 
+use std::any::Any;
 use std::num::NonZeroUsize;
 use std::panic;
 use std::process::ExitCode;
@@ -45,6 +46,10 @@ pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<Exi
     let thread_count = arguments
         .threads
         .map_or_else(std::thread::available_parallelism, Ok)?;
+    if arguments.count > 1 {
+        // One line per failing seed. A run of that seed alone prints the location and backtrace.
+        panic::set_hook(Box::new(|_| {}));
+    }
     let results = map_in_parallel(arguments.seed..end_seed, thread_count, |seed| {
         let options = ScheduleOptions {
             seed,
@@ -55,9 +60,10 @@ pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<Exi
             }),
             is_tracing: arguments.trace,
         };
-        // The panic hook has printed the cause by the time this returns.
         panic::catch_unwind(|| run_schedule(options))
-            .inspect_err(|_| println!("FAILED seed={seed}"))
+            .inspect_err(|payload| {
+                println!("FAILED seed={seed}: {}", get_panic_message(&**payload))
+            })
             .ok()
     });
     let summaries: Vec<RunSummary> = results.into_iter().flatten().collect();
@@ -77,4 +83,10 @@ pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<Exi
         0 => ExitCode::SUCCESS,
         _ => ExitCode::FAILURE,
     })
+}
+
+fn get_panic_message(payload: &(dyn Any + Send)) -> &str {
+    let formatted_message = payload.downcast_ref::<String>().map(String::as_str);
+    let literal_message = payload.downcast_ref::<&str>().copied();
+    formatted_message.or(literal_message).unwrap_or_default()
 }

@@ -22,23 +22,17 @@ const MIN_TIMER_DELAY: Duration = Duration::from_millis(1);
 pub(super) type SimulatedDevice = Device<ProcessStorage>;
 
 impl Simulation {
-    /// Applies `input`, commits, and handles the outputs, with faults.
-    pub(super) fn step_process(
-        &mut self,
-        process_id: ProcessId,
-        input: impl FnOnce(&mut SimulatedDevice) -> Result<(), DeviceError>,
-    ) {
+    /// Commits and handles the outputs, with faults.
+    pub(super) fn step_process(&mut self, process_id: ProcessId) {
+        if self.rng.random_bool(self.faults.crash / 2.0) {
+            self.log(format_args!("{process_id} crashed before a commit"));
+            return self.restart_process(process_id);
+        }
         let disk = self.hosts[process_id.device.0].disk.clone();
         if self.rng.random_bool(self.faults.storage_error) {
             disk.set_calls_until_error(Some(self.rng.random_range(0..MAX_CALLS_UNTIL_ERROR)));
         }
-        let input_result = input(&mut self.get_process(process_id).device);
-        if self.rng.random_bool(self.faults.crash / 2.0) {
-            disk.set_calls_until_error(None);
-            self.log(format_args!("{process_id} crashed before a commit"));
-            return self.restart_process(process_id);
-        }
-        let result = input_result.and(self.commit_process(process_id));
+        let result = self.commit_process(process_id);
         disk.set_calls_until_error(None);
         match result {
             Ok(()) => self.handle_outputs(process_id, MIN_TIMER_DELAY),
@@ -68,8 +62,14 @@ impl Simulation {
         config
     }
 
-    pub(super) fn open_device(&mut self, disk: &Disk, clock_offset_ms: i64) -> SimulatedDevice {
-        let config = self.build_runtime_config();
+    pub(super) fn open_device(
+        &mut self,
+        disk: &Disk,
+        clock_offset_ms: i64,
+        may_be_restored: bool,
+    ) -> SimulatedDevice {
+        let mut config = self.build_runtime_config();
+        config.may_be_restored = may_be_restored;
         Device::open(
             disk.open_storage(),
             config,
@@ -83,8 +83,11 @@ impl Simulation {
         &mut self,
         device: DeviceHandle,
         index: usize,
-        opened_device: SimulatedDevice,
+        mut opened_device: SimulatedDevice,
     ) {
+        // The first call starts the tracing.
+        opened_device.take_cell_traces();
+
         self.oracle
             .record_mailbox(device, opened_device.get_mailbox_id());
         let process = Process {
@@ -115,7 +118,11 @@ impl Simulation {
     pub(super) fn restart_process(&mut self, process_id: ProcessId) {
         self.kill_process(process_id);
         let host = &self.hosts[process_id.device.0];
-        let opened_device = self.open_device(&host.disk.clone(), host.clock_offset_ms);
+        let opened_device = self.open_device(
+            &host.disk.clone(),
+            host.clock_offset_ms,
+            host.may_be_restored,
+        );
         self.start_process(process_id.device, process_id.index, opened_device);
     }
 

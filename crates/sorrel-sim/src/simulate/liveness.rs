@@ -87,7 +87,8 @@ impl Simulation {
     }
 
     /// Requires that a converged group stops writing: after a period for its last timers, it makes
-    /// no write request for four times `release_after`, across reconnects and a restart.
+    /// no write request for four times `release_after`, across reconnects, and across a restart
+    /// unless it is configured to poll its peers then.
     #[track_caller]
     pub fn assert_silence(&mut self) {
         let period = (4 * self.config.release_after).max(4 * DAY);
@@ -96,7 +97,9 @@ impl Simulation {
         let initial_count = self.relay.write_request_count;
         self.run_sessions(period / 2, 1);
         for device in self.list_live_devices() {
-            self.restart(device);
+            if !self.hosts[device.0].may_be_restored {
+                self.restart(device);
+            }
         }
         self.run_sessions(period / 2, 1);
         let write_requests = self.relay.write_request_count - initial_count;

@@ -133,6 +133,7 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
     let mut rng = derive_rng(options.seed, "schedule", 0);
     let mut simulation = Simulation::new(SimulationConfig {
         release_after: choose(&mut rng, &[10 * MINUTE, 2 * HOUR, 7 * DAY]),
+        may_be_restored: rng.random_ratio(1, 4),
         seeded_bug: options.seeded_bug,
         is_tracing: options.is_tracing,
         ..SimulationConfig::from_seed(options.seed)

@@ -166,7 +166,7 @@ impl Simulation {
         let process_id = ProcessId { device, index };
         let result = self.commit_operation(process_id, operation);
         let result = result.map(|value| record(self, value));
-        self.step_process(process_id, |_| Ok(()));
+        self.step_process(process_id);
         result
     }
 
@@ -225,11 +225,12 @@ impl Simulation {
         self.log(format_args!("{device:?} has process_count={process_count}"));
         let host = &self.hosts[device.0];
         let (disk, clock_offset_ms) = (host.disk.clone(), host.clock_offset_ms);
+        let may_be_restored = host.may_be_restored;
         for index in (process_count..host.processes.len()).rev() {
             self.kill_process(ProcessId { device, index });
         }
         for index in self.hosts[device.0].processes.len()..process_count {
-            let opened_device = self.open_device(&disk, clock_offset_ms);
+            let opened_device = self.open_device(&disk, clock_offset_ms, may_be_restored);
             self.start_process(device, index, opened_device);
         }
     }
@@ -255,10 +256,17 @@ impl Simulation {
     /// destroyed, and a clone if the original keeps running.
     pub fn restore_backup(&mut self, backup: &Backup) -> DeviceHandle {
         let disk = Disk::from_backup(backup.storage.clone());
-        let opened_device = self.open_device(&disk, 0);
+        let opened_device = self.open_device(&disk, 0, true);
         let device = self.add_host(disk, opened_device, backup.app.clone());
+        self.hosts[device.0].may_be_restored = true;
         let original = self.oracle.get_handle(self.oracle.get_device_id(device));
         self.log(format_args!("{device:?} is restored from {original:?}"));
+        // A client notices a copied file, but not a file system that was rolled back.
+        if self.rng.random() {
+            self.log(format_args!("{device:?} knows that its storage is a copy"));
+            let result = self.call_device(device, Device::handle_storage_copied, |_, ()| ());
+            self.expect_success(result);
+        }
         device
     }
 
@@ -316,6 +324,7 @@ impl Simulation {
             link: LinkProperties::default(),
             blocked_recipients: Vec::new(),
             clock_offset_ms: 0,
+            may_be_restored: self.config.may_be_restored,
             events: Vec::new(),
             connection_attempt_count: 0,
             uploaded_bytes: 0,

@@ -31,6 +31,9 @@ pub struct SimulationConfig {
     pub release_after: Duration,
     /// The initial limits of the relay.
     pub relay_limits: RelayLimits,
+    /// Whether every device polls its peers when it is opened. A restored one always does. The
+    /// default is off, because those polls also repair the effects of unrelated defects.
+    pub may_be_restored: bool,
     /// A deliberate defect in every device, to show that the checks detect it.
     pub seeded_bug: Option<SeededBug>,
     /// Prints a trace to standard output, as does the variable `SORREL_SIM_TRACE`.
@@ -44,6 +47,7 @@ impl SimulationConfig {
             seed,
             release_after: 7 * DAY,
             relay_limits: RelayLimits::default(),
+            may_be_restored: false,
             seeded_bug: None,
             is_tracing: false,
         }
@@ -98,6 +102,7 @@ pub(super) struct Host {
     /// Owners of the mailboxes to which every write request of this host is lost.
     pub blocked_recipients: Vec<DeviceHandle>,
     pub clock_offset_ms: i64,
+    pub may_be_restored: bool,
     pub events: Vec<Event>,
     pub connection_attempt_count: u64,
     /// Bytes sent on connections that have closed.
@@ -189,7 +194,7 @@ impl Simulation {
             return false;
         };
         match event {
-            ScheduledEvent::Timer(process_id) => self.step_process(process_id, |_| Ok(())),
+            ScheduledEvent::Timer(process_id) => self.step_process(process_id),
             ScheduledEvent::Connect(process_id) => self.connect(process_id),
             ScheduledEvent::Reset(connection_id) => self.reset_connection(connection_id),
             ScheduledEvent::Message(connection_id, direction, message) => {
@@ -227,7 +232,7 @@ impl Simulation {
                 Some(connection_id) => self.reset_connection(connection_id),
                 None => {
                     self.schedule_connect(process_id, Duration::ZERO);
-                    self.step_process(process_id, |_| Ok(()));
+                    self.step_process(process_id);
                 }
             }
         }
@@ -268,10 +273,8 @@ impl Simulation {
         self.connections.insert(connection_id, connection);
         self.log(format_args!("{process_id} connected"));
         self.relay.handle_connected(connection_id);
-        self.step_process(process_id, |device| {
-            device.handle_connected();
-            Ok(())
-        });
+        self.get_process(process_id).device.handle_connected();
+        self.step_process(process_id);
     }
 
     /// Closes a connection, if it is open, and tells its device.
@@ -296,7 +299,7 @@ impl Simulation {
     fn notify_disconnected(&mut self, process_id: ProcessId) {
         let backoff = self.get_process(process_id).device.handle_disconnected();
         self.schedule_connect(process_id, backoff);
-        self.step_process(process_id, |_| Ok(()));
+        self.step_process(process_id);
     }
 
     pub(super) fn transmit_message(
@@ -359,7 +362,8 @@ impl Simulation {
             }
             Direction::Downstream => {
                 self.hosts[process_id.device.0].downloaded_bytes += message.len() as u64;
-                self.step_process(process_id, |device| device.handle_message(message));
+                self.get_process(process_id).device.handle_message(message);
+                self.step_process(process_id);
             }
         }
     }

@@ -161,7 +161,7 @@ impl Oracle {
             let device_id = self.get_device_id(device);
             if holder_ids.len() < 2
                 && !holder_ids.contains(&device_id)
-                && self.inspect(device).holds_record(record_id)
+                && self.holds_record(device, record_id)
             {
                 holder_ids.push(device_id);
             }

@@ -331,8 +331,12 @@ impl Oracle {
     }
 
     pub fn holds_blob(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
-        let record_id = self.blobs[blob.0].record_id;
-        self.inspect(device).holds_record(record_id)
+        self.holds_record(device, self.blobs[blob.0].record_id)
+    }
+
+    fn holds_record(&mut self, device: DeviceHandle, record_id: RecordId) -> bool {
+        let result = self.inspect(device).holds_record(record_id);
+        result.expect("the disk is intact")
     }
 
     /// Returns whether `device_id` holds `blob`, has held it, or is not owed it.
