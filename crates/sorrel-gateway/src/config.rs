@@ -122,7 +122,7 @@ impl Default for Limits {
             connection_frames_per_s: const { NonZeroU32::new(20_000).unwrap() },
             connection_bytes_per_s: ByteSize::mib(256),
             connection_request_bytes: ByteSize::mib(4),
-            // Above the full credit of the most subscriptions that a connection may have.
+            // Above the full credit of eight subscriptions. A device usually has one.
             connection_output_bytes: ByteSize::mib(20),
             worker_request_bytes: ByteSize::mib(128),
             worker_output_bytes: ByteSize::mib(256),
@@ -133,7 +133,7 @@ impl Default for Limits {
 impl Default for Timeouts {
     fn default() -> Self {
         Self {
-            batch: Duration::from_millis(1),
+            batch: Duration::from_millis(2),
             suspect: Duration::from_millis(50),
             unresponsive: Duration::from_millis(400),
             link: Duration::from_secs(5),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use sorrel_net::device::reject_connection;
 use sorrel_net::listener::accept_connection;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -17,15 +17,14 @@ use crate::metrics::Metrics;
 use crate::proxy_protocol::read_source_address;
 use crate::worker::Admitted;
 
-/// Most connections that wait for a PROXY header, a handshake slot or the end of a rejection.
-/// Further ones stay in the listen backlog.
-const MAX_PENDING_COUNT: usize = 32_768;
-
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ADDRESS_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Listener {
     pub admission: Admission,
+    /// One permit per device socket, admitted or not. Without one, connections stay in the listen
+    /// backlog, so that a storm cannot take the file descriptors that node links need.
+    pub files: Arc<Semaphore>,
     /// Dropping these tells the workers to drain.
     pub workers: Vec<mpsc::Sender<Admitted>>,
     pub next_worker_index: AtomicUsize,
@@ -48,16 +47,20 @@ impl Listener {
     async fn accept_connections(self: &Arc<Self>, socket: TcpListener) {
         let mut tasks = JoinSet::new();
         loop {
-            tokio::select! {
-                Some(_) = tasks.join_next() => {}
-                (stream, address) = accept_connection(&socket), if tasks.len() < MAX_PENDING_COUNT => {
-                    tasks.spawn(Arc::clone(self).admit_connection(stream, address.ip()));
-                }
-            }
+            let file = Arc::clone(&self.files).acquire_owned().await;
+            let file = file.expect("the semaphore is never closed");
+            let (stream, address) = accept_connection(&socket).await;
+            tasks.spawn(Arc::clone(self).admit_connection(stream, address.ip(), file));
+            while tasks.try_join_next().is_some() {}
         }
     }
 
-    async fn admit_connection(self: Arc<Self>, mut stream: TcpStream, mut address: IpAddr) {
+    async fn admit_connection(
+        self: Arc<Self>,
+        mut stream: TcpStream,
+        mut address: IpAddr,
+        file: OwnedSemaphorePermit,
+    ) {
         if let Some(header_timeout) = self.proxy_header_timeout {
             match timeout(header_timeout, read_source_address(&mut stream)).await {
                 Ok(Ok(source_address)) => address = source_address.unwrap_or(address),
@@ -77,7 +80,12 @@ impl Listener {
                 if let Ok(stream) = stream.into_std() {
                     // It fails only when the worker has stopped, which stops the gateway.
                     let worker = &self.workers[index % self.workers.len()];
-                    let _ = worker.send(Admitted { stream, permit }).await;
+                    let _ = worker
+                        .send(Admitted {
+                            stream,
+                            permits: (permit, file),
+                        })
+                        .await;
                 }
             }
             Err(rejection) => {

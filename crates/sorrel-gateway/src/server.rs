@@ -15,9 +15,10 @@ use sorrel_net::device::DeviceAcceptor;
 use sorrel_net::link::LinkConnector;
 use sorrel_net::listener::{BindError, bind_listener};
 use sorrel_net::metrics::serve_metrics;
+use sorrel_net::process::raise_open_file_limit;
 use sorrel_net::{Credentials, Role};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Admission;
@@ -31,8 +32,11 @@ const DEFAULT_MAX_WORKER_COUNT: usize = 4;
 /// Admitted connections that wait for one worker. When it is full, the listener waits.
 const WORKER_QUEUE_LENGTH: usize = 1024;
 
-/// File descriptors kept for rejections and metrics, besides one per node link.
+/// File descriptors kept for runtimes, metrics and reloads, besides one per node link.
 const RESERVED_FILE_COUNT: usize = 256;
+
+/// One in this many device sockets is kept for telling devices to return later.
+const REJECTION_SOCKET_DIVISOR: usize = 32;
 
 /// A running gateway. Dropping it closes all connections at once.
 pub struct Gateway {
@@ -118,12 +122,9 @@ impl Gateway {
         let socket = bind_listener(config.listen_address)?;
         let metrics_socket = bind_listener(config.metrics_address)?;
         let worker_count = get_worker_count(&config);
-        let file_limit = sorrel_net::process::raise_open_file_limit()? as usize;
-        let reserved_count = RESERVED_FILE_COUNT + worker_count * config.nodes.len();
-        let file_count = file_limit
-            .saturating_sub(reserved_count)
-            .max(file_limit / 2);
-        config.limits.connections = config.limits.connections.min(file_count);
+        let socket_count = get_device_socket_count(worker_count * config.nodes.len())?;
+        let max_connection_count = socket_count - socket_count / REJECTION_SOCKET_DIVISOR;
+        config.limits.connections = config.limits.connections.min(max_connection_count);
 
         let config = Arc::new(config);
         let metrics = Arc::new(Metrics::new());
@@ -144,6 +145,7 @@ impl Gateway {
         let listener = Listener {
             workers: workers.collect::<io::Result<_>>()?,
             admission: Admission::new(config.limits, worker_count, Instant::now()),
+            files: Arc::new(Semaphore::new(socket_count)),
             next_worker_index: 0.into(),
             proxy_header_timeout: config.proxy_protocol.then_some(config.timeouts.handshake),
             metrics: Arc::clone(&metrics),
@@ -243,6 +245,13 @@ fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError> {
         return Ok(());
     };
     Err(GatewayError::InvalidValue { key, cause })
+}
+
+/// Returns how many device sockets the open-file limit allows, after raising it.
+fn get_device_socket_count(link_count: usize) -> io::Result<usize> {
+    let file_limit = raise_open_file_limit()?.min(Semaphore::MAX_PERMITS as u64) as usize;
+    let socket_count = file_limit.saturating_sub(RESERVED_FILE_COUNT + link_count);
+    Ok(socket_count.max(file_limit / 2))
 }
 
 fn get_worker_count(config: &GatewayConfig) -> usize {

@@ -18,7 +18,7 @@ use sorrel_net::link::{LinkConnector, LinkError, LinkReader};
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::NodeId;
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::TaskTracker;
@@ -38,7 +38,8 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// An admitted connection on its way to a worker.
 pub(crate) struct Admitted {
     pub stream: std::net::TcpStream,
-    pub permit: Permit,
+    /// Held until the socket is closed.
+    pub permits: (Permit, OwnedSemaphorePermit),
 }
 
 /// What all workers have in common.
@@ -71,12 +72,12 @@ pub(crate) fn run_worker(
     connections: mpsc::Receiver<Admitted>,
 ) -> io::Result<()> {
     let config = Arc::clone(&context.config.borrow());
+    let batch_interval = config.timeouts.batch;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || wait_for_batch(config.timeouts.batch))
+        .on_thread_park(move || wait_for_batch(batch_interval))
         .on_thread_unpark(|| WOKEN_AT.set(Some(Instant::now())))
         .build_local(Default::default())?;
-    let config = Arc::clone(&context.config.borrow());
     let router = Router::new(&config, Arc::clone(&context.metrics), Instant::now());
     let worker = Rc::new(Worker {
         context,
@@ -98,7 +99,8 @@ thread_local! {
 }
 
 /// Delays the next poll for input until `interval` after the last one. A wake-up and a link write
-/// cost more than forwarding a request, and this way many requests share them.
+/// cost more than forwarding a request, and this way many requests share them
+/// (`journal/gateway-threads-and-batching.md`).
 fn wait_for_batch(interval: Duration) {
     if let Some(woken_at) = WOKEN_AT.get() {
         std::thread::sleep(interval.saturating_sub(woken_at.elapsed()));
@@ -207,7 +209,7 @@ impl Worker {
     /// The handshake and the close are boxed, so that an open connection's task stays small.
     async fn serve_connection(self: Rc<Self>, admitted: Admitted) {
         let metrics = &self.context.metrics;
-        let Admitted { stream, permit } = admitted;
+        let Admitted { stream, permits } = admitted;
         let (mut socket, access_token) = match Box::pin(self.run_handshake(stream)).await {
             Ok(connection) => connection,
             Err(reason) => return metrics.rejected_connections.increment(reason),
@@ -230,7 +232,7 @@ impl Worker {
             .increment(get_close_label(reason));
         // The connection ends whether or not the device learns why.
         let _ = Box::pin(timeout(CLOSE_TIMEOUT, socket.close(reason))).await;
-        drop(permit);
+        drop(permits);
     }
 
     /// The error is the `reason` label of the rejection.

@@ -45,7 +45,7 @@ pub struct ConnectOptions {
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
     /// Retry with jitter, no earlier than `retry_after`.
-    #[error("the gateway is overloaded, retry_after={retry_after:?}")]
+    #[error("the gateway is overloaded or reaches no relay node, retry_after={retry_after:?}")]
     Overloaded {
         /// The least delay before the next attempt.
         retry_after: Duration,

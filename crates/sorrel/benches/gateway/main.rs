@@ -17,7 +17,7 @@ use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
 use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml};
 use sorrel_net::device::GatewayConnector;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::device::{Device, LoadResult};
 
@@ -25,6 +25,8 @@ use crate::device::{Device, LoadResult};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const GATEWAY: ProcessId = ProcessId::Gateway(0);
+
+const PAUSED_NODE: ProcessId = ProcessId::Node(0);
 
 /// Lets the allocator return freed pages before memory is read.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
@@ -54,6 +56,10 @@ struct Arguments {
     /// The gateway's timeouts.batch, if not the default
     #[arg(long)]
     batch: Option<humantime::Duration>,
+
+    /// Pause one node halfway through each rate
+    #[arg(long)]
+    pause_node: bool,
 
     /// The `sorrel` executable, to compare builds
     #[arg(long, default_value = env!("CARGO_BIN_EXE_sorrel"))]
@@ -101,12 +107,19 @@ async fn main() -> Result<()> {
         let device_rate = sends_per_s / connection_count as f64;
         let start_cpu_us = read_cpu_us(pid)?;
         let run_load = |device: Device| device.run_load(device_rate, period.clone());
+        let pause_node = async {
+            sleep_until(start_at + *arguments.duration / 2).await;
+            arguments.pause_node.then(|| cluster.pause(PAUSED_NODE))
+        };
+        let (outputs, pause_result) = tokio::join!(
+            run_concurrently(devices, connection_count, run_load),
+            pause_node
+        );
+        pause_result.transpose()?;
         let results: Vec<LoadResult>;
-        (devices, results) = run_concurrently(devices, connection_count, run_load)
-            .await
-            .into_iter()
-            .unzip();
+        (devices, results) = outputs.into_iter().unzip();
         report_load(sends_per_s, read_cpu_us(pid)? - start_cpu_us, &results);
+        cluster.resume(PAUSED_NODE)?;
     }
     drop(devices);
     cluster.stop().await
@@ -146,10 +159,11 @@ fn report_load(sends_per_s: f64, cpu_us: f64, results: &[LoadResult]) {
     let frame_count: usize = results.iter().map(|result| result.frame_count).sum();
     let failure_count: usize = results.iter().map(|result| result.failure_count).sum();
     let send_count = (latencies.len() + failure_count) / device::COPY_COUNT;
-    let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
+    let [p50, p99, max] =
+        [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     println!(
         "{sends_per_s} sends/s: {:.1} us of CPU per send, {:.1} per forwarded frame; \
-         writes p50={p50:.1?} p99={p99:.1?} failed={failure_count}",
+         writes p50={p50:.1?} p99={p99:.1?} max={max:.1?} failed={failure_count}",
         cpu_us / send_count as f64,
         cpu_us / frame_count as f64,
     );
