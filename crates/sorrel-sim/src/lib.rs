@@ -3,5 +3,6 @@
 pub mod ground_truth;
 pub mod history;
 pub mod report;
+pub mod run;
 pub mod simulate;
 pub mod workload;

@@ -3,6 +3,9 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Parser, Subcommand};
+use sorrel::cli::ServerCommand;
+use sorrel_sim::report::Measurements;
+use sorrel_sim::run::{RunOptions, run_workload};
 use sorrel_sim::simulate;
 use sorrel_sim::workload::{Population, Workload};
 
@@ -19,6 +22,19 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a workload against a real cluster and check what every app received.
+    Run(Box<RunOptions>),
+
+    /// Combine the reports of all partitions of one run.
+    Merge {
+        /// The reports that `run --partition` wrote.
+        #[arg(required = true)]
+        parts: Vec<PathBuf>,
+        /// Write the combined report to this file.
+        #[arg(long, value_name = "FILE")]
+        report: PathBuf,
+    },
+
     /// Validate a workload file and print the size of its population.
     Check {
         /// The workload file.
@@ -28,6 +44,9 @@ enum Command {
     Simulate(simulate::SimulateArguments),
     /// Simulate months of a population with dormant devices, and count what the relay stores.
     Retention(simulate::RetentionArguments),
+
+    #[command(flatten)]
+    Server(ServerCommand),
 }
 
 fn main() -> ExitCode {
@@ -41,6 +60,13 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Simulate(arguments) => simulate::run_simulate_command(&arguments),
         Command::Retention(arguments) => simulate::run_retention_command(&arguments),
+        Command::Run(options) => Ok(print_summary(&run_workload(&options)?)),
+        Command::Merge { parts, report } => {
+            let measurements = Measurements::merge_reports(&parts)?;
+            measurements.write_report(&report)?;
+            Ok(print_summary(&measurements))
+        }
+        Command::Server(command) => command.run().map(|()| ExitCode::SUCCESS),
         Command::Check { workload } => {
             let population = Population::generate(&Workload::load(&workload)?);
             println!(
@@ -51,4 +77,17 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
     }
+}
+
+fn print_summary(measurements: &Measurements) -> ExitCode {
+    println!("{measurements}");
+    if measurements.is_successful() {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!(
+        "error: the run had {} violations and {} other errors",
+        measurements.verdict.violations.count_all(),
+        measurements.errors.len()
+    );
+    ExitCode::FAILURE
 }

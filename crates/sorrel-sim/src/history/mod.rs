@@ -173,9 +173,14 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
         &self.verdict
     }
 
+    /// Returns true if an owed blob has not been received yet.
+    pub fn has_missing_blobs(&self) -> bool {
+        self.list_missing().next().is_some()
+    }
+
     /// Returns true if every owed blob is received and every member's blobs are reported delivered.
     pub fn is_complete(&self) -> bool {
-        self.list_missing().next().is_none() && self.list_unreported().next().is_none()
+        !self.has_missing_blobs() && self.list_unreported().next().is_none()
     }
 
     /// Returns the verdict if the history ended now: whatever is still owed counts as lost.

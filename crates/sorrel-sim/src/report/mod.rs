@@ -26,7 +26,8 @@ use crate::{
 };
 
 const REPORT_VERSION: u32 = 1;
-const WINDOW_S: f64 = 5.0;
+/// The length of a window in seconds.
+pub const WINDOW_S: f64 = 5.0;
 const NON_COHORT_NAME: &str = "non-cohort";
 
 /// Everything that one or more generator processes measured in one run.

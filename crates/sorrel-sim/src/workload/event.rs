@@ -62,6 +62,20 @@ pub enum EventKind {
     },
 }
 
+impl EventKind {
+    /// Returns true if carrying out the event needs control over relay node processes.
+    pub fn acts_on_nodes(&self) -> bool {
+        matches!(
+            self,
+            Self::NodeKill { .. }
+                | Self::NodeRestart { .. }
+                | Self::NodePause { .. }
+                | Self::NodeWipe { .. }
+                | Self::RelayOutage { .. }
+        )
+    }
+}
+
 /// Picks devices at random from those eligible for an event.
 #[derive(Debug, Clone)]
 pub struct Selector {

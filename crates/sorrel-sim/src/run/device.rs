@@ -1,0 +1,455 @@
+//! One simulated device: the real protocol and connection driver, and a minimal app on top.
+
+use std::{
+    net::IpAddr,
+    sync::{Arc, MutexGuard, atomic::Ordering},
+    time::{Duration, Instant, SystemTime},
+};
+
+use rand::seq::IndexedRandom;
+use sorrel_client::{ConnectionError, ConnectionState, Driver};
+use sorrel_net::device::{ConnectOptions, GatewayConnector};
+use sorrel_sync::{
+    Counters, Cursor, Device, DeviceConfig, DeviceError, Event, MemoryStorage, RuntimeConfig,
+    Timestamp,
+};
+use tokio::sync::Notify;
+
+use super::{
+    group::{DueSend, GroupState, Orders, RosterChange, SharedGroup},
+    monitor::MonitorInputs,
+};
+use crate::{
+    history::{Observation, PayloadDigest},
+    report::{Counter, DeviceSample, Latency, SizeClass},
+    workload::generate_payload,
+};
+
+const INBOX_BATCH_ENTRIES: usize = 256;
+
+/// The app prunes what it has read at most this often, which bounds the memory of a long run.
+const PRUNE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What all devices of the process share.
+pub(super) struct DeviceContext {
+    pub runtime: tokio::runtime::Handle,
+    pub connector: GatewayConnector,
+    pub source_addresses: Vec<IpAddr>,
+    pub monitor_inputs: Arc<MonitorInputs>,
+}
+
+/// Starts the task of a new device. It creates the group, or has `sponsor` add it.
+pub(super) fn spawn_device(
+    context: &Arc<DeviceContext>,
+    group: &SharedGroup,
+    member: u16,
+    sponsor: Option<u16>,
+) {
+    let mut app = App {
+        context: context.clone(),
+        group: group.clone(),
+        notify: group.lock().unwrap().get_member(member).notify.clone(),
+        member,
+        is_in_group: false,
+        clock_offset_ms: 0,
+        cursor: None,
+        deferred_changes: Vec::new(),
+        applied_changes: Vec::new(),
+    };
+    context.runtime.spawn(async move {
+        if let Err(error) = app.run_lifetime(sponsor).await {
+            app.lock_group().get_member(member).failure = Some(format!("{error:#}"));
+        }
+    });
+}
+
+/// The app's state. All of it survives a crash, as if it were stored with the cursor.
+struct App {
+    context: Arc<DeviceContext>,
+    group: SharedGroup,
+    notify: Arc<Notify>,
+    member: u16,
+    is_in_group: bool,
+    clock_offset_ms: u64,
+    cursor: Option<Cursor>,
+    /// Roster changes that need one by another member to arrive first.
+    deferred_changes: Vec<RosterChange>,
+    /// Roster changes to repeat on another device if this one is destroyed before uploading them.
+    applied_changes: Vec<RosterChange>,
+}
+
+/// The state that a crash loses.
+struct Session {
+    driver: Driver<MemoryStorage>,
+    reported_counters: Counters,
+    reported_state: ConnectionState,
+    pruned_at: Instant,
+}
+
+impl App {
+    /// Runs until the device is destroyed. A stopped device keeps only its storage in memory.
+    async fn run_lifetime(&mut self, sponsor: Option<u16>) -> anyhow::Result<()> {
+        let mut session = self.create_device(sponsor)?;
+        loop {
+            let result = self.run_session(&mut session).await;
+            let storage = self.close_session(session);
+            result?;
+            if !self.wait_for_start().await {
+                self.hand_over_roster_changes();
+                return Ok(());
+            }
+            session = self.open_session(Device::open(
+                storage,
+                self.build_runtime_config(),
+                self.read_clock(),
+            )?);
+        }
+    }
+
+    fn create_device(&mut self, sponsor: Option<u16>) -> anyhow::Result<Box<Session>> {
+        let create = if sponsor.is_some() {
+            Device::link
+        } else {
+            Device::create
+        };
+        let config = DeviceConfig {
+            name: format!("device {}", self.member),
+            ..DeviceConfig::default()
+        };
+        let device = create(
+            MemoryStorage::default(),
+            config,
+            self.build_runtime_config(),
+            self.read_clock(),
+        )?;
+        let mut group = self.lock_group();
+        group.get_member(self.member).device_id = Some(device.get_device_id());
+        if let Some(sponsor) = sponsor {
+            let code = Box::new(device.get_link_code());
+            group.assign_roster_change(
+                sponsor,
+                RosterChange::Add {
+                    member: self.member,
+                    code,
+                },
+            );
+        }
+        Ok(self.open_session(device))
+    }
+
+    fn open_session(&self, device: Device<MemoryStorage>) -> Box<Session> {
+        let mut driver = Driver::new(device, self.context.connector.clone());
+        let local_address = self
+            .context
+            .source_addresses
+            .choose(&mut rand::rng())
+            .copied();
+        driver.set_connect_options(ConnectOptions {
+            local_address,
+            ..ConnectOptions::default()
+        });
+        Box::new(Session {
+            driver,
+            reported_counters: Counters::default(),
+            reported_state: ConnectionState::Offline,
+            pruned_at: Instant::now(),
+        })
+    }
+
+    fn close_session(&self, session: Box<Session>) -> MemoryStorage {
+        if session.reported_state.is_connected() {
+            self.context
+                .monitor_inputs
+                .connected_count
+                .fetch_sub(1, Ordering::Relaxed);
+        }
+        session.driver.into_device().into_storage()
+    }
+
+    /// Returns false if the device is destroyed instead.
+    async fn wait_for_start(&mut self) -> bool {
+        loop {
+            {
+                let mut group = self.group.lock().unwrap();
+                let member = group.get_member(self.member);
+                self.clock_offset_ms = member.acknowledge_stops();
+                if member.is_running() || member.remover.is_some() {
+                    return member.is_running();
+                }
+            }
+            self.notify.notified().await;
+        }
+    }
+
+    /// The removal is ordered only now, when this device can no longer get a blob confirmed.
+    fn hand_over_roster_changes(&mut self) {
+        let mut group = self.group.lock().unwrap();
+        let member = group.get_member(self.member);
+        let removal = member.device_id.map(RosterChange::Remove);
+        let changes = self
+            .applied_changes
+            .drain(..)
+            .chain(self.deferred_changes.drain(..));
+        for change in changes.chain(member.take_roster_changes()).chain(removal) {
+            if !group.is_change_complete(&change) {
+                group.assign_roster_change(self.member, change);
+            }
+        }
+    }
+
+    /// Runs until the schedule stops or destroys the device.
+    async fn run_session(&mut self, session: &mut Session) -> anyhow::Result<()> {
+        let mut has_orders = true;
+        loop {
+            if has_orders {
+                let orders = self
+                    .lock_group()
+                    .get_member(self.member)
+                    .take_orders(self.is_in_group);
+                let Some(orders) = orders else { return Ok(()) };
+                self.apply_orders(session, orders)?;
+            }
+            self.commit_and_observe(session)?;
+            has_orders = tokio::select! {
+                biased;
+                () = self.notify.notified() => true,
+                () = session.driver.wait_for_input() => false,
+            };
+            // Neither branch need suspend, and a busy device must not keep its thread.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn apply_orders(&mut self, session: &mut Session, orders: Orders) -> Result<(), DeviceError> {
+        self.clock_offset_ms = orders.clock_offset_ms;
+        session.driver.set_online(orders.is_online);
+        let device = session.driver.get_device_mut();
+        if orders.must_flush_acknowledgments {
+            device.flush_acknowledgments();
+        }
+        self.deferred_changes.extend(orders.roster_changes);
+        for change in std::mem::take(&mut self.deferred_changes) {
+            let result = match &change {
+                RosterChange::Add { code, .. } => device.add_device(code).map(drop),
+                RosterChange::Remove(device_id) => device.remove_device(*device_id),
+            };
+            match result {
+                Ok(()) => self.applied_changes.push(change),
+                Err(DeviceError::UnknownDevice { .. } | DeviceError::GroupFull) => {
+                    self.deferred_changes.push(change)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        orders
+            .sends
+            .iter()
+            .try_for_each(|send| self.send_blob(device, send))
+    }
+
+    fn send_blob(
+        &self,
+        device: &mut Device<MemoryStorage>,
+        send: &DueSend,
+    ) -> Result<(), DeviceError> {
+        let payload = generate_payload(send.payload_seed, send.payload_bytes);
+        let digest = PayloadDigest::compute(&payload);
+        let now = Instant::now();
+        let seq = device.send(None, payload.into())?.seq;
+        let tracker = &mut self.lock_group().tracker;
+        tracker.record_observation(
+            Observation::Queued {
+                sender: self.member,
+                seq,
+                digest,
+            },
+            now,
+        );
+        if send.is_sampled {
+            let sample = DeviceSample::Latency(
+                Latency::GeneratorLag,
+                SizeClass::SmallBlobs,
+                now - send.scheduled_at,
+            );
+            tracker.record_sample(send.scheduled_at, sample);
+        }
+        Ok(())
+    }
+
+    /// The driver transmits nothing before the next wait, so the checker sees this device's
+    /// observations before any that they cause on other devices.
+    fn commit_and_observe(&mut self, session: &mut Session) -> anyhow::Result<()> {
+        let mut has_open_transaction = true;
+        while std::mem::take(&mut has_open_transaction) {
+            session.driver.commit_at(self.read_clock())?;
+            if !self.is_in_group {
+                self.detect_membership(session.driver.get_device_mut())?;
+                session.driver.commit_at(self.read_clock())?;
+            }
+            while let Some(event) = session.driver.poll_event() {
+                has_open_transaction |= event == Event::InboxAdvanced;
+                self.handle_event(session.driver.get_device_mut(), event)?;
+            }
+            if session.pruned_at.elapsed() >= PRUNE_INTERVAL {
+                session.driver.get_device_mut().prune(self.cursor)?;
+                session.pruned_at = Instant::now();
+                has_open_transaction = true;
+            }
+        }
+        self.report_session(session)
+    }
+
+    fn detect_membership(&mut self, device: &mut Device<MemoryStorage>) -> Result<(), DeviceError> {
+        self.is_in_group = !device.get_status()?.members.is_empty();
+        if self.is_in_group {
+            self.lock_group().record_join(self.member);
+            // Sends and roster changes may have fallen due meanwhile.
+            self.notify.notify_one();
+        }
+        Ok(())
+    }
+
+    fn handle_event(
+        &mut self,
+        device: &mut Device<MemoryStorage>,
+        event: Event,
+    ) -> anyhow::Result<()> {
+        if event == Event::InboxAdvanced {
+            return Ok(self.read_inbox(device)?);
+        }
+        let (sender, now) = (self.member, Instant::now());
+        let mut group = self.group.lock().unwrap();
+        match event {
+            Event::Sent { seq, .. } => group
+                .tracker
+                .record_observation(Observation::Sent { sender, seq }, now),
+            Event::Delivered { seq, .. } => group
+                .tracker
+                .record_observation(Observation::Delivered { sender, seq }, now),
+            Event::Refused { seq, recipient, .. } => {
+                let recipient = group.find_member(recipient);
+                group.tracker.record_refusal(sender, seq, recipient, now);
+            }
+            Event::Waiting { .. } => group.get_member(sender).synced_member_count = None,
+            Event::Synced { members } => {
+                group.get_member(sender).synced_member_count = Some(members);
+                group.tracker.record_synced(sender, now);
+                self.applied_changes
+                    .retain(|change| !group.is_change_complete(change));
+                if !self.deferred_changes.is_empty() {
+                    self.notify.notify_one();
+                }
+            }
+            unexpected => anyhow::bail!("unexpected event {unexpected:?}"),
+        }
+        Ok(())
+    }
+
+    fn read_inbox(&mut self, device: &mut Device<MemoryStorage>) -> Result<(), DeviceError> {
+        loop {
+            let entries = device.read_inbox(self.cursor, INBOX_BATCH_ENTRIES)?;
+            let Some(last_entry) = entries.last() else {
+                return Ok(());
+            };
+            self.cursor = Some(last_entry.cursor);
+            let now = Instant::now();
+            for entry in entries {
+                let digest = PayloadDigest::compute(&entry.data);
+                let mut group = self.lock_group();
+                let sender = group.find_member(entry.sender);
+                let observation = Observation::Received {
+                    recipient: self.member,
+                    sender,
+                    seq: entry.seq,
+                    digest,
+                };
+                group.tracker.record_observation(observation, now);
+            }
+        }
+    }
+
+    /// Publishes the changes of the counters and of the connection since the previous call.
+    fn report_session(&self, session: &mut Session) -> anyhow::Result<()> {
+        let device = session.driver.get_device();
+        let (counters, state) = (device.get_counters(), session.driver.get_connection_state());
+        let previous = std::mem::replace(&mut session.reported_counters, counters);
+        let previous_state = std::mem::replace(&mut session.reported_state, state.clone());
+        let connected_count = &self.context.monitor_inputs.connected_count;
+        match (previous_state.is_connected(), state.is_connected()) {
+            (false, true) => _ = connected_count.fetch_add(1, Ordering::Relaxed),
+            (true, false) => _ = connected_count.fetch_sub(1, Ordering::Relaxed),
+            _ => {}
+        }
+        // Each failure is a new allocation, and `previous_state` keeps the previous one alive.
+        let new_error = state.get_error().filter(|error| {
+            previous_state
+                .get_error()
+                .is_none_or(|old| !std::ptr::eq(old, *error))
+        });
+        let increments = [
+            (
+                Counter::DataCells,
+                counters.data_cells_appended - previous.data_cells_appended,
+            ),
+            (
+                Counter::ControlCells,
+                counters.control_cells_appended - previous.control_cells_appended,
+            ),
+            (
+                Counter::ReleasedCells,
+                counters.cells_released - previous.cells_released,
+            ),
+            (
+                Counter::InvalidCells,
+                counters.invalid_cells - previous.invalid_cells,
+            ),
+            (
+                Counter::UploadedBytes,
+                counters.uploaded_bytes - previous.uploaded_bytes,
+            ),
+            (
+                Counter::DownloadedBytes,
+                counters.downloaded_bytes - previous.downloaded_bytes,
+            ),
+            (
+                Counter::Connections,
+                u64::from(state.is_connected() && !previous_state.is_connected()),
+            ),
+            (Counter::ConnectionFailures, u64::from(new_error.is_some())),
+        ];
+        let now = Instant::now();
+        let mut group = self.lock_group();
+        for (counter, increment) in increments {
+            group
+                .tracker
+                .record_sample(now, DeviceSample::Count(counter, increment));
+        }
+        group.record_mailbox(self.member, device.get_mailbox_id());
+        let member = group.get_member(self.member);
+        member.set_idle(session.driver.is_idle());
+        member.connection_state = state.clone();
+        match new_error {
+            Some(ConnectionError::Connect(error)) if error.is_permanent() => {
+                anyhow::bail!("{error}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn build_runtime_config(&self) -> RuntimeConfig {
+        let verifying_key = self.context.connector.get_url().verifying_key;
+        // No workload event restores a backup.
+        RuntimeConfig {
+            may_be_restored: false,
+            ..RuntimeConfig::new(verifying_key, rand::random())
+        }
+    }
+
+    fn read_clock(&self) -> Timestamp {
+        Timestamp(Timestamp::from_system_time(SystemTime::now()).0 + self.clock_offset_ms)
+    }
+
+    fn lock_group(&self) -> MutexGuard<'_, GroupState> {
+        self.group.lock().unwrap()
+    }
+}
