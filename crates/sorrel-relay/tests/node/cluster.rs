@@ -42,6 +42,8 @@ pub struct Cluster {
     /// Drops the messages that match.
     pub drop_filter: fn(&PeerMessage) -> bool,
     pub sent_bytes: usize,
+    /// If set, receives the source, target and encoding of each message.
+    pub recorded: Option<Vec<(u32, u32, Vec<u8>)>>,
     pub links: BTreeSet<(u32, u32)>,
     /// Whether the gateway link reports its progress.
     pub is_gateway_reading: bool,
@@ -125,6 +127,7 @@ impl Cluster {
             paused: BTreeSet::new(),
             drop_filter: |_| false,
             sent_bytes: 0,
+            recorded: None,
             links: BTreeSet::new(),
             is_gateway_reading: true,
             nodes: BTreeMap::new(),
@@ -379,6 +382,9 @@ impl Cluster {
             Action::Gateway(_, event) => self.record_event(index, event),
             Action::Send(NodeId(peer), message) => {
                 self.sent_bytes += codec::get_encoded_size(&message);
+                if let Some(recorded) = &mut self.recorded {
+                    recorded.push((index, peer, codec::encode(&message)));
+                }
                 if self.links.contains(&get_link(index, peer))
                     && !self.blocked.contains(&(index, peer))
                     && !(self.drop_filter)(&message)

@@ -3,13 +3,17 @@
 mod cluster;
 mod deployment;
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use sorrel_net::metrics::fetch_page;
 use sorrel_wire::channel::Sealed;
 use sorrel_wire::frame::{DownstreamBody, Failure, UpstreamBody};
 use sorrel_wire::mailbox::{MAX_BATCH_CELLS, WriteResponse};
 use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadKey};
 
 use crate::cluster::Cluster;
+use crate::deployment::TIMEOUT;
 
 const READ_KEY: ReadKey = ReadKey([7; 32]);
 
@@ -100,4 +104,33 @@ async fn bad_input_fails_only_its_request_or_link() {
         CONFIRMED
     );
     cluster.deployment.wait_until_healthy(3).await;
+}
+
+#[tokio::test]
+async fn serves_health_and_aggregate_metrics() {
+    let cluster = Cluster::start(3).await;
+    let mut gateway = cluster.connect_gateway(0).await;
+    assert_eq!(
+        gateway.append(&READ_KEY, build_cells(0..5)).await,
+        CONFIRMED
+    );
+
+    let base_url = format!("http://{}", cluster.deployment.configs[0].metrics_address);
+    let wait_for_metrics = async {
+        loop {
+            let page = fetch_page(&format!("{base_url}/metrics")).await.unwrap();
+            if page.get_sample("sorrel_node_confirmed_updates_total") == Some(1.0)
+                && page.get_sample("sorrel_node_cells") == Some(5.0)
+            {
+                return page;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let page = tokio::time::timeout(TIMEOUT, wait_for_metrics)
+        .await
+        .unwrap();
+    assert!(!page.body.contains('{'), "no metric has a label");
+    let health = fetch_page(&format!("{base_url}/health")).await.unwrap();
+    assert_eq!(health.status_code, 200);
 }
