@@ -269,3 +269,48 @@ fn new_node_votes_after_its_join_although_another_replica_is_dead() {
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.read_mailbox(5), build_ids(0..10));
 }
+
+#[test]
+fn join_waits_until_the_fence_and_the_copy_are_durable() {
+    for slow_indexes in [&[0, 1][..], &[3]] {
+        let mut cluster = Cluster::start_three();
+        cluster.add_node(3);
+        start_move(&mut cluster, 2, 3);
+        cluster.wait_until(|cluster| !cluster.map.get_shard(SHARD).joining.is_empty());
+        for is_sync_manual in [true, false] {
+            for index in slow_indexes {
+                let store = cluster.get_node(*index).get_store_mut();
+                store.set_manual_sync(is_sync_manual);
+            }
+            cluster.run_for(5 * SECOND);
+            assert_eq!(cluster.map.get_shard(SHARD).is_stable(), !is_sync_manual);
+        }
+    }
+}
+
+#[test]
+fn votes_of_an_earlier_epoch_are_not_counted() {
+    let mut cluster = Cluster::start_three();
+    cluster.add_node(3);
+    cluster.wait_until_healthy();
+    cluster.kill_node(2);
+    for index in [0, 1] {
+        cluster
+            .get_node(index)
+            .get_store_mut()
+            .set_manual_sync(true);
+    }
+    let tag = cluster.start_append(3, MAILBOX, 0..1);
+    cluster.run_for(SECOND / 10);
+
+    cluster.drop_filter = |message| matches!(message, PeerMessage::Write { .. });
+    cluster.commit_change(&MapChange::SetIncarnation {
+        node_id: NodeId(2),
+        incarnation: Incarnation::LOST,
+    });
+    cluster.run_for(SECOND / 10);
+    for index in [0, 1] {
+        cluster.get_node(index).get_store_mut().complete_sync();
+    }
+    assert_eq!(cluster.finish_write(tag), Err(Failure::Unavailable));
+}
