@@ -88,6 +88,8 @@ pub struct Device<S> {
     should_flush_acknowledgments: bool,
     should_check_restore: bool,
     has_detected_restore: bool,
+    /// Undecryptable cells that do not count as invalid yet, because their key may be on its way.
+    unchecked_cell_count: u64,
     /// Nothing was left to do after the last commit.
     is_idle: bool,
     reported: events::Reported,
@@ -282,6 +284,7 @@ impl<S: Storage> Device<S> {
             should_flush_acknowledgments: false,
             should_check_restore: false,
             has_detected_restore: false,
+            unchecked_cell_count: 0,
             is_idle: false,
             reported: events::Reported::new(&state),
             events: VecDeque::new(),

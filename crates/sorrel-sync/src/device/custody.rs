@@ -140,12 +140,17 @@ impl<S: Storage> Device<S> {
                     .timers
                     .is_due(peer.liveness.heard_at + timing.get_presence_timeout());
             if is_urgent || !peer.is_recipient() || review.timers.is_due(release_due) {
-                let through_seq = holders
-                    .find_held_seq(laggard.device_id)
-                    .min(laggard.through_seq);
+                // A copy that is still to be uploaded would stay behind the released mark.
+                let uploaded_seq = match peer.is_recipient() {
+                    true => self
+                        .get_outbox_seq(laggard.device_id)
+                        .max(self.state.core.sent_seq),
+                    false => laggard.through_seq,
+                };
+                let through_seq = holders.find_held_seq(laggard.device_id).min(uploaded_seq);
                 if through_seq > laggard.after_seq {
                     review.plan_release(laggard, id, through_seq);
-                } else if is_urgent {
+                } else if is_urgent && uploaded_seq > laggard.after_seq {
                     self.poll_next_holder(laggard.device_id, holders, &review.timers);
                 }
             }

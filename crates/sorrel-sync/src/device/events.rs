@@ -74,7 +74,7 @@ pub struct Counters {
     pub data_cells_received: u64,
     /// Received cells that carry no record.
     pub control_cells_received: u64,
-    /// Received cells that no key decrypted on arrival.
+    /// Received cells that no key decrypted, not even after the rest of the mailbox was read.
     pub invalid_cells: u64,
     /// Cells and messages that decrypted, and were malformed or wrongly signed.
     pub invalid_records: u64,

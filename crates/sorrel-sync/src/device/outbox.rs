@@ -34,8 +34,8 @@ const SHARED_PAYLOAD_BYTES: u32 = 64 * 1024;
 pub enum BlobState {
     /// It is in the outbox.
     Queued,
-    /// Every recipient's copy of it and of all its predecessors is confirmed by the relay,
-    /// acknowledged, or in the custody of two holders.
+    /// Every recipient's copy of it and of all its predecessors is confirmed by the relay or
+    /// acknowledged.
     Sent,
     /// Every recipient has acknowledged it.
     Delivered,
@@ -121,10 +121,14 @@ impl<S: Storage> Device<S> {
     }
 
     /// Returns the own record through which `peer_id` needs no further upload.
+    ///
+    /// Custodians may release past a copy that the relay has refused. That copy is still uploaded,
+    /// because a blob is sent only once the relay has confirmed it.
     pub(super) fn get_outbox_seq(&self, peer_id: DeviceId) -> u64 {
-        self.get_own_marks(peer_id)
-            .get_settled_seq()
-            .max(self.state.peers[&peer_id].outbox.confirmed_seq)
+        let marks = self.get_own_marks(peer_id);
+        let released_seq = marks.released.min(self.state.core.sent_seq);
+        let confirmed_seq = self.state.peers[&peer_id].outbox.confirmed_seq;
+        marks.acknowledged.max(released_seq).max(confirmed_seq)
     }
 
     /// Returns the own record through which `peer_id` owes no acknowledgment.

@@ -101,6 +101,7 @@ impl<S: Storage> Device<S> {
                 match scan.read_next(&mut self.database)? {
                     Some((key, cell)) if self.decrypt_cell(&cell).is_some() => {
                         self.delete_undecryptable(key)?;
+                        self.unchecked_cell_count = self.unchecked_cell_count.saturating_sub(1);
                         cells.push(cell);
                     }
                     Some(_) => {}
@@ -247,7 +248,7 @@ impl<S: Storage> Device<S> {
     }
 
     fn store_undecryptable(&mut self, cell: &Cell) -> Result<(), StorageError> {
-        self.counters.invalid_cells += 1;
+        self.unchecked_cell_count += 1;
         let counters = &mut self.state.core.undecryptable;
         if counters.stored_count < MAX_DRAINING_UNDECRYPTABLE_CELLS {
             let key = Key::new(Table::Undecryptable).with_integer(counters.next_index);

@@ -84,6 +84,7 @@ impl<S: Storage> Device<S> {
         {
             return Ok(false);
         }
+        self.counters.invalid_cells += std::mem::take(&mut self.unchecked_cell_count);
         let counters = &mut self.state.core.undecryptable;
         let prefix = Key::new(Table::Undecryptable);
         let start = prefix.with_integer(counters.checked_index);
