@@ -173,19 +173,18 @@ impl Simulation {
     fn run_app(&mut self, process_id: ProcessId) {
         let device = process_id.device;
         if std::mem::take(&mut self.get_process(process_id).is_just_opened) {
-            self.read_inbox(device);
+            self.read_inbox(process_id);
             self.read_blob_states(device);
         }
         while let Some(event) = self.get_process(process_id).device.poll_event() {
             self.log(format_args!("{process_id} {event:?}"));
             match event {
-                Event::InboxAdvanced => self.read_inbox(device),
+                Event::InboxAdvanced => self.read_inbox(process_id),
                 Event::Sent { seq, .. } => self.handle_report(process_id, seq, BlobState::Sent),
                 Event::Delivered { seq, .. } => {
                     self.handle_report(process_id, seq, BlobState::Delivered);
                 }
                 Event::Synced { .. } => {
-                    self.read_inbox(device);
                     let connected_at = self.get_process(process_id).connected_at;
                     let result = self.oracle.check_synced(device, connected_at);
                     self.enforce(result);
@@ -208,21 +207,26 @@ impl Simulation {
         self.enforce(result);
     }
 
-    /// Reads the committed inbox from the app's cursor.
-    fn read_inbox(&mut self, device: DeviceHandle) {
+    /// Reads the inbox from the app's cursor.
+    fn read_inbox(&mut self, process_id: ProcessId) {
+        let device = process_id.device;
         loop {
             let cursor = self.oracle.get_app(device).cursor;
-            let entries = (self.oracle.inspect(device))
+            let entries = (self.get_process(process_id).device)
                 .read_inbox(cursor, INBOX_PAGE_ENTRIES)
                 .unwrap_or_else(|error| self.fail(format_args!("{device:?} read_inbox: {error}")));
             if entries.is_empty() {
-                return;
+                break;
             }
             for entry in entries {
                 let result = self.oracle.check_inbox_entry(device, &entry);
                 let blob = self.enforce(result);
                 self.log(format_args!("{device:?} reads {blob:?}"));
             }
+        }
+        // The reads opened a transaction. On a full disk its commit may fail, which loses nothing.
+        if let Err(error) = self.commit_process(process_id) {
+            self.log(format_args!("{process_id} {error}"));
         }
     }
 

@@ -94,7 +94,7 @@ impl Simulation {
         let period = (4 * self.config.release_after).max(4 * DAY);
         self.run_sessions(period, 4);
         self.log(format_args!("silence is expected from here"));
-        let initial_count = self.relay.write_request_count;
+        let initial_traffic = self.get_relay_traffic();
         self.run_sessions(period / 2, 1);
         for device in self.list_live_devices() {
             if !self.hosts[device.0].may_be_restored {
@@ -102,8 +102,11 @@ impl Simulation {
             }
         }
         self.run_sessions(period / 2, 1);
-        let write_requests = self.relay.write_request_count - initial_count;
-        if write_requests > 0 {
+        let traffic = self.get_relay_traffic();
+        let write_requests = traffic.write_requests - initial_traffic.write_requests;
+        // Members cannot tell a destroyed peer from a sleeper, so they may probe its mailbox.
+        let may_probe = self.oracle.has_destroyed_member();
+        if traffic.appended != initial_traffic.appended || (write_requests > 0 && !may_probe) {
             self.fail(format_args!("no silence: write_requests={write_requests}"));
         }
     }

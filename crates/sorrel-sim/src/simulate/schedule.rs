@@ -194,9 +194,8 @@ impl Schedule {
         for &device in &self.removed_devices {
             self.simulation.destroy(device);
         }
-        // Probing the mailbox of a member that never answers is permitted.
-        let roster = self.simulation.list_roster(self.members[0]);
-        if roster.len() <= self.members.len() {
+        // The holders of an absent member's blobs keep checking that another holder is alive.
+        if !self.simulation.oracle.has_destroyed_member() {
             self.simulation.assert_silence();
         }
         self.simulation.run_until_converged();

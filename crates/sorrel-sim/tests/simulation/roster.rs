@@ -284,13 +284,20 @@ fn a_blob_that_races_with_the_removal_of_its_author_reaches_everyone_or_no_one()
         let mut simulation = Simulation::from_seed(seed);
         let [remover, peer, sleeper, removed] = simulation.create_group();
         simulation.set_presence(sleeper, Presence::Asleep);
-        // The remover never gets the blob from its author.
+        // The remover never gets the blob from its author, who never hears of the removal.
         simulation.drop_updates(removed, remover);
+        simulation.drop_updates(remover, removed);
+        let link = LinkProperties {
+            latency: SECOND / 20,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(remover, link);
+        simulation.run_for(MINUTE);
         simulation.set_presence(removed, Presence::Offline);
         simulation.send_blob(removed, b"racing");
-        simulation.set_presence(removed, Presence::Online);
-        simulation.run_for(SECOND / 100 * seed as u32);
         simulation.remove_device(remover, removed);
+        simulation.run_for(SECOND / 200 * seed as u32);
+        simulation.set_presence(removed, Presence::Online);
         simulation.run_for(MINUTE);
         simulation.set_presence(sleeper, Presence::Online);
         simulation.run_until_converged();

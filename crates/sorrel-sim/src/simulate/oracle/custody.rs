@@ -40,6 +40,8 @@ impl Oracle {
         cell_ids: &[CellId],
     ) -> Result<(), Violation> {
         let owner_id = self.mailbox_owners[&mailbox_id];
+        // The relay confirms an append that meets a tombstone.
+        self.record_replication(mailbox_id, cell_ids);
         let cells = cell_ids.iter().filter_map(|id| self.traced_cells.get(id));
         self.released_cell_count += cells.clone().count() as u64;
         let mut record_ids: Vec<RecordId> =
