@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use bytesize::ByteSize;
 use serde_json::json;
-use sorrel_client::{BlobState, Client, ClientOptions, SyncOutcome};
+use sorrel_client::{BlobState, SyncOutcome};
 
 use crate::support::command::*;
 use crate::support::*;
@@ -66,18 +66,24 @@ async fn repairs_when_sleeper_and_holder_are_never_online_together() {
         status
     };
 
-    let mut missing_count = flush_once(&relay.get_path("sleeper")).await.missing_count;
-    assert_eq!(missing_count, 1000);
-    while missing_count > 0 {
-        flush_once(&relay.get_path("holder")).await;
+    // The first request may go to the destroyed author, and the next one follows a timeout.
+    let mut missing_counts = Vec::new();
+    wait_until(async || {
         let status = flush_once(&relay.get_path("sleeper")).await;
-        assert!(status.missing_count < missing_count, "{status:?}");
-        missing_count = status.missing_count;
-    }
+        flush_once(&relay.get_path("holder")).await;
+        missing_counts.push(status.missing_count);
+        status.missing_count == 0
+    })
+    .await;
+    // The backlog exceeds one window, and no session loses an earlier one's progress.
+    missing_counts.dedup();
+    assert!(missing_counts.is_sorted_by(|a, b| a > b));
+    assert!(
+        matches!(missing_counts[..], [1000, _, .., 0]),
+        "{missing_counts:?}"
+    );
 
-    let sleeper = Client::open(relay.get_path("sleeper"), ClientOptions::default())
-        .await
-        .unwrap();
+    let sleeper = open_client(&relay.get_path("sleeper")).await;
     assert!(matches!(
         sleeper.sync_once(TIMEOUT).await,
         Ok(SyncOutcome::Synced)
