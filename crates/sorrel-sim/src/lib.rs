@@ -1,5 +1,6 @@
 //! Load generator, history checker and deterministic simulator.
 
+pub mod audit;
 pub mod ground_truth;
 pub mod history;
 pub mod report;

@@ -4,6 +4,8 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use sorrel::cli::ServerCommand;
+use sorrel_sim::audit::aged::{AgedOptions, audit_model, build_stores};
+use sorrel_sim::audit::{AuditReport, audit_directory};
 use sorrel_sim::report::Measurements;
 use sorrel_sim::run::{RunOptions, run_workload};
 use sorrel_sim::simulate;
@@ -33,6 +35,34 @@ enum Command {
         /// Write the combined report to this file.
         #[arg(long, value_name = "FILE")]
         report: PathBuf,
+    },
+
+    /// Attack the storage and logs of a stopped run, and score the attacks against its groups.
+    Audit {
+        /// The directory of `run --no-drain` or of `age`.
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        /// Write the report to this file.
+        #[arg(long, value_name = "FILE")]
+        report: PathBuf,
+    },
+
+    /// Write aged stores of sleeping devices in virtual time, for `audit`.
+    Age {
+        /// An empty or missing directory.
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        #[command(flatten)]
+        options: AgedOptions,
+    },
+
+    /// Audit a model of aged stores that are too large to write.
+    AuditModel {
+        /// Write the report to this file.
+        #[arg(long, value_name = "FILE")]
+        report: PathBuf,
+        #[command(flatten)]
+        options: AgedOptions,
     },
 
     /// Validate a workload file and print the size of its population.
@@ -67,6 +97,13 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             Ok(print_summary(&measurements))
         }
         Command::Server(command) => command.run().map(|()| ExitCode::SUCCESS),
+        Command::Audit { directory, report } => {
+            publish_audit(&audit_directory(&directory)?, &report)
+        }
+        Command::Age { directory, options } => {
+            build_stores(&options, &directory).map(|()| ExitCode::SUCCESS)
+        }
+        Command::AuditModel { report, options } => publish_audit(&audit_model(&options)?, &report),
         Command::Check { workload } => {
             let population = Population::generate(&Workload::load(&workload)?);
             println!(
@@ -90,4 +127,10 @@ fn print_summary(measurements: &Measurements) -> ExitCode {
         measurements.errors.len()
     );
     ExitCode::FAILURE
+}
+
+fn publish_audit(report: &AuditReport, path: &std::path::Path) -> anyhow::Result<ExitCode> {
+    report.write_json(path)?;
+    println!("{report}");
+    Ok(ExitCode::SUCCESS)
 }

@@ -7,6 +7,7 @@ use super::StorageKey;
 use super::log::record::Record;
 use super::manifest::Manifest;
 
+pub use super::policy::{RunSize, select_periodic_merge};
 use super::recovery::{open_log_file, replay_epoch};
 use super::run::Run;
 
@@ -38,10 +39,7 @@ pub enum Source<'a> {
         file_name: &'a str,
     },
     /// The log, which is visited last, in arrival order.
-    Log {
-        /// The number of group commits before this one.
-        commit_index: u64,
-    },
+    Log,
 }
 
 /// The contents of an entry.
@@ -50,21 +48,18 @@ pub enum StoredValue<'a> {
     /// A body. A newer entry may remove it.
     Cell(&'a [u8]),
     /// A removal.
-    Marker {
-        /// Rotations since the removal: 0 or 1 for a tombstone. The log does not record it.
-        generation_age: Option<u32>,
-    },
+    Marker,
 }
 
-/// Visits every intact entry, without changing the directory. Returns `false` if the directory has
-/// no manifest.
+/// Visits every intact entry, without changing the directory. A directory without a manifest has
+/// none.
 pub fn visit_entries(
     file_system: &dyn FileSystem,
     storage_key: &StorageKey,
     mut visit_entry: impl FnMut(StoredEntry<'_>),
-) -> Result<bool, StoreError> {
+) -> Result<(), StoreError> {
     let Some(manifest) = Manifest::read_file(file_system, storage_key)? else {
-        return Ok(false);
+        return Ok(());
     };
     for record in &manifest.shards {
         let body_key = storage_key.derive_body_key(record.shard);
@@ -86,9 +81,7 @@ pub fn visit_entries(
                  entry| {
                     let value = match entry {
                         VerifiedEntry::Cell(body) => StoredValue::Cell(body),
-                        VerifiedEntry::Marker(marker) => StoredValue::Marker {
-                            generation_age: Some(record.generations.current - marker.generation),
-                        },
+                        VerifiedEntry::Marker => StoredValue::Marker,
                         VerifiedEntry::CorruptCell => return,
                     };
                     visit_entry(StoredEntry {
@@ -101,8 +94,7 @@ pub fn visit_entries(
             )?;
         }
     }
-    visit_log(file_system, storage_key, &manifest, visit_entry)?;
-    Ok(true)
+    visit_log(file_system, storage_key, &manifest, visit_entry)
 }
 
 fn visit_log(
@@ -112,29 +104,21 @@ fn visit_log(
     mut visit_entry: impl FnMut(StoredEntry<'_>),
 ) -> Result<(), StoreError> {
     let mut position = manifest.checkpoint.position;
-    let mut commit_count = 0;
+
     for epoch in manifest.checkpoint.epochs {
         let file = open_log_file(file_system, epoch.file_index, Access::Read)?;
-        let mut last_offset = None;
-        let visit_record = |record: Record<'_>, offset| {
-            commit_count += u64::from(last_offset.replace(offset) != Some(offset));
+
+        let visit_record = |record: Record<'_>| {
             let Record::Update(update) = record else {
                 return;
             };
-            let source = Source::Log {
-                commit_index: commit_count - 1,
-            };
+            let source = Source::Log;
             let cells = update
                 .iterate_cells()
                 .map(|(cell_id, body)| (cell_id, StoredValue::Cell(body)));
-            let markers = update.iterate_tombstones().map(|(cell_id, _)| {
-                (
-                    cell_id,
-                    StoredValue::Marker {
-                        generation_age: None,
-                    },
-                )
-            });
+            let markers = update
+                .iterate_tombstones()
+                .map(|(cell_id, _)| (cell_id, StoredValue::Marker));
             for (cell_id, value) in cells.chain(markers) {
                 visit_entry(StoredEntry {
                     source,

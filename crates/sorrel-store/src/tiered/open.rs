@@ -85,7 +85,7 @@ impl TieredStore {
             &storage_key,
             epoch,
             checkpoint.position,
-            |record, _| state.apply_record(record),
+            |record| state.apply_record(record),
         )?;
 
         let mut log = Log::new(files, storage_key, &tail, ChaCha20Rng::from_rng(&mut rng))?;
@@ -139,7 +139,7 @@ impl TieredStore {
             &storage_key,
             start.epoch,
             start.position,
-            |record, _| {
+            |record| {
                 if matches!(self.phase, Phase::Idle) {
                     self.freeze_state(start.position);
                 }

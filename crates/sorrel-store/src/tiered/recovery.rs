@@ -133,17 +133,16 @@ pub(super) fn open_log_file(
         })
 }
 
-/// Visits the records of `epoch`, which starts at `position`, and returns where it ends. The second
-/// argument of `visit_record` is the offset of the record's frame.
+/// Visits the records of `epoch`, which starts at `position`, and returns where it ends.
 pub(super) fn replay_epoch(
     file: &dyn File,
     storage_key: &StorageKey,
     epoch: LogEpoch,
     mut position: LogPosition,
-    mut visit_record: impl FnMut(Record<'_>, u64),
+    mut visit_record: impl FnMut(Record<'_>),
 ) -> Result<LogTail, StoreError> {
     let mut reader = FrameReader::new(file, epoch.derive_key(storage_key))?;
-    let mut offset = 0;
+
     while let Some(mut frame) = reader.read_frame()? {
         if frame.previous_position != position {
             let detail = format!(
@@ -156,14 +155,13 @@ pub(super) fn replay_epoch(
             let record = decode_record(&mut frame.records).ok_or_else(|| StoreError::Corrupt {
                 detail: format!("log record after position={} is malformed", position.0),
             })?;
-            visit_record(record, offset);
+            visit_record(record);
             position.0 += 1;
         }
-        offset = reader.offset;
     }
     Ok(LogTail {
         epoch,
-        offset,
+        offset: reader.offset,
         position,
     })
 }

@@ -127,7 +127,7 @@ fn verify_slice(
                 report.checked_count += 1;
                 report.corrupt_cells.push(key);
             }
-            VerifiedEntry::Marker(_) => {}
+            VerifiedEntry::Marker => {}
         })?;
     }
     Ok(report)

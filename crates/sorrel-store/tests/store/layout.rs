@@ -13,8 +13,8 @@ fn count_readable_bodies(node: &Node) -> (usize, usize) {
     visit_entries(&node.disk, &STORAGE_KEY, |entry| {
         match (entry.value, entry.source) {
             (StoredValue::Cell(_), Source::Run { .. }) => counts.0 += 1,
-            (StoredValue::Cell(_), Source::Log { .. }) => counts.1 += 1,
-            (StoredValue::Marker { .. }, _) => {}
+            (StoredValue::Cell(_), Source::Log) => counts.1 += 1,
+            (StoredValue::Marker, _) => {}
         }
     })
     .unwrap();

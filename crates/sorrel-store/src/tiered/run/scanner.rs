@@ -9,7 +9,7 @@ use super::format::{
     BODY_BYTES, ENTRY_BYTES, Entry, PAGE_BYTES, PAGE_ENTRIES, create_body_context, decode_entry,
 };
 use crate::tiered::cipher::open_envelope;
-use crate::tiered::marker::Marker;
+
 use crate::tiered::memtable::to_cell_id;
 use crate::{CellKey, MailboxRange, StoreError};
 
@@ -30,7 +30,7 @@ pub(in crate::tiered) struct RunScanner<'a> {
 pub(in crate::tiered) enum VerifiedEntry<'a> {
     Cell(&'a [u8]),
     CorruptCell,
-    Marker(Marker),
+    Marker,
 }
 
 /// Reads, verifies and visits the entries of the mailboxes in `range`.
@@ -51,7 +51,7 @@ pub(in crate::tiered) fn visit_run(
             let (key, entry) = scanner.read_entry()?;
             let cell_id = to_cell_id(key);
             let value = match entry {
-                Entry::Marker(marker) => VerifiedEntry::Marker(marker),
+                Entry::Marker(_) => VerifiedEntry::Marker,
                 Entry::Cell { body_index } => {
                     envelope.copy_from_slice(scanner.read_sealed_body(body_index)?);
                     let body_context = create_body_context(&mailbox_id, &cell_id);

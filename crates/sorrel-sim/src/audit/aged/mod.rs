@@ -1,0 +1,114 @@
+//! An aged store: what the relay holds for devices that fell asleep at independent times, long
+//! after the first releases. Every group has two sleepers, which is the analyst's best case.
+
+mod model;
+mod stores;
+
+use std::time::Duration;
+
+use clap::Args;
+use rand::RngExt;
+use rand_distr::{Distribution, Exp, LogNormal};
+use sorrel_wire::MailboxId;
+
+pub use self::model::audit_model;
+pub use self::stores::build_stores;
+use crate::ground_truth::GroundTruth;
+use crate::workload::{SeededRng, derive_rng};
+
+const SECONDS_PER_DAY: f64 = 86_400.0;
+const SHARD_COUNT: u32 = 64;
+const CELL_PAYLOAD_BYTES: f64 = 960.0;
+
+/// Sleep lasts up to this many times `release_after`: 18 months for 7 days.
+const MAX_SLEEP_FACTOR: f64 = 78.0;
+
+/// Release happens after `release_after` times a factor in this range, drawn per mailbox.
+const RELEASE_FACTORS: std::ops::Range<f64> = 0.5..1.5;
+
+/// The population and its traffic.
+#[derive(Debug, Clone, Args)]
+pub struct AgedOptions {
+    /// Number of groups, each with two sleeping devices.
+    #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub group_count: u32,
+    /// Number of nodes, each with a replica of every mailbox.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=5))]
+    pub node_count: u32,
+    /// Mean blobs per group and day. Groups vary log-normally.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
+    pub daily_blobs: u32,
+    /// Mean time for which a sleeper's cells stay. Real stores need 56 MiB per node and hour for
+    /// each 1,000 groups.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub release_after: Duration,
+    /// Seeds the traffic and the stores.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// Times are seconds since the start. The snapshot is taken at [`AgedOptions::get_end_time`].
+struct Group {
+    sleepers: [Sleeper; 2],
+    /// Time and cell count of each blob, in time order.
+    blobs: Vec<(f64, u32)>,
+}
+
+struct Sleeper {
+    mailbox_id: MailboxId,
+    sleep_time: f64,
+    /// Age at which a cell is released.
+    retention: f64,
+}
+
+impl AgedOptions {
+    /// By then every mailbox has had releases.
+    fn get_end_time(&self) -> f64 {
+        2.0 * self.release_after.as_secs_f64()
+    }
+
+    fn generate_sleepers(&self, group_index: u32) -> [Sleeper; 2] {
+        let mut rng = derive_rng(self.seed, "aged sleepers", group_index.into());
+        let release_seconds = self.release_after.as_secs_f64();
+        [(); 2].map(|()| Sleeper {
+            mailbox_id: MailboxId(rng.random()),
+            sleep_time: self.get_end_time()
+                - release_seconds * rng.random_range(0.0..MAX_SLEEP_FACTOR),
+            retention: release_seconds * rng.random_range(RELEASE_FACTORS),
+        })
+    }
+
+    fn generate_group(&self, group_index: u32) -> Group {
+        let rng = &mut derive_rng(self.seed, "aged blobs", group_index.into());
+        let sample_log_normal = |rng: &mut SeededRng, median: f64, deviation| {
+            LogNormal::new(median.ln(), deviation)
+                .expect("the deviation is finite")
+                .sample(rng)
+        };
+        let daily_blobs =
+            f64::from(self.daily_blobs) * sample_log_normal(rng, (-0.5_f64).exp(), 1.0).max(0.1);
+        let gaps = Exp::new(daily_blobs / SECONDS_PER_DAY).expect("the rate is positive");
+        let mut blobs = Vec::new();
+        let mut time = gaps.sample(rng);
+        while time < self.get_end_time() {
+            let blob_bytes = sample_log_normal(rng, 600.0, 1.5).min(f64::from(1 << 20));
+            blobs.push((time, (blob_bytes / CELL_PAYLOAD_BYTES).ceil() as u32));
+            time += gaps.sample(rng);
+        }
+        Group {
+            sleepers: self.generate_sleepers(group_index),
+            blobs,
+        }
+    }
+
+    fn build_ground_truth(&self) -> GroundTruth {
+        let list_members = |index| {
+            self.generate_sleepers(index)
+                .map(|sleeper| sleeper.mailbox_id)
+                .to_vec()
+        };
+        GroundTruth {
+            groups: (0..self.group_count).map(list_members).collect(),
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Writes real data directories in virtual time.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, RngExt};
+use rayon::prelude::*;
+use sorrel_net::config::{create_private_directory, save_toml};
+use sorrel_net::secrets::Secret;
+use sorrel_store::executor::{Executor, Lane, ManualExecutor};
+use sorrel_store::fs::{DiskFileSystem, FileSystem};
+use sorrel_store::{
+    DigestKey, Environment, StorageKey, Store, StoreConfig, StoreError, StoreOptions, TieredStore,
+    Update,
+};
+use sorrel_wire::mailbox::MAX_BATCH_CELLS;
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
+
+use super::{AgedOptions, SHARD_COUNT};
+use crate::audit::decrypted::StorageSecrets;
+use crate::audit::{DATA_DIRECTORY_NAME, NODE_DIRECTORY_PREFIX, SECRETS_PATH};
+use crate::workload::derive_rng;
+
+/// Tombstone generations per `release_after`.
+const GENERATION_COUNT: f64 = 8.0;
+
+/// The append or the release of one copy of a blob.
+struct Event {
+    time: f64,
+    mailbox_id: MailboxId,
+    /// Seeds the copy's cell IDs and bodies.
+    copy_index: u64,
+    cell_count: u32,
+    is_release: bool,
+}
+
+/// A store whose files carry virtual modification times.
+struct VirtualNode<'a> {
+    store: TieredStore,
+    executor: ManualExecutor,
+    file_system: Arc<DiskFileSystem>,
+    data_directory: &'a Path,
+    dated_files: BTreeSet<String>,
+}
+
+/// Creates nodes and a ground truth in `directory` for [`crate::audit::audit_directory`]. The
+/// stores stop without a checkpoint, as in a snapshot of running nodes.
+pub fn build_stores(options: &AgedOptions, directory: &Path) -> Result<()> {
+    create_private_directory(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    ensure!(
+        directory.read_dir()?.next().is_none(),
+        "{} is not empty",
+        directory.display()
+    );
+    options.build_ground_truth().save(directory)?;
+    let events = generate_events(options);
+    (0..options.node_count)
+        .into_par_iter()
+        .try_for_each(|node_index| {
+            let node_directory = directory.join(format!("{NODE_DIRECTORY_PREFIX}{node_index}"));
+            build_store(options, node_index, &node_directory, &events)
+        })
+}
+
+fn generate_events(options: &AgedOptions) -> Vec<Event> {
+    let mut events = Vec::new();
+    for group in (0..options.group_count).map(|index| options.generate_group(index)) {
+        for sleeper in &group.sleepers {
+            for &(time, cell_count) in group
+                .blobs
+                .iter()
+                .filter(|blob| blob.0 > sleeper.sleep_time)
+            {
+                let append = Event {
+                    time,
+                    mailbox_id: sleeper.mailbox_id,
+                    copy_index: events.len() as u64,
+                    cell_count,
+                    is_release: false,
+                };
+                let release = Event {
+                    time: time + sleeper.retention,
+                    is_release: true,
+                    ..append
+                };
+                events.extend(
+                    [append, release]
+                        .into_iter()
+                        .filter(|event| event.time < options.get_end_time()),
+                );
+            }
+        }
+    }
+    events.par_sort_by(|left, right| left.time.total_cmp(&right.time));
+    events
+}
+
+fn build_store(
+    options: &AgedOptions,
+    node_index: u32,
+    node_directory: &Path,
+    events: &[Event],
+) -> Result<()> {
+    let mut rng = derive_rng(options.seed, "aged store", node_index.into());
+    let storage_key = Secret(rng.random());
+    let secrets_path = node_directory.join(SECRETS_PATH);
+    create_private_directory(secrets_path.parent().unwrap_or(node_directory))?;
+    save_toml(
+        &secrets_path,
+        &StorageSecrets {
+            storage_key: storage_key.clone(),
+        },
+    )?;
+
+    let data_directory = &node_directory.join(DATA_DIRECTORY_NAME);
+    let (file_system, executor) = (
+        Arc::new(DiskFileSystem::open_exclusive(data_directory)?),
+        ManualExecutor::default(),
+    );
+    let environment = Environment {
+        file_system: file_system.clone(),
+        executor: Box::new(executor.clone()),
+        seed: rng.random(),
+    };
+    let config = StoreConfig {
+        layout: SHARD_COUNT.try_into()?,
+        digest_key: DigestKey(rng.random()),
+    };
+    let store = TieredStore::open_in(
+        environment,
+        config,
+        StorageKey(storage_key.0),
+        StoreOptions::default(),
+    )?;
+    let mut node = VirtualNode {
+        store,
+        executor,
+        file_system,
+        data_directory,
+        dated_files: BTreeSet::new(),
+    };
+
+    let interval = StoreOptions::default().checkpoint_interval;
+    let mut checkpoint_time = interval.mul_f64(rng.random());
+    let mut rotation_time = 0.0;
+    for event in events {
+        while checkpoint_time.as_secs_f64() < event.time {
+            node.run_background_work(checkpoint_time)?;
+            checkpoint_time += interval;
+        }
+        if rotation_time < event.time {
+            rotation_time += options.release_after.as_secs_f64() / GENERATION_COUNT;
+            config
+                .layout
+                .list_shards()
+                .try_for_each(|shard| node.store.rotate_tombstones(shard).map(drop))?;
+        }
+        node.apply_event(options.seed, event)?;
+    }
+    node.store.request_sync();
+    while node.executor.run_task(Lane::Log) {}
+    node.store.poll_durable_position()?;
+    Ok(())
+}
+
+impl VirtualNode<'_> {
+    fn apply_event(&mut self, seed: u64, event: &Event) -> Result<()> {
+        let mut rng = derive_rng(seed, "aged cells", event.copy_index);
+        let cell_ids: Vec<_> = (0..event.cell_count)
+            .map(|_| CellId(rng.random()))
+            .collect();
+        if event.is_release {
+            return self.apply_update(Update::from_removals(event.mailbox_id, &cell_ids));
+        }
+        for batch_ids in cell_ids.chunks(MAX_BATCH_CELLS) {
+            let create_cell = |&id| {
+                let mut body = vec![0; CELL_BYTES];
+                rng.fill_bytes(&mut body);
+                Ok(Cell {
+                    id,
+                    body: bytes::Bytes::from(body).try_into()?,
+                })
+            };
+            let cells: Vec<_> = batch_ids.iter().map(create_cell).collect::<Result<_>>()?;
+            self.apply_update(Update::from_appends(event.mailbox_id, &cells))?;
+        }
+        Ok(())
+    }
+
+    fn apply_update(&mut self, update: Update<'_>) -> Result<()> {
+        while let Err(error) = self.store.apply_update(update) {
+            ensure!(matches!(error, StoreError::Busy), error);
+            self.store.request_sync();
+            self.executor.wait_for_tasks();
+            self.store.poll_durable_position()?;
+        }
+        Ok(())
+    }
+
+    /// Finishes the checkpoint and then the merges that are due at `now`, and dates their files.
+    fn run_background_work(&mut self, now: Duration) -> Result<()> {
+        self.store.run_maintenance(now)?;
+        while self.store.has_background_work() {
+            if !(self.executor.run_task(Lane::Log)
+                || self.executor.run_task(Lane::Checkpoint)
+                || self.executor.run_task(Lane::Merge))
+            {
+                self.store.run_maintenance(now)?;
+            }
+            self.store.poll_durable_position()?;
+        }
+        let names: BTreeSet<_> = self.file_system.list_files()?.into_iter().collect();
+        for name in names.difference(&self.dated_files) {
+            std::fs::File::open(self.data_directory.join(name))?.set_modified(UNIX_EPOCH + now)?;
+        }
+        self.dated_files = names;
+        Ok(())
+    }
+}
