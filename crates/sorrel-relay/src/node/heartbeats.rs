@@ -78,7 +78,7 @@ pub fn handle_heartbeat(context: &mut Context, node_id: NodeId, heartbeat: &Hear
     let version = context.map.get_version();
     let peer = context.peers.get_peer(node_id);
     let needs_answer = !peer.is_heard() || heartbeat.map_version < version;
-    peer.record_heartbeat(context.now, is_intact && heartbeat.is_receiving);
+    peer.record_heartbeat(context.now, is_intact, heartbeat.is_receiving);
     peer.map_version = Some(heartbeat.map_version);
     peer.space_level = heartbeat.space_level;
     if needs_answer {

@@ -228,7 +228,12 @@ impl Components {
             }
             Input::PeerDisconnected(node_id) => self.handle_disconnection(context, node_id),
             Input::Peer(node_id, message) => {
-                context.peers.get_peer(node_id).record_message();
+                let is_answer = matches!(
+                    message,
+                    PeerMessage::Vote { .. } | PeerMessage::SyncResponse { .. }
+                );
+                let peer = context.peers.get_peer(node_id);
+                peer.record_message(context.now, is_answer);
                 self.handle_message(context, node_id, message)?;
             }
             Input::Map(map) if map.get_version() > context.map.get_version() => {
@@ -321,8 +326,9 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) -> Result<(), StoreError> {
         if context.now >= self.next_tick_at {
+            let stall = context.now - self.next_tick_at;
             self.next_tick_at = context.now + TICK_INTERVAL;
-            self.handle_tick(context)?;
+            self.handle_tick(context, stall)?;
             self.drain_internal_events(context)?;
         }
         context.release_deferred()?;
@@ -330,10 +336,10 @@ impl Components {
         self.subscriptions.run_scans(context, &mut self.pulls)
     }
 
-    fn handle_tick(&mut self, context: &mut Context) -> Result<(), StoreError> {
+    fn handle_tick(&mut self, context: &mut Context, stall: Duration) -> Result<(), StoreError> {
         context.store.run_maintenance(context.now)?;
         context.space.record_usage(context.store.get_usage());
-        for node_id in context.peers.expire_peers(context.now) {
+        for node_id in context.peers.expire_peers(context.now, stall) {
             context.actions.push_back(Action::Disconnect(node_id));
             self.handle_disconnection(context, node_id);
         }

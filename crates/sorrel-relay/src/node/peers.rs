@@ -13,7 +13,11 @@ use crate::map::{ClusterMap, MapVersion};
 use crate::message::SpaceLevel;
 
 /// A neighbor without a heartbeat for this long is not live. It is also the subscription lease.
-pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a peer stays live after it says that it does not hear this node. If the cause was a
+/// stall of this node, one round trip ends it.
+const RECOVERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A link on which an expected message is this late is replaced, because TCP backs off for minutes.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,8 +43,10 @@ pub struct Peer {
     /// The last attempt to connect failed.
     is_down: bool,
     unanswered_since: Option<Duration>,
-    /// When the last heartbeat arrived, if it is recent.
+    /// When the last message arrived, if it is recent.
     heard_at: Option<Duration>,
+    /// When the peer last showed that it hears this node, if that is recent.
+    acknowledged_at: Option<Duration>,
     /// Since when heartbeats have flowed in both directions, with an intact disk at the peer.
     live_since: Option<Duration>,
     /// When the peer last sent a heartbeat or became a neighbor.
@@ -121,11 +127,23 @@ impl Peers {
     }
 
     /// Expires heartbeats, and returns the peers whose links should be closed.
-    pub fn expire_peers(&mut self, now: Duration) -> Vec<NodeId> {
+    ///
+    /// `stall` is the time in which this node did not read its links. It is not held against the
+    /// peers, or a slow node would end all its subscriptions and pass the load to the next.
+    pub fn expire_peers(&mut self, now: Duration, stall: Duration) -> Vec<NodeId> {
         let mut unresponsive = Vec::new();
         for (node_id, peer) in &mut self.peers {
-            let is_expired = |heard_at: &mut Duration| now >= *heard_at + HEARTBEAT_TIMEOUT;
-            if peer.heard_at.take_if(is_expired).is_some() {
+            let times = [
+                &mut peer.heard_at,
+                &mut peer.acknowledged_at,
+                &mut peer.unanswered_since,
+            ];
+            for time in times.into_iter().flatten() {
+                *time = now.min(*time + stall);
+            }
+            let is_expired = |time: &mut Duration| now >= *time + HEARTBEAT_TIMEOUT;
+            peer.heard_at.take_if(is_expired);
+            if peer.acknowledged_at.take_if(is_expired).is_some() {
                 peer.live_since = None;
             }
             if (peer.unanswered_since).is_some_and(|since| now >= since + ANSWER_TIMEOUT) {
@@ -158,9 +176,7 @@ impl Peer {
         self.link = Link::Open;
         self.is_down = false;
         self.map_version = None;
-        self.unanswered_since = None;
-        self.heard_at = None;
-        self.live_since = None;
+        self.reset_liveness();
     }
 
     pub fn record_disconnection(&mut self, now: Duration) {
@@ -174,23 +190,44 @@ impl Peer {
         self.link = Link::Closed {
             retry_at: now + delay,
         };
-        self.unanswered_since = None;
-        self.heard_at = None;
-        self.live_since = None;
+        self.reset_liveness();
     }
 
     pub fn expect_answer(&mut self, now: Duration) {
         self.unanswered_since.get_or_insert(now);
     }
 
-    pub fn record_message(&mut self) {
+    /// Any message extends what heartbeats have established, because a full send queue drops them.
+    pub fn record_message(&mut self, now: Duration, is_answer: bool) {
         self.unanswered_since = None;
+        self.heard_at = self.heard_at.and(Some(now));
+        if is_answer {
+            self.acknowledged_at = self.acknowledged_at.and(Some(now));
+        }
     }
 
-    pub fn record_heartbeat(&mut self, now: Duration, is_live: bool) {
+    pub fn record_heartbeat(&mut self, now: Duration, is_intact: bool, is_receiving: bool) {
         self.heard_at = Some(now);
         self.silent_since = now;
-        self.live_since = is_live.then(|| self.live_since.unwrap_or(now));
+        if !is_intact {
+            self.acknowledged_at = None;
+            self.live_since = None;
+        } else if is_receiving {
+            self.acknowledged_at = Some(now);
+            self.live_since.get_or_insert(now);
+        } else {
+            let earliest = (now + RECOVERY_TIMEOUT).saturating_sub(HEARTBEAT_TIMEOUT);
+            self.acknowledged_at = self.acknowledged_at.min(Some(earliest));
+            // Either side may have missed writes, so earlier pulls no longer count.
+            self.live_since = self.live_since.and(Some(now));
+        }
+    }
+
+    fn reset_liveness(&mut self) {
+        self.unanswered_since = None;
+        self.heard_at = None;
+        self.acknowledged_at = None;
+        self.live_since = None;
     }
 }
 

@@ -37,7 +37,7 @@ pub struct Cluster {
     pub is_control_up: bool,
     /// Messages from the first node to the second are dropped without notice.
     pub blocked: BTreeSet<(u32, u32)>,
-    /// A dial to one of these nodes never ends.
+    /// These nodes do not run, their inputs wait, and a dial to one of them never ends.
     pub paused: BTreeSet<u32>,
     /// Drops the messages that match.
     pub drop_filter: fn(&PeerMessage) -> bool,
@@ -359,14 +359,17 @@ impl Cluster {
         self.now += STEP;
         let mut busy = BTreeSet::new();
         for (index, input) in std::mem::take(&mut self.in_flight) {
-            if let Some(node) = self.nodes.get_mut(&index) {
+            if self.paused.contains(&index) {
+                self.in_flight.push((index, input));
+            } else if let Some(node) = self.nodes.get_mut(&index) {
                 node.handle_input(self.now, input).unwrap();
                 busy.insert(index);
             }
         }
         let mut actions = Vec::new();
         for (index, node) in &mut self.nodes {
-            if busy.contains(index) || node.poll_timeout() <= self.now {
+            let is_due = node.poll_timeout() <= self.now && !self.paused.contains(index);
+            if is_due || busy.contains(index) {
                 node.flush(self.now).unwrap();
                 actions.extend(std::iter::from_fn(|| Some((*index, node.poll_action()?))));
             }

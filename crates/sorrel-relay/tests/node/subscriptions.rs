@@ -192,3 +192,23 @@ fn corrupt_cell_is_refetched_before_caught_up() {
     assert_eq!(cluster.read_mailbox(1), build_ids(0..100));
     assert_eq!(cluster.get_status(1).counters.corrupt_cells, 1);
 }
+
+#[test]
+fn replica_that_stalls_keeps_its_subscriptions_and_catches_up() {
+    let mut cluster = Cluster::start_three();
+    let tag = cluster.subscribe(2, MAILBOX, 10);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+    cluster.paused.insert(2);
+    cluster.block_link(0, 2);
+    cluster.store_cells(0, MAILBOX, 0..1);
+    cluster.run_for(9 * SECOND / 2);
+
+    // Its timer fires before it reads the heartbeats that have queued up.
+    let now = cluster.now;
+    cluster.get_node(2).flush(now).unwrap();
+    cluster.paused.clear();
+    cluster.blocked.clear();
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.list_pushed_ids(tag), build_ids(0..1));
+    assert_eq!(cluster.get_status(2).subscription_count, 1);
+}
