@@ -50,6 +50,11 @@ impl Simulation {
         while let Err(violation) = self.oracle.check_convergence() {
             let elapsed = self.get_now() - start_time;
             if elapsed > WAIT_TIMEOUT {
+                for device in self.list_live_devices() {
+                    let (roster, status) = (self.list_roster(device), self.get_status(device));
+                    let (queued_count, missing_count) = (status.queued_count, status.missing_count);
+                    self.log(format_args!("{device:?} has roster={roster:?} queued_count={queued_count} missing_count={missing_count}"));
+                }
                 self.fail(format_args!("no convergence: {violation}"));
             }
             self.run_for((elapsed / 2).min(HOUR));

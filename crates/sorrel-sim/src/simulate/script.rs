@@ -165,6 +165,9 @@ impl Simulation {
         let index = self.rng.random_range(0..process_count);
         let process_id = ProcessId { device, index };
         let result = self.commit_operation(process_id, operation);
+        if let Err(error) = &result {
+            self.log(format_args!("{process_id} refuses the operation: {error}"));
+        }
         let result = result.map(|value| record(self, value));
         self.step_process(process_id);
         result

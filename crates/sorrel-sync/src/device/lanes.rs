@@ -199,7 +199,8 @@ impl<S: Storage> Device<S> {
         if std::mem::replace(&mut lane.generation, peer.mailbox.generation)
             != peer.mailbox.generation
         {
-            lane.rewind_uploads();
+            // Refusals, delays and open requests concern the old mailbox.
+            (lane.outbox, lane.transfer) = Default::default();
         }
         self.fill_outbox(peer_id, lane, cache)?;
         self.fill_transfer(peer_id, lane)?;

@@ -74,6 +74,14 @@ impl Oracle {
         members: &[DeviceHandle],
     ) -> Result<(), Violation> {
         let mut history = self.history.clone();
+        // An excused blob is recorded as read, which must not make it owed to the others.
+        let is_owed = |blob_id: BlobId| {
+            let blob = &self.blobs[blob_id.0];
+            let has_seen =
+                |member: &DeviceHandle| self.get_app(*member).seen_blobs.contains(&blob_id);
+            blob.stream_seq <= self.installations[blob.author.0].owed_count
+                || members.iter().any(has_seen)
+        };
         for (index, installation) in self.installations.iter().enumerate() {
             let device = DeviceHandle(index);
             // The blobs of a device whose add record is void are owed to nobody.
@@ -87,16 +95,22 @@ impl Oracle {
                 continue;
             }
             for blob in (0..self.blobs.len()).map(BlobId) {
-                if self.is_excused(device, blob) && !installation.app.seen_blobs.contains(&blob) {
+                if !installation.app.seen_blobs.contains(&blob)
+                    && self.is_excused(device, blob)
+                    && is_owed(blob)
+                {
                     history.record(self.blobs[blob.0].build_reception(device));
                 }
             }
         }
         let verdict = history.compute_final_verdict();
-        // The caller checks the delivered reports, against the roster.
+        // The caller checks the delivered reports, against the roster. Losses are listed first.
         match verdict.violations.lost {
             0 => Ok(()),
-            _ => Err(Violation::History(verdict)),
+            copy_count => Err(Violation::Incomplete {
+                copy_count,
+                example: verdict.violation_examples[0].clone(),
+            }),
         }
     }
 

@@ -170,6 +170,21 @@ impl Oracle {
         installation.app.unowed_blobs.contains(&blob_id)
             || self.get_device_id(blob.author) == installation.device_id
             || (self.get_identity(device).installations.len() > 1 && blob.is_pruned_anywhere)
+            || self.is_history_lost(device, blob_id)
+    }
+
+    /// Returns whether `blob` was sent before its author knew `device`, and the adder of `device`
+    /// cannot supply it. The other members may have pruned it on the adder's acknowledgment.
+    fn is_history_lost(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let blob = &self.blobs[blob_id.0];
+        let Some(adder) = self.get_identity(device).adder else {
+            return false;
+        };
+        let is_adder_gone = self.is_destroyed(adder) || self.has_removal(self.get_device_id(adder));
+        let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
+        !blob.recipients.contains(&self.get_device_id(device))
+            && (is_adder_gone && blob.is_pruned_anywhere
+                || !is_retained && self.is_excused(adder, blob_id))
     }
 
     /// Returns the predecessors of `blob` that `recipient` has not seen, oldest first.

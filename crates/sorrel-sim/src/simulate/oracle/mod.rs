@@ -41,6 +41,8 @@ pub struct CellCounts {
 pub(super) enum Violation {
     #[error("history check failed: {0}")]
     History(Verdict),
+    #[error("copy_count={copy_count} owed copies are missing ({example})")]
+    Incomplete { copy_count: u64, example: String },
     #[error("{recipient:?} read seq={seq} of sender={sender}, which was never sent")]
     UnknownBlob {
         recipient: DeviceHandle,
@@ -354,9 +356,8 @@ impl Oracle {
     fn is_served(&mut self, device_id: DeviceId, blob: BlobId) -> bool {
         let installations = self.identities[&device_id].installations.clone();
         installations.into_iter().any(|device| {
-            let app = self.get_app(device);
-            app.seen_blobs.contains(&blob)
-                || app.unowed_blobs.contains(&blob)
+            self.get_app(device).seen_blobs.contains(&blob)
+                || self.is_excused(device, blob)
                 || self.holds_blob(device, blob)
         })
     }
