@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
+use fjall::config::PinningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Slice};
 
 use crate::{LogPosition, Notifier, StoreError};
@@ -67,6 +68,10 @@ impl Engine {
         let keyspace = database.keyspace("cells", || {
             KeyspaceCreateOptions::default()
                 .with_kv_separation(Some(KvSeparationOptions::default()))
+                // The block cache never admits a block larger than one of its shards, so an
+                // unpinned filter or index would be read and checksummed again on every lookup.
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_pinning_policy(PinningPolicy::all(true))
         })?;
         // After a process crash, recovered writes may be in the page cache only.
         database.persist(PersistMode::SyncAll)?;
