@@ -28,7 +28,7 @@ acked. The 32-core machine was shared, at a load average of 8 to 45, and a point
 **The target is missed by a factor of 4 to 10.** The wrong guess was that system calls and copies would dominate.
 At 50,000 appends per second the profile is flat: AES-GCM is about 6%, `memmove` 5%, the kernel 30%, and the
 largest single entries are hash table probes in the store and the allocator, which suggests cache misses. The cost follows
-requests, not bytes. Prefetching a batch's table entries is the untried next step.
+requests, not bytes.
 
 **Pacing** (`batch_interval_us`): a thread that runs out of work does not poll again within 1 ms. Three
 alternating runs at 20,000 appends per second:
@@ -52,5 +52,9 @@ to nodes with one thread:
 
 **Stalls.** A node that was slowed by its store saw its peers as silent, ended 9,900 subscriptions, and so
 overloaded the next node. The lateness of a node's own timer now extends its peers' deadlines.
+
+**Prefetching** the store's table entries four inputs ahead took the store's share of the node thread's user time from
+19.3 and 19.9% to 18.0 and 18.9%. The misses moved into the prefetch function. Total CPU was within the noise
+(13.8 to 18.4 µs without, 14.3 to 15.5 with, at 60,000 appends per second), so the change was dropped.
 
 **No effect:** turning off mimalloc's purging or its huge pages.
