@@ -23,6 +23,9 @@ const HPKE_INFO: &[u8] = b"sorrel1 link key";
 /// Most link keys kept. More than two exist only after abandoned exchanges.
 const MAX_KEY_COUNT: usize = 8;
 
+/// Most IDs of erased keys kept: five years of periodic exchanges.
+const MAX_ERASED_KEY_IDS: usize = 64;
+
 /// Names a link key or an offer: a hash of it.
 type KeyId = [u8; 8];
 
@@ -31,6 +34,8 @@ pub(crate) struct Link {
     pub identity_secret: Secret,
     /// Oldest first.
     keys: Vec<LinkKey>,
+    /// Oldest first. A peer that sends under one of these was restored, and this device was not.
+    erased_key_ids: Vec<KeyId>,
     sending_key_id: Option<KeyId>,
     offer: Option<Offer>,
     last_offer_at: Option<Instant>,
@@ -76,7 +81,7 @@ pub(crate) struct LinkUpdate {
     pub has_new_key: bool,
     /// This side stopped sending under an older key. The peer can erase it once it knows.
     pub has_switched: bool,
-    /// The peer sends under a key that this side confirmed and does not have.
+    /// The peer sends under a key that this side confirmed, and has lost without erasing it.
     pub has_lost_key: bool,
 }
 
@@ -85,6 +90,7 @@ impl Link {
         Self {
             identity_secret,
             keys: Vec::new(),
+            erased_key_ids: Vec::new(),
             sending_key_id: None,
             offer: None,
             last_offer_at: None,
@@ -163,8 +169,9 @@ impl Link {
         LinkUpdate {
             has_new_key,
             has_switched: previous_key_id.is_some() && previous_key_id != self.sending_key_id,
-            has_lost_key: summary.sending_key_id.is_some()
-                && self.find_key(summary.sending_key_id).is_none(),
+            has_lost_key: summary.sending_key_id.is_some_and(|id| {
+                self.find_key(Some(id)).is_none() && !self.erased_key_ids.contains(&id)
+            }),
         }
     }
 
@@ -179,7 +186,20 @@ impl Link {
     }
 
     pub fn erase_expired_keys(&mut self, timers: &Timers, timing: Timing) {
-        self.keys.retain(|key| !key.has_expired(timers, timing));
+        while let Some(index) = self
+            .keys
+            .iter()
+            .position(|key| key.has_expired(timers, timing))
+        {
+            self.erase_key(index);
+        }
+    }
+
+    fn erase_key(&mut self, index: usize) {
+        if self.erased_key_ids.len() == MAX_ERASED_KEY_IDS {
+            self.erased_key_ids.remove(0);
+        }
+        self.erased_key_ids.push(self.keys.remove(index).id);
     }
 
     fn complete_offer(&mut self, summary: &LinkSummary) -> Option<Secret> {
@@ -222,7 +242,7 @@ impl Link {
     fn add_key(&mut self, shared_secret: &Secret, now: Instant) {
         if self.keys.len() == MAX_KEY_COUNT {
             let is_oldest_in_use = Some(self.keys[0].id) == self.sending_key_id;
-            self.keys.remove(usize::from(is_oldest_in_use));
+            self.erase_key(usize::from(is_oldest_in_use));
         }
         let secret = self.identity_secret.derive("link key", &shared_secret.0);
         self.keys.push(LinkKey {

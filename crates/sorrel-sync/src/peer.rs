@@ -46,6 +46,8 @@ pub(crate) struct Exchange {
     pub seen_counter: u64,
     /// The peer has this many leading entries of this device's roster.
     pub known_roster_length: usize,
+    /// Whether a removal still has to reach the peer's mailbox.
+    pub removal_notice: RemovalNotice,
     /// The generation of this device's mailbox that statuses name. It advances only after the peer
     /// has acknowledged the previous one, so the peer can be writing to at most two.
     pub announced_generation: u32,
@@ -79,6 +81,17 @@ pub(crate) enum Obligation {
     Unsent,
     /// The counter of the first status that had it.
     Sent(u64),
+}
+
+/// Own records wait until a status with the latest removal is in the peer's mailbox. A peer that had
+/// such a record and not the removal would forward it to the removed device.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RemovalNotice {
+    #[default]
+    Stored,
+    Unsent,
+    /// The counter of the first status that had it.
+    Uploading(u64),
 }
 
 /// Whether a status also goes to the peer's home mailbox. After a restore, either device may be

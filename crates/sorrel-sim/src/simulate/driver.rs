@@ -149,7 +149,8 @@ impl Simulation {
         let timeout = process.device.poll_timeout();
         let previous_timer = process.timer_event.take();
         let traces = process.device.take_cell_traces();
-        self.oracle.record_cell_traces(traces);
+        let result = self.oracle.record_cell_traces(traces);
+        self.enforce(result);
 
         self.events.cancel(previous_timer);
         if let Some(timeout) = timeout.filter(|_| self.hosts[process_id.device.0].is_awake) {
@@ -189,6 +190,11 @@ impl Simulation {
                     let result = self.oracle.check_synced(device, connected_at);
                     self.enforce(result);
                     self.hosts[device.0].events.push(event);
+                }
+                Event::Restored if !self.oracle.has_copies(device) => {
+                    self.fail(format_args!(
+                        "{device:?} reports a restore that did not happen"
+                    ));
                 }
                 _ => self.hosts[device.0].events.push(event),
             }

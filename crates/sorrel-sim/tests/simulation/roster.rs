@@ -181,6 +181,27 @@ fn agrees_on_concurrent_roster_changes_in_every_reconnection_order() {
 }
 
 #[test]
+fn peers_never_forward_a_blob_to_the_device_that_its_author_had_removed() {
+    let mut simulation = Simulation::from_seed(6);
+    let [remover, peer, removed] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_backup(removed);
+    simulation.destroy(removed);
+
+    // The remover stops for good as soon as it has uploaded anything.
+    simulation.remove_device(remover, removed);
+    let blob = simulation.send_blob(remover, b"after the removal");
+    simulation.run_until(|simulation| simulation.get_relay_traffic().appended.data_cells > 0);
+    simulation.destroy(remover);
+
+    // A restored device polls its peers, and asks for whatever they have.
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(HOUR);
+    assert_eq!(simulation.list_inbox(peer), [blob]);
+    assert!(!simulation.holds_blob(restored, blob));
+}
+
+#[test]
 fn applies_both_removals_when_two_devices_remove_each_other() {
     for (seed, order) in list_permutations(4).into_iter().enumerate() {
         let mut simulation = Simulation::from_seed(seed as u64);

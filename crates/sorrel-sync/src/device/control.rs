@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use sorrel_wire::frame::{Failure, Tag};
-use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS, WriteOperation, WriteResponse};
+use sorrel_wire::mailbox::{
+    MAX_BATCH_CELLS, MAX_BATCH_IDS, RefusalReason, WriteOperation, WriteResponse,
+};
 use sorrel_wire::{Cell, ReleaseKey, WriteKey};
 
 use super::Device;
@@ -12,7 +14,7 @@ use super::release::{ReleaseChunk, ReleasePlan};
 use crate::identity::DeviceId;
 use crate::message::MailboxAddress;
 use crate::parcel::Parcel;
-use crate::peer::{HomeCopy, Standing};
+use crate::peer::{HomeCopy, RemovalNotice, Standing};
 use crate::roster::Entry;
 use crate::storage::{Storage, StorageError};
 use crate::time::Backoff;
@@ -29,7 +31,7 @@ pub(super) struct ControlQueue {
     open_tag: Option<Tag>,
     release_plan: Option<ReleasePlan>,
     backoff: Backoff,
-    is_refused: bool,
+    pub refusal: Option<RefusalReason>,
 }
 
 pub(super) struct ControlRequest {
@@ -53,15 +55,15 @@ pub(super) enum Effect {
 
 impl ControlQueue {
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.release_plan.is_none() && !self.is_refused
+        self.requests.is_empty() && self.release_plan.is_none() && self.refusal.is_none()
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.is_empty() && !self.is_refused
+        !self.is_empty() && self.refusal.is_none()
     }
 
     pub fn retry_refused(&mut self) {
-        if self.is_refused {
+        if self.refusal.is_some() {
             self.backoff = Backoff::default();
         }
     }
@@ -140,7 +142,7 @@ impl<S: Storage> Device<S> {
         }
         if queue.requests.is_empty() {
             self.plan_control_requests(peer_id, queue)?;
-            queue.is_refused &= !queue.requests.is_empty();
+            queue.refusal.take_if(|_| queue.requests.is_empty());
         }
         if let Some(request) = queue.requests.front()
             && self.session.can_send_control(&self.timers)
@@ -192,11 +194,11 @@ impl<S: Storage> Device<S> {
             .pop_front()
             .expect("the first request was in flight");
         let is_current_mailbox = request.write_key == self.state.peers[&peer_id].mailbox.write_key;
-        if let WriteResponse::Refused(_) = response {
-            self.apply_control_refusal(peer_id, queue, request);
+        if let WriteResponse::Refused(reason) = *response {
+            self.apply_control_refusal(peer_id, queue, request, reason);
             return Ok(is_current_mailbox);
         }
-        (queue.backoff, queue.is_refused) = (Backoff::default(), false);
+        (queue.backoff, queue.refusal) = (Backoff::default(), None);
         for effect in request.effects {
             self.apply_effect(peer_id, lane, effect, response)?;
         }
@@ -260,6 +262,9 @@ impl<S: Storage> Device<S> {
 
         let exchange = &mut self.state.get_peer_mut(peer_id).exchange;
         (exchange.status_due, exchange.ack_due) = (None, None);
+        if exchange.removal_notice == RemovalNotice::Unsent {
+            exchange.removal_notice = RemovalNotice::Uploading(status.counter);
+        }
         exchange.upload_deadline = Some(self.timers.now + STATUS_UPLOAD_TIMEOUT);
         exchange.stored_parcels.extend(
             status
@@ -328,6 +333,10 @@ impl<S: Storage> Device<S> {
         let exchange = &mut self.state.get_peer_mut(peer_id).exchange;
         match effect {
             Effect::StatusStored(counter) => {
+                if matches!(exchange.removal_notice, RemovalNotice::Uploading(first) if first <= counter)
+                {
+                    exchange.removal_notice = RemovalNotice::Stored;
+                }
                 exchange
                     .stored_parcels
                     .retain(|&(stored_counter, _)| stored_counter >= counter);
@@ -365,6 +374,7 @@ impl<S: Storage> Device<S> {
         peer_id: DeviceId,
         queue: &mut ControlQueue,
         request: ControlRequest,
+        reason: RefusalReason,
     ) {
         let timing = self.get_timing();
         let exchange = &mut self.state.get_peer_mut(peer_id).exchange;
@@ -379,7 +389,7 @@ impl<S: Storage> Device<S> {
             Some(Effect::StatusStored(_)) => exchange.upload_deadline = Some(self.timers.now),
             _ => {}
         }
-        (queue.release_plan, queue.is_refused) = (None, true);
+        (queue.release_plan, queue.refusal) = (None, Some(reason));
         queue
             .backoff
             .record_failure(self.timers.now, timing.get_refusal_backoff(), &mut self.rng);

@@ -3,6 +3,8 @@
 //! A lane is not stored. It is rebuilt from the stored state at any time, so a crash, a rollback or
 //! another process's commit costs at most a repeated upload.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use sorrel_wire::frame::Tag;
 use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
@@ -14,7 +16,7 @@ use super::outbox::{OutboxCache, OutboxToken};
 use super::transfer::TransferStep;
 use crate::envelope::{CellKey, CellSealer};
 use crate::identity::DeviceId;
-use crate::peer::Standing;
+use crate::peer::{RemovalNotice, Standing};
 use crate::session::Response;
 use crate::storage::{Storage, StorageError};
 use crate::time::Backoff;
@@ -113,11 +115,7 @@ impl<S: Storage> Device<S> {
             && !self.session.has_open_requests()
             && !self.lanes.values().any(Lane::is_busy)
             && !self.gaps.is_request_pending
-            && self
-                .state
-                .peers
-                .values()
-                .all(|peer| peer.standing != Standing::Leaving);
+            && !self.has_unwritten_removal();
         Ok(())
     }
 
@@ -204,7 +202,32 @@ impl<S: Storage> Device<S> {
         }
         self.fill_outbox(peer_id, lane, cache)?;
         self.fill_transfer(peer_id, lane)?;
-        Ok(self.send_data(peer_id, &mut lane.outbox) | self.send_data(peer_id, &mut lane.transfer))
+        let has_sent_copies = !self.wait_for_removal_notice(peer_id, lane)
+            && self.send_data(peer_id, &mut lane.outbox);
+        Ok(has_sent_copies | self.send_data(peer_id, &mut lane.transfer))
+    }
+
+    /// Returns whether the lane's own records wait for a [`RemovalNotice`], and makes that due.
+    fn wait_for_removal_notice(&mut self, peer_id: DeviceId, lane: &mut Lane) -> bool {
+        if lane.outbox.is_empty() {
+            return false;
+        }
+        match self.state.peers[&peer_id].exchange.removal_notice {
+            RemovalNotice::Stored => return self.has_unwritten_removal(),
+            RemovalNotice::Unsent => self.schedule_status(peer_id, Duration::ZERO),
+            RemovalNotice::Uploading(_) => {}
+        }
+        // A refusal of the notice holds up the blobs, so the app must see it.
+        if lane.control.refusal.is_some() && lane.outbox.refusal != lane.control.refusal {
+            lane.outbox.refusal = lane.control.refusal;
+            self.record_outbox_progress(peer_id, lane);
+        }
+        true
+    }
+
+    fn has_unwritten_removal(&self) -> bool {
+        let mut peers = self.state.peers.values();
+        peers.any(|peer| peer.standing == Standing::Leaving)
     }
 
     fn send_data<Token>(&mut self, peer_id: DeviceId, upload: &mut Upload<Token>) -> bool {

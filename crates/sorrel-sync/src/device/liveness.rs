@@ -12,7 +12,7 @@ use super::Device;
 use super::control::{ControlQueue, ControlRequest, Effect};
 use super::release::CellRange;
 use crate::identity::DeviceId;
-use crate::peer::{HomeCopy, Standing};
+use crate::peer::{HomeCopy, RemovalNotice, Standing};
 use crate::storage::{Storage, StorageError};
 
 /// Most status cells, and most record cells, in one probe. Successive probes cover the other records.
@@ -163,10 +163,15 @@ impl<S: Storage> Device<S> {
         status_states: &[CellState],
         record_states: &[CellState],
     ) {
+        let roster_length = self.state.get_roster_length();
         let peer = self.state.get_peer_mut(peer_id);
         if record_states.contains(&CellState::Unknown) {
             // The upload starts again after the last settled record, and probes before it appends.
             (peer.outbox.confirmed_seq, peer.outbox.partial_upload) = (0, None);
+            // The relay may have lost a status with a removal too.
+            if peer.exchange.known_roster_length < roster_length {
+                peer.exchange.removal_notice = RemovalNotice::Unsent;
+            }
         }
         let is_status_gone = status_states
             .iter()

@@ -11,7 +11,7 @@ use crate::error::DeviceError;
 use crate::identity::{DeviceId, LinkCode, Secret};
 use crate::link::Link;
 use crate::message::MailboxAddress;
-use crate::peer::{Custody, HomeCopy, Obligation, Outbox, Peer, Repair, Standing};
+use crate::peer::{Custody, HomeCopy, Obligation, Outbox, Peer, RemovalNotice, Repair, Standing};
 use crate::record::Position;
 use crate::roster::{Change, Cutoff, Entry, EntryId, MAX_GROUP_DEVICES, Membership, Roster};
 use crate::state::JoinProgress;
@@ -371,7 +371,9 @@ impl<S: Storage> Device<S> {
         }
         for peer_id in self.state.list_recipient_ids() {
             if has_removal {
-                self.state.get_peer_mut(peer_id).link.require_rekey();
+                let peer = self.state.get_peer_mut(peer_id);
+                peer.link.require_rekey();
+                peer.exchange.removal_notice = RemovalNotice::Unsent;
             }
             let delay = if is_urgent {
                 Duration::ZERO

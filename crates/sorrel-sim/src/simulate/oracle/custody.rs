@@ -8,7 +8,7 @@ use sorrel_wire::{CellId, MailboxId};
 use super::{BlobId, CellCounts, DeviceHandle, Oracle, Violation};
 
 impl Oracle {
-    pub fn record_cell_traces(&mut self, traces: Vec<CellTrace>) {
+    pub fn record_cell_traces(&mut self, traces: Vec<CellTrace>) -> Result<(), Violation> {
         for trace in traces {
             let Some(record_id) = trace.record else {
                 continue;
@@ -17,7 +17,11 @@ impl Oracle {
             if !cell.record_ids.contains(&record_id) {
                 cell.record_ids.push(record_id);
             }
+            if let Some(mailbox_id) = self.untraced_releases.remove(&trace.cell_id) {
+                self.check_release(mailbox_id, &[trace.cell_id])?;
+            }
         }
+        Ok(())
     }
 
     pub fn record_append(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
@@ -42,6 +46,11 @@ impl Oracle {
         let owner_id = self.mailbox_owners[&mailbox_id];
         // The relay confirms an append that meets a tombstone.
         self.record_replication(mailbox_id, cell_ids);
+        let untraced_ids = cell_ids
+            .iter()
+            .filter(|id| !self.traced_cells.contains_key(id));
+        self.untraced_releases
+            .extend(untraced_ids.map(|id| (*id, mailbox_id)));
         let cells = cell_ids.iter().filter_map(|id| self.traced_cells.get(id));
         self.released_cell_count += cells.clone().count() as u64;
         let mut record_ids: Vec<RecordId> =

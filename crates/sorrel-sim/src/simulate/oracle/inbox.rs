@@ -130,7 +130,7 @@ impl Oracle {
         device: DeviceHandle,
         connected_at: Duration,
     ) -> Result<(), Violation> {
-        if self.get_identity(device).installations.len() > 1 {
+        if self.has_copies(device) {
             // Another installation may have acked the cells.
             return Ok(());
         }
@@ -139,6 +139,11 @@ impl Oracle {
         for index in 0..self.installations.len() {
             let author = &self.installations[index];
             let author_id = author.device_id;
+            if author.is_unnoticed_copy {
+                // It may seal a blob under a link key that its recipient has erased. To the
+                // recipient that is a random cell, not a known gap.
+                continue;
+            }
             let sent_count = author.authored_blobs.partition_point(|blob| {
                 let sent_at = self.blobs[blob.0].sent_at;
                 sent_at.is_some_and(|sent_at| sent_at < connected_at)
@@ -169,7 +174,7 @@ impl Oracle {
         // be pruned before another installation of the same device asks for it.
         installation.app.unowed_blobs.contains(&blob_id)
             || self.get_device_id(blob.author) == installation.device_id
-            || (self.get_identity(device).installations.len() > 1 && blob.is_pruned_anywhere)
+            || (self.has_copies(device) && blob.is_pruned_anywhere)
             || self.is_history_lost(device, blob_id)
     }
 

@@ -144,6 +144,8 @@ struct Installation {
     owed_count: u64,
     last_recipients: Rc<[DeviceId]>,
     is_destroyed: bool,
+    /// It was restored from a backup, and its client has not told it so.
+    is_unnoticed_copy: bool,
 }
 
 /// The roster operations that name one device ID, and its traffic.
@@ -175,6 +177,8 @@ pub(super) struct Oracle {
     blobs_by_record: HashMap<RecordId, BlobId>,
     /// Cells that carry records.
     traced_cells: HashMap<CellId, TracedCell>,
+    /// Released cells that may be copies which their author has not queued yet.
+    untraced_releases: HashMap<CellId, MailboxId>,
     /// Distinct cells of each copy that have reached a majority of the replicas or their owner.
     replicated_cells: HashMap<(DeviceId, RecordId), usize>,
     /// Blobs below this index may have lost their cells to a fault beyond the relay's promise.
@@ -195,6 +199,7 @@ impl Oracle {
             blobs_by_seq: HashMap::new(),
             blobs_by_record: HashMap::new(),
             traced_cells: HashMap::new(),
+            untraced_releases: HashMap::new(),
             replicated_cells: HashMap::new(),
             first_intact_blob: 0,
             released_cell_count: 0,
@@ -234,6 +239,7 @@ impl Oracle {
             owed_count: 0,
             last_recipients: Rc::default(),
             is_destroyed: false,
+            is_unnoticed_copy: false,
         });
         device
     }
@@ -258,6 +264,10 @@ impl Oracle {
 
     pub fn record_destruction(&mut self, device: DeviceHandle) {
         self.installations[device.0].is_destroyed = true;
+    }
+
+    pub fn record_unnoticed_copy(&mut self, device: DeviceHandle) {
+        self.installations[device.0].is_unnoticed_copy = true;
     }
 
     /// Records that confirmed cells were lost or damaged, so that their absence is undetectable.
@@ -305,6 +315,11 @@ impl Oracle {
 
     pub fn is_destroyed(&self, device: DeviceHandle) -> bool {
         self.installations[device.0].is_destroyed
+    }
+
+    /// Returns whether the device ID of `device` has had several installations.
+    pub fn has_copies(&self, device: DeviceHandle) -> bool {
+        self.get_identity(device).installations.len() > 1
     }
 
     /// Returns whether a device that nobody has removed has no installation left.
