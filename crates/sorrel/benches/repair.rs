@@ -81,9 +81,10 @@ async fn main() {
 
     let downloaded_bytes = proxy.traffic.downloaded_bytes.load(Ordering::Relaxed);
     println!(
-        "missing_mib={:.1} elapsed_s={elapsed_s:.2} download_ratio={:.3} peak_memory_mib={:.1} \
-         holder_peak_memory_mib={:.1}",
+        "missing_mib={:.1} elapsed_s={elapsed_s:.2} cpu_s={:.2} download_ratio={:.3} \
+         peak_memory_mib={:.1} holder_peak_memory_mib={:.1}",
         missing_bytes as f64 / f64::from(1 << 20),
+        read_cpu_seconds(sleeper.child.id().unwrap()),
         downloaded_bytes as f64 / missing_bytes as f64,
         read_peak_memory_mib(sleeper.child.id().unwrap()),
         read_peak_memory_mib(holder.child.id().unwrap()),
@@ -134,6 +135,16 @@ async fn verify_backlog(sleeper: &mut DeviceProcess, blob_count: u64) -> usize {
             assert!(data == generate_reference_blob(seq), "seq={seq} differs");
         }
     }
+}
+
+/// Returns the time that the live threads of a process have run, from Linux's `/proc`.
+fn read_cpu_seconds(pid: u32) -> f64 {
+    let read_nanoseconds = |thread: std::io::Result<fs::DirEntry>| {
+        let text = fs::read_to_string(thread.unwrap().path().join("schedstat")).unwrap();
+        text.split(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    threads.map(read_nanoseconds).sum::<f64>() / 1e9
 }
 
 /// Returns the peak resident set size, from Linux's `/proc`.
