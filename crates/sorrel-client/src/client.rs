@@ -101,7 +101,7 @@ impl Client {
 
     /// Returns the state of this device's blob `seq`, if it exists.
     pub async fn get_blob_state(&self, seq: u64) -> Result<Option<BlobState>, ClientError> {
-        self.call_device(move |device| device.get_blob_state(seq))
+        self.read_device(move |device| device.get_blob_state(seq))
             .await
     }
 
@@ -115,13 +115,13 @@ impl Client {
         after: Option<Cursor>,
         limit: usize,
     ) -> Result<Vec<InboxEntry>, ClientError> {
-        self.call_device(move |device| device.read_inbox(after, limit))
+        self.read_device(move |device| device.read_inbox(after, limit))
             .await
     }
 
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, ClientError> {
-        self.call_device(Device::get_status).await
+        self.read_device(Device::get_status).await
     }
 
     /// Deletes the inbox entries up to `through`, and the records that every member has
@@ -170,6 +170,18 @@ impl Client {
     pub async fn close(&self) {
         let _ = self.submit_call(Call::Close).await;
         let _ = self.termination.clone().changed().await;
+    }
+
+    /// A read needs no disk space, but fails with the writes whose commit it shares. That failure
+    /// drops the connection, so the second attempt shares its commit with no received cells.
+    async fn read_device<T: Send + 'static>(
+        &self,
+        read: impl Fn(&mut Device<SqliteStorage>) -> Result<T, DeviceError> + Copy + Send + 'static,
+    ) -> Result<T, ClientError> {
+        match self.call_device(read).await {
+            Err(error) if error.is_storage_full() => self.call_device(read).await,
+            result => result,
+        }
     }
 
     async fn call_device<T: Send + 'static>(

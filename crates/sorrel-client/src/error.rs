@@ -71,6 +71,15 @@ impl ClientError {
         }
     }
 
+    /// Returns whether the device's disk is full, or its database has reached its size limit.
+    pub fn is_storage_full(&self) -> bool {
+        match self {
+            Self::Open(error) => matches!(**error, OpenError::Storage(StorageError::Full)),
+            Self::Device(error) => matches!(**error, DeviceError::Storage(StorageError::Full)),
+            _ => false,
+        }
+    }
+
     /// Returns the cause, if the device reported one.
     pub fn get_device_error(&self) -> Option<&DeviceError> {
         match self {

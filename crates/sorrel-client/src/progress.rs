@@ -19,7 +19,7 @@ pub struct Progress {
     pub is_idle: bool,
     /// Traffic since the client was opened.
     pub counters: Counters,
-    /// Why the last commit failed, if it did. The client retries by itself.
+    /// Why a commit failed, until the client has caught up again. It retries by itself.
     pub storage_error: Option<ClientError>,
     /// The highest `seq` that became sent since the client was opened, or zero.
     pub last_sent_seq: u64,

@@ -52,6 +52,7 @@ pub(crate) struct Worker {
     progress_sender: watch::Sender<Progress>,
     uncommitted_operations: Vec<Completion>,
     uncommitted_sends: Vec<UncommittedSend>,
+    has_commit_failed: bool,
     /// The app wants a connection.
     is_online: bool,
     /// Number of running `sync_once` and `flush` calls, which need one regardless.
@@ -73,6 +74,7 @@ impl Worker {
             progress_sender,
             uncommitted_operations: Vec::new(),
             uncommitted_sends: Vec::new(),
+            has_commit_failed: false,
             is_online: false,
             connection_lease_count: 0,
         }
@@ -96,8 +98,7 @@ impl Worker {
                 Ok(()) = leases.changed() => None,
                 () = sleep(self.foreign_commit_interval) => {
                     // After a storage error, the driver's timer paces the retries.
-                    let is_healthy = self.progress.storage_error.is_none();
-                    if !(is_healthy && self.get_storage().has_foreign_commit().unwrap_or(true)) {
+                    if self.has_commit_failed || !self.get_storage().has_foreign_commit().unwrap_or(true) {
                         continue;
                     }
                     None
@@ -190,13 +191,17 @@ impl Worker {
     }
 
     fn commit(&mut self) {
-        self.driver
-            .set_online(self.is_online || self.connection_lease_count > 0);
+        let is_connection_wanted = self.is_online || self.connection_lease_count > 0;
+        self.driver.set_online(is_connection_wanted);
         let result = self.commit_device().map_err(ClientError::from);
-        if let Err(error) = &result {
-            self.fail_uncommitted_calls(error);
+        self.has_commit_failed = result.is_err();
+        if let Err(error) = result {
+            self.fail_uncommitted_calls(&error);
+            self.progress.storage_error = Some(error);
+        } else if self.driver.is_idle() || !is_connection_wanted {
+            // An earlier success proves nothing: the cells that did not fit are yet to come again.
+            self.progress.storage_error = None;
         }
-        self.progress.storage_error = result.err();
         self.reload_relay_url();
 
         let events: Vec<_> = std::iter::from_fn(|| self.driver.poll_event()).collect();

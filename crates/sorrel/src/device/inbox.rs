@@ -9,7 +9,7 @@ use sorrel_client::{
     Client, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxEntry, Progress, SyncOutcome,
     SyncPhase,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::arguments::{PruneArguments, RecvArguments};
 use super::output::{escape_text, print_line, write_blob_event};
@@ -19,30 +19,42 @@ use super::syncing::{
 };
 
 const PAGE_ENTRY_COUNT: usize = 1024;
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Reads the inbox a page at a time, so a slow consumer holds one page in memory.
 pub struct InboxReader<'client> {
     client: &'client Client,
     cursor: Option<Cursor>,
+    should_retry: bool,
 }
 
 impl<'client> InboxReader<'client> {
-    /// Fails if the inbox has no entry `after`.
-    pub async fn open(client: &'client Client, after: Option<Cursor>) -> anyhow::Result<Self> {
+    /// Fails if the inbox has no entry `after`. With `should_retry`, later reads outlast a retryable
+    /// error, such as the write lock of a suspended process.
+    pub async fn open(
+        client: &'client Client,
+        after: Option<Cursor>,
+        should_retry: bool,
+    ) -> anyhow::Result<Self> {
         let first_page = client.read_inbox(after, 1).await;
         first_page.context("cannot read the inbox")?;
         Ok(Self {
             client,
             cursor: after,
+            should_retry,
         })
     }
 
     /// Returns the next entries, or none at the end.
     pub async fn read_page(&mut self) -> anyhow::Result<Vec<InboxEntry>> {
-        let page = self
-            .client
-            .read_inbox(self.cursor, PAGE_ENTRY_COUNT)
-            .await?;
+        let page = loop {
+            match self.client.read_inbox(self.cursor, PAGE_ENTRY_COUNT).await {
+                Err(error) if error.is_retryable() && self.should_retry => {
+                    sleep(READ_RETRY_DELAY).await
+                }
+                result => break result?,
+            }
+        };
         self.cursor = page.last().map(|entry| entry.cursor).or(self.cursor);
         Ok(page)
     }
@@ -50,7 +62,7 @@ impl<'client> InboxReader<'client> {
 
 pub async fn receive_blobs(arguments: RecvArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
-        let mut inbox = InboxReader::open(client, arguments.after).await?;
+        let mut inbox = InboxReader::open(client, arguments.after, arguments.follow).await?;
         let display = ProgressDisplay::start(client, None);
         if arguments.follow {
             return follow_inbox(&mut inbox, &display, arguments.json).await;
@@ -153,7 +165,9 @@ async fn print_entries(
         if page.is_empty() {
             return Ok(());
         }
-        let members = inbox.client.get_status().await?.members;
+        // Without names, senders are shown by ID.
+        let status = inbox.client.get_status().await;
+        let members = status.map(|status| status.members).unwrap_or_default();
         let names: HashMap<_, _> = (members.iter())
             .map(|member| (member.device_id, escape_text(&member.name)))
             .collect();

@@ -19,8 +19,8 @@ pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<()> {
             let (device_id, code) = (status.device_id, client.get_link_code());
             writeln!(
                 output,
-                "device   {device_id}\nIt has not synced since it was added to a group, if it was. \
-                 Its link code:\n{code}"
+                "device   {device_id}\nIn no group as of its last sync. Run `sorrel device add` on a \
+                 member with this link code, then `sorrel device recv` here:\n{code}"
             )
         } else {
             write_table(&mut output, &status)

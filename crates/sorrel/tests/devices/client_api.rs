@@ -182,10 +182,7 @@ async fn acknowledges_nothing_unsaved_when_storage_is_full() {
     let mut options = ClientOptions::default();
     options.storage.max_database_bytes = Some(1 << 20);
     let recipient = Client::open(relay.get_path("b"), options).await.unwrap();
-    let is_full = |error: &ClientError| {
-        let cause = error.get_device_error();
-        matches!(cause, Some(DeviceError::Storage(StorageError::Full))) && error.is_retryable()
-    };
+    let is_full = |error: &ClientError| error.is_storage_full() && error.is_retryable();
 
     assert!(is_full(
         &recipient.send(None, vec![0; 2 << 20]).await.unwrap_err()
@@ -194,6 +191,22 @@ async fn acknowledges_nothing_unsaved_when_storage_is_full() {
     send_blobs(&sender, &expected_blobs).await;
     wait_for_progress(&recipient, |progress| {
         progress.storage_error.as_ref().is_some_and(is_full)
+    })
+    .await;
+    // Reads keep working, and the cause stays visible, through the following reconnects.
+    let get_downloaded_bytes = || {
+        recipient
+            .watch_progress()
+            .borrow()
+            .counters
+            .downloaded_bytes
+    };
+    let downloaded_bytes = get_downloaded_bytes();
+    run_with_timeout(async {
+        while get_downloaded_bytes() < downloaded_bytes + (2 << 20) {
+            assert!(recipient.get_status().await.unwrap().inbox_count < 30);
+            assert!(recipient.watch_progress().borrow().storage_error.is_some());
+        }
     })
     .await;
     recipient.close().await;

@@ -6,6 +6,7 @@ mod client_api;
 mod command_line;
 mod durability;
 mod eviction;
+mod lifecycle;
 mod run_protocol;
 mod shared_directory;
 mod slow_link;

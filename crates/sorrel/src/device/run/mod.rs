@@ -26,7 +26,7 @@ pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
         let mut reporter = Reporter {
             events: client.subscribe_events(usize::MAX).await?,
-            inbox: InboxReader::open(client, arguments.after).await?,
+            inbox: InboxReader::open(client, arguments.after, true).await?,
             has_unread_entries: true,
             output: BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout()),
         };

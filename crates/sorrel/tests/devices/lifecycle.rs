@@ -1,0 +1,133 @@
+//! Joining with history, removal, and directories that were restored or cloned.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use serde_json::json;
+
+use crate::support::command::*;
+use crate::support::*;
+
+/// Copies the files of a closed device. Existing files keep their inodes.
+fn copy_device(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+}
+
+async fn send_text(directory: &Path, text: &str) {
+    let output = run_command_with_input("send", directory, &[], text.as_bytes()).await;
+    output.expect_success();
+}
+
+#[tokio::test]
+async fn resumes_history_transfer_after_both_devices_are_killed() {
+    let relay = TestRelay::start().await;
+    let [creator] = relay.create_group(["creator"], LONG_RELEASE_AFTER).await;
+    let expected_blobs = generate_blobs(3010, 8000);
+    send_blobs(&creator, &expected_blobs[..3000]).await;
+    creator.close().await;
+    let (creator, newcomer) = (relay.get_path("creator"), relay.get_path("newcomer"));
+    let url = relay.get_url().to_string();
+    let code = run_command("link", &newcomer, &["--relay", &url]).await;
+    let output = run_command("add", &creator, &[&code.expect_success()]).await;
+    output.expect_success();
+
+    let mut processes = [&creator, &newcomer].map(|directory| DeviceProcess::start(directory));
+    processes[1].wait_for_event(json!({"event": "blob"})).await;
+    for process in &mut processes {
+        process.child.kill().await.unwrap();
+    }
+
+    let [mut creator, mut newcomer] =
+        [&creator, &newcomer].map(|directory| DeviceProcess::start(directory));
+    for (index, data) in expected_blobs[3000..].iter().enumerate() {
+        creator.send_blob(&index.to_string(), data).await;
+    }
+    newcomer
+        .wait_for_event(json!({"event": "blob", "seq": 3010}))
+        .await;
+    assert_blobs_equal(&decode_blobs(&newcomer.finish().await), &expected_blobs);
+}
+
+#[tokio::test]
+async fn delivers_only_earlier_blobs_of_removed_device_and_none_to_it() {
+    let relay = TestRelay::start().await;
+    let names = ["owner", "lost", "sleeper"];
+    let [owner, lost, sleeper] = relay.create_closed_group(names, LONG_RELEASE_AFTER).await;
+    let lost_id = get_status(&lost).await["id"].clone();
+    send_text(&lost, "before").await;
+
+    let output = run_command("remove", &owner, &[lost_id.as_str().unwrap()]).await;
+    output.expect_success();
+    send_text(&owner, "secret").await;
+    // It learns of its removal only when it connects, with this blob already in its outbox.
+    let mut lost_process = DeviceProcess::start(&lost);
+    lost_process.send_blob("late", b"after").await;
+    lost_process
+        .wait_for_event(json!({"event": "removed"}))
+        .await;
+    assert!(decode_blobs(&lost_process.finish().await).is_empty());
+
+    let mut lost_process = DeviceProcess::start(&lost);
+    lost_process
+        .wait_for_event(json!({"event": "removed"}))
+        .await;
+    let output = run_command_with_input("send", &lost, &[], b"refused").await;
+    output.expect_failure("was removed");
+    let events = receive_events(&sleeper, &[]).await;
+    let contents: BTreeSet<_> = decode_blobs(&events)
+        .into_iter()
+        .map(|(_, data)| data)
+        .collect();
+    assert_eq!(contents, ["before", "secret"].map(Bytes::from).into());
+    assert_blobs_equal(
+        &decode_blobs(&receive_events(&owner, &[]).await),
+        &["before".into()],
+    );
+}
+
+#[tokio::test]
+async fn recovers_after_restore_from_backup() {
+    // A backup is restored either into a new file or over the old one.
+    for is_file_replaced in [true, false] {
+        let relay = TestRelay::start().await;
+        let [peer, device] = relay
+            .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+            .await;
+        let backup = relay.get_path("backup");
+        copy_device(&device, &backup);
+        send_text(&peer, "acknowledged, then lost").await;
+        send_text(&device, "first branch").await;
+        let lost_events = receive_events(&device, &[]).await;
+        receive_events(&peer, &[]).await;
+        if is_file_replaced {
+            fs::remove_dir_all(&device).unwrap();
+        }
+        copy_device(&backup, &device);
+
+        let arguments = ["--after", lost_events[0]["cursor"].as_str().unwrap()];
+        let output = run_command("run", &device, &arguments).await;
+        output.expect_failure("restored from an older backup");
+        let mut process = DeviceProcess::start(&device);
+        process.send_blob("key", b"second branch").await;
+        process
+            .wait_for_event(json!({"event": "queued", "seq": 1}))
+            .await;
+        let peer = open_client(&peer).await;
+
+        process.wait_for_event(json!({"event": "restored"})).await;
+        process
+            .wait_for_event(json!({"event": "blob", "data": lost_events[0]["data"]}))
+            .await;
+        process
+            .wait_for_event(json!({"event": "delivered", "key": "key"}))
+            .await;
+        let entries = wait_for_inbox(&peer, 2).await;
+        let contents: Vec<_> = entries.into_iter().map(|entry| entry.data).collect();
+        assert_eq!(contents, ["first branch", "second branch"]);
+    }
+}
