@@ -1,8 +1,9 @@
 //! The TOML configuration of a node.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use sorrel_store::ShardLayout;
 use sorrel_wire::frame::NodeId;
 
 const DEFAULT_SHARD_COUNT: u32 = 64;
+const MAX_REASSIGN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The configuration of one node process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +49,25 @@ pub struct NodeConfig {
     /// latency on each hop for CPU.
     #[serde(default = "get_default_batch_interval_us")]
     pub batch_interval_us: u16,
+    /// This node as the others see it, if it is not a founder. It registers itself with these
+    /// values when the cluster map does not list it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<MemberConfig>,
+    /// Applies while this node leads the control group, so keep it identical on every node.
+    #[serde(default)]
+    pub control: ControlConfig,
     /// Identical on every node of the cluster.
     pub cluster: ClusterConfig,
+}
+
+/// The policy for shard moves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ControlConfig {
+    /// Seconds of silence after which a node's shards move to other nodes.
+    pub replace_after_s: NonZeroU32,
+    /// Most shards that move to one node at a time.
+    pub max_moves_per_node: NonZeroUsize,
 }
 
 /// The cluster as it was created. It determines the first version of the cluster map.
@@ -99,7 +118,31 @@ impl NodeConfig {
             tombstone_retention_s: get_default_tombstone_retention_s(),
             worker_threads: None,
             batch_interval_us: get_default_batch_interval_us(),
+            member: None,
+            control: ControlConfig::default(),
             cluster,
+        }
+    }
+}
+
+impl ControlConfig {
+    /// Returns `replace_after_s` as a duration.
+    pub fn get_replace_timeout(&self) -> Duration {
+        Duration::from_secs(self.replace_after_s.get().into())
+    }
+
+    /// Returns the silence after which a node loses what is cheap to reassign: its membership in the
+    /// control group, and the moves that it is the target of.
+    pub fn get_reassign_timeout(&self) -> Duration {
+        self.get_replace_timeout().min(MAX_REASSIGN_TIMEOUT)
+    }
+}
+
+impl Default for ControlConfig {
+    fn default() -> Self {
+        Self {
+            replace_after_s: const { NonZeroU32::new(1800).unwrap() },
+            max_moves_per_node: const { NonZeroUsize::new(2).unwrap() },
         }
     }
 }

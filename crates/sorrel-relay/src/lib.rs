@@ -4,17 +4,17 @@
 //! sockets and a disk.
 
 mod config;
+pub mod control;
 pub mod map;
 pub mod message;
 mod node;
 mod server;
 mod session;
 
-pub use config::{ClusterConfig, MemberConfig, NodeConfig};
+pub use config::{ClusterConfig, ControlConfig, MemberConfig, NodeConfig};
+pub use control::{ClusterStatus, MemberStatus, query_cluster_status};
 pub use node::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeOptions, NodeStatus,
 };
-pub use server::{
-    ClusterStatus, MemberStatus, NodeError, query_cluster_status, run_node, serve_node,
-};
+pub use server::{NodeError, run_node, serve_node};
 pub use session::{ChannelCache, GatewaySession, SessionOutput};

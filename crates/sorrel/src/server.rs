@@ -7,6 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use sorrel_net::process::listen_for_shutdown;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::prelude::*;
 
 /// The commands that run a server process.
 #[derive(Debug, Subcommand)]
@@ -77,16 +80,19 @@ fn run_gateway(config_file: &Path) -> Result<()> {
 }
 
 fn install_logger(log_file: Option<&Path>) -> Result<()> {
-    let builder = tracing_subscriber::fmt().with_ansi(false);
-    match log_file {
-        None => builder.with_writer(io::stderr).init(),
+    let writer = match log_file {
+        None => BoxMakeWriter::new(io::stderr),
         Some(path) => {
             let file = File::options().create(true).append(true).open(path);
-            builder
-                .with_writer(file.with_context(|| format!("cannot open {path:?}"))?)
-                .init();
+            BoxMakeWriter::new(file.with_context(|| format!("cannot open {path:?}"))?)
         }
-    }
+    };
+    // The Raft library logs each failed message. The control plane logs the outcomes.
+    let filter = Targets::new()
+        .with_default(LevelFilter::INFO)
+        .with_target("openraft", LevelFilter::OFF);
+    let builder = tracing_subscriber::fmt().with_ansi(false);
+    builder.with_writer(writer).finish().with(filter).init();
     Ok(())
 }
 

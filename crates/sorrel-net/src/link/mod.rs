@@ -2,7 +2,8 @@
 //!
 //! A message is a 32-bit little-endian length and a concatenation of frames, which
 //! [`decode_frames`](sorrel_wire::frame::decode_frames) separates. The peer's [`Role`] decides
-//! which frame type it may send. ALPN carries the protocol version.
+//! which frame type it may send. ALPN carries the protocol version, and tells control links from
+//! data links.
 
 mod sender;
 
@@ -66,7 +67,10 @@ pub enum LinkError {
 
 /// Opens links to relay nodes. Cloning shares the TLS configuration.
 #[derive(Clone)]
-pub struct LinkConnector(TlsConnector);
+pub struct LinkConnector {
+    data: TlsConnector,
+    control: TlsConnector,
+}
 
 /// Accepts links on a relay node. Cloning shares the TLS configuration.
 #[derive(Clone)]
@@ -90,8 +94,13 @@ impl LinkConnector {
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
         let mut config =
             tls::build_client_config(credentials.get_trust_anchor(), Some(credentials))?;
+        let mut control_config = config.clone();
         config.alpn_protocols = vec![get_alpn_protocol()];
-        Ok(Self(Arc::new(config).into()))
+        control_config.alpn_protocols = vec![get_control_alpn_protocol()];
+        Ok(Self {
+            data: Arc::new(config).into(),
+            control: Arc::new(control_config).into(),
+        })
     }
 
     /// Connects to `address`, and fails unless the certificate there states `node_id`.
@@ -100,10 +109,27 @@ impl LinkConnector {
         address: impl ToSocketAddrs,
         node_id: NodeId,
     ) -> Result<Link, LinkError> {
+        Self::open_link(&self.data, address, node_id).await
+    }
+
+    /// Like [`Self::connect`], but to the node's control plane.
+    pub async fn connect_control(
+        &self,
+        address: impl ToSocketAddrs,
+        node_id: NodeId,
+    ) -> Result<Link, LinkError> {
+        Self::open_link(&self.control, address, node_id).await
+    }
+
+    async fn open_link(
+        connector: &TlsConnector,
+        address: impl ToSocketAddrs,
+        node_id: NodeId,
+    ) -> Result<Link, LinkError> {
         Link::from_handshake(async {
             let stream = prepare_stream(TcpStream::connect(address).await?)?;
             let server_name = Role::Node(node_id).to_server_name();
-            Ok(self.0.connect(server_name, stream).await?.into())
+            Ok(connector.connect(server_name, stream).await?.into())
         })
         .await
     }
@@ -113,7 +139,7 @@ impl LinkAcceptor {
     /// Creates an acceptor that presents `credentials` and requires a certificate from their CA.
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
         let mut config = tls::build_mutual_server_config(credentials)?;
-        config.alpn_protocols = vec![get_alpn_protocol()];
+        config.alpn_protocols = vec![get_alpn_protocol(), get_control_alpn_protocol()];
         Ok(Self(Arc::new(config).into()))
     }
 
@@ -128,6 +154,11 @@ impl Link {
     /// Returns the role that the peer's certificate states.
     pub fn get_peer_role(&self) -> Role {
         self.peer_role
+    }
+
+    /// Returns whether [`LinkConnector::connect_control`] opened the link.
+    pub fn is_control(&self) -> bool {
+        self.stream.get_ref().1.alpn_protocol() == Some(&get_control_alpn_protocol())
     }
 
     /// Spawns the task that writes to the link, with a send queue of `capacity_bytes`.
@@ -218,4 +249,8 @@ fn prepare_stream(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
 
 fn get_alpn_protocol() -> Vec<u8> {
     format!("sorrel-link/{PROTOCOL_VERSION}").into_bytes()
+}
+
+fn get_control_alpn_protocol() -> Vec<u8> {
+    format!("sorrel-control/{PROTOCOL_VERSION}").into_bytes()
 }

@@ -3,6 +3,8 @@
 //! Every sequence of changes keeps confirmed cells safe, so the planner that proposes them decides
 //! only balance and zones. A change that is repeated or arrives late is rejected or harmless.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
@@ -64,6 +66,8 @@ pub enum MapChange {
         /// The replica.
         node_id: NodeId,
     },
+    /// Announces the nodes of the control group.
+    SetVoters(BTreeSet<NodeId>),
 }
 
 /// Why a [`MapChange`] was rejected. The map is unchanged.
@@ -128,6 +132,7 @@ impl ClusterMap {
                 epoch,
                 node_id,
             } => self.update_shard(shard, version, |entry| entry.finish_join(epoch, node_id))?,
+            MapChange::SetVoters(ref voters) => self.set_voters(voters)?,
         }
         self.version = version;
         Ok(())

@@ -4,6 +4,7 @@
 //! which is deterministic. Nodes spread the resulting versions to each other as [`MapDelta`]s.
 
 mod change;
+mod group;
 mod placement;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use sorrel_store::{ShardId, ShardLayout};
 use sorrel_wire::frame::NodeId;
 
 pub use change::{ChangeError, MapChange};
+pub use group::{ControlGroup, GroupId};
 pub use placement::ClusterConfigError;
 
 /// Most replicas of one shard.
@@ -38,6 +40,7 @@ pub struct ClusterMap {
     layout: ShardLayout,
     nodes: BTreeMap<NodeId, NodeEntry>,
     shards: Vec<ShardEntry>,
+    group: Option<ControlGroup>,
 }
 
 /// A node in the map.
@@ -107,6 +110,12 @@ pub struct MapDelta {
     version: MapVersion,
     nodes: Vec<(NodeId, NodeEntry)>,
     shards: Vec<(ShardId, ShardEntry)>,
+    group: Option<ControlGroup>,
+}
+
+impl MapVersion {
+    /// The version that the configuration determines.
+    pub const INITIAL: Self = Self(1);
 }
 
 impl Incarnation {
@@ -167,6 +176,7 @@ impl ClusterMap {
                 .filter(|(_, entry)| entry.changed_in > base_version)
                 .map(|(shard, entry)| (shard, entry.clone()))
                 .collect(),
+            group: self.group.clone(),
         }
     }
 
@@ -178,6 +188,7 @@ impl ClusterMap {
         }
         let mut map = self.clone();
         map.version = delta.version;
+        map.group = delta.group;
         map.nodes.extend(delta.nodes);
         for (shard, entry) in delta.shards {
             let slot = map.shards.get_mut(usize::from(shard.0))?;

@@ -46,10 +46,11 @@ impl ClusterMap {
             });
         }
         let mut map = Self {
-            version: MapVersion(1),
+            version: MapVersion::INITIAL,
             layout: config.shard_count,
             nodes: BTreeMap::new(),
             shards: Vec::new(),
+            group: None,
         };
         for member in &config.nodes {
             map.add_node(member, map.version)?;

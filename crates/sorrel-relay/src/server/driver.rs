@@ -8,11 +8,11 @@ use std::time::Duration;
 use sorrel_net::link::LinkConnector;
 use sorrel_store::{Store, StoreError};
 use sorrel_wire::frame::NodeId;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
 use super::peer_links::{LinkEvent, PeerLinks};
-use crate::map::ClusterMap;
+use crate::control::{CorePort, CoreRequest};
 use crate::message::PeerMessage;
 use crate::{Action, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeStatus};
 
@@ -40,7 +40,7 @@ pub enum Event {
     GatewayClosed(GatewayId),
     PeerLink(NodeId, LinkEvent),
     PeerMessages(NodeId, Vec<PeerMessage>),
-    QueryStatus(oneshot::Sender<(NodeStatus, Arc<ClusterMap>)>),
+    Control(CoreRequest),
 }
 
 /// The link tasks' view of the driver.
@@ -61,6 +61,7 @@ pub struct Driver<S> {
     store_signal: Arc<Notify>,
     gateways: BTreeMap<GatewayId, GatewayQueue>,
     peer_links: PeerLinks,
+    control: CorePort,
     status: watch::Sender<Option<NodeStatus>>,
     next_status_at: Duration,
     stop_at: Option<Duration>,
@@ -77,6 +78,7 @@ impl<S: Store + 'static> Driver<S> {
         node_id: NodeId,
         connector: LinkConnector,
         store_signal: Arc<Notify>,
+        control: CorePort,
     ) -> (Self, Handle) {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (gateway_sender, gateway_events) = mpsc::channel(GATEWAY_QUEUE_CAPACITY);
@@ -94,6 +96,7 @@ impl<S: Store + 'static> Driver<S> {
             store_signal,
             gateways: BTreeMap::new(),
             peer_links: PeerLinks::new(node_id, connector, handle.clone()),
+            control,
             status,
             next_status_at: Duration::ZERO,
             stop_at: None,
@@ -123,6 +126,7 @@ impl<S: Store + 'static> Driver<S> {
             }
             self.node.flush(now)?;
             self.perform_actions();
+            self.control.publish_map(self.node.get_map());
             self.publish_status(now);
 
             let timeout = self.node.poll_timeout();
@@ -141,6 +145,9 @@ impl<S: Store + 'static> Driver<S> {
                 }
                 _ = self.events.recv_many(&mut events, MAX_EVENTS_PER_FLUSH) => {}
                 Some(event) = self.gateway_events.recv() => events.push(event),
+                Some(request) = self.control.receive_request() => {
+                    events.push(Event::Control(request));
+                }
                 () = self.store_signal.notified() => {}
                 () = &mut timer => {}
                 () = std::future::ready(()), if has_work => {}
@@ -180,8 +187,11 @@ impl<S: Store + 'static> Driver<S> {
                     self.node.handle_input(now, Input::Peer(node_id, message))?;
                 }
             }
-            Event::QueryStatus(reply) => {
-                // The operator may have given up.
+            Event::Control(CoreRequest::InstallMap(map)) => {
+                self.node.handle_input(now, Input::Map(map))?;
+            }
+            Event::Control(CoreRequest::QueryStatus(reply)) => {
+                // The caller may have given up.
                 let _ = reply.send((self.node.get_status(), Arc::clone(self.node.get_map())));
             }
         }
@@ -199,12 +209,7 @@ impl<S: Store + 'static> Driver<S> {
                 Action::Send(node_id, message) => self.peer_links.send_message(node_id, &message),
                 Action::Connect(node_id, address) => self.peer_links.connect(node_id, address),
                 Action::Disconnect(node_id) => self.peer_links.disconnect(node_id),
-                Action::Propose(change) => {
-                    tracing::warn!(
-                        ?change,
-                        "the cluster map is static, so the change is dropped"
-                    );
-                }
+                Action::Propose(change) => self.control.propose_change(change),
             }
         }
         for queue in self.gateways.values_mut() {

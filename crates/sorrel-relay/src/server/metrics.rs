@@ -1,6 +1,7 @@
 //! Prometheus metrics and the health endpoint. Both expose only a [`NodeStatus`].
 
 use std::fmt;
+use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -11,15 +12,16 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use super::driver::Handle;
+use crate::control::{ControlPlane, ControlRole};
 use crate::{Counters, NodeStatus};
 
 #[derive(Debug)]
-struct StatusCollector(watch::Receiver<Option<NodeStatus>>);
+struct StatusCollector(watch::Receiver<Option<NodeStatus>>, Arc<ControlPlane>);
 
 /// The node is healthy while it votes in all its shards, so a rolling restart may then go on.
-pub async fn serve_status(listener: TcpListener, handle: Handle) {
+pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<ControlPlane>) {
     let mut registry = Registry::with_prefix("sorrel_node");
-    registry.register_collector(Box::new(StatusCollector(handle.status.clone())));
+    registry.register_collector(Box::new(StatusCollector(handle.status.clone(), control)));
     let is_healthy = move || {
         let status = handle.status.borrow();
         (status.as_ref()).is_some_and(|status| status.voting_shard_count == status.shard_count)
@@ -32,7 +34,8 @@ impl Collector for StatusCollector {
         let Some(status) = self.0.borrow().clone() else {
             return Ok(());
         };
-        for (name, help, value) in list_gauges(&status) {
+        let control_gauges = list_control_gauges(self.1.get_role());
+        for (name, help, value) in list_gauges(&status).into_iter().chain(control_gauges) {
             let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }
@@ -67,6 +70,14 @@ fn list_gauges(status: &NodeStatus) -> [Sample; 13] {
         ("disk_bytes", "Bytes in the store's files", status.disk_bytes),
         ("available_bytes", "Bytes that the store may still allocate", status.available_bytes),
         ("subscriptions", "Open subscriptions", status.subscription_count as u64),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
+    [
+        ("control_voter", "1 if it votes in the control group", (role >= Some(ControlRole::Voter)).into()),
+        ("control_leader", "1 if it leads the control group", (role == Some(ControlRole::Leader)).into()),
     ]
 }
 

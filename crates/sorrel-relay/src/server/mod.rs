@@ -8,7 +8,6 @@ mod gateway_link;
 mod metrics;
 mod peer_links;
 mod runtime;
-mod status;
 
 use std::io;
 use std::sync::Arc;
@@ -28,9 +27,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-pub use status::{ClusterStatus, MemberStatus, query_cluster_status};
-
 use self::driver::{Driver, Handle};
+use crate::control::{self, ControlPlane, StateFileError};
 use crate::map::{ClusterConfigError, ClusterMap};
 use crate::{ChannelCache, GatewayId, Node, NodeConfig, NodeOptions};
 
@@ -75,6 +73,10 @@ pub enum NodeError {
     /// The disk failed, or the data directory is not this node's.
     #[error(transparent)]
     Store(#[from] StoreError),
+
+    /// The state of the control group could not be read or deleted.
+    #[error(transparent)]
+    Control(#[from] StateFileError),
 
     /// Threads or signal handlers could not be set up.
     #[error("cannot set up the process: {0}")]
@@ -132,7 +134,9 @@ async fn serve_store(
     let store = FjallStore::open(&config.data_directory, store_config, notifier)?;
     let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
     let connector = LinkConnector::new(&credentials.tls)?;
-    let (driver, handle) = Driver::new(node, config.node_id, connector, store_signal);
+    let (core, port) = control::connect_core(node.get_map());
+    let control = ControlPlane::open(config, connector.clone(), core).await?;
+    let (driver, handle) = Driver::new(node, config.node_id, connector, store_signal, port);
 
     let relay_keys = credentials.secrets.relay_keys.iter();
     let relay_keys = relay_keys.map(RelayKeySeed::derive_private_key);
@@ -140,12 +144,31 @@ async fn serve_store(
     let acceptor = LinkAcceptor::new(&credentials.tls)?;
     let metrics_listener = bind_listener(config.metrics_address)?;
     let mut tasks = JoinSet::new();
-    tasks.spawn(metrics::serve_status(metrics_listener, handle.clone()));
-    tasks.spawn(accept_links(Arc::clone(listener), acceptor, cache, handle));
+    tasks.spawn(metrics::serve_status(
+        metrics_listener,
+        handle.clone(),
+        Arc::clone(&control),
+    ));
+    tasks.spawn(accept_links(
+        Arc::clone(listener),
+        acceptor,
+        cache,
+        handle,
+        Arc::clone(&control),
+    ));
     tracing::info!(node_id = config.node_id.0, "node started");
-    let result = driver.run(shutdown).await;
+    let mut control_task = JoinSet::new();
+    control_task.spawn(Arc::clone(&control).run());
+    let result = tokio::select! {
+        result = driver.run(shutdown) => result.map_err(NodeError::from),
+        Some(result) = control_task.join_next() => {
+            Err(result.expect("the control plane does not panic").into())
+        }
+    };
+    control_task.shutdown().await;
     tasks.shutdown().await;
-    Ok(result?)
+    control.stop().await;
+    result
 }
 
 async fn accept_links(
@@ -153,23 +176,26 @@ async fn accept_links(
     acceptor: LinkAcceptor,
     cache: Arc<ChannelCache>,
     handle: Handle,
+    control: Arc<ControlPlane>,
 ) {
     let mut links = JoinSet::new();
     for link_number in 0.. {
         let (stream, _) = accept_connection(&listener).await;
         while links.try_join_next().is_some() {}
         let (acceptor, cache, handle) = (acceptor.clone(), Arc::clone(&cache), handle.clone());
+        let control = Arc::clone(&control);
         links.spawn(async move {
             // Anyone can fail a handshake, so a failure is not logged.
             let Ok(link) = acceptor.accept(stream).await else {
                 return;
             };
             match link.get_peer_role() {
+                _ if link.is_control() => control.serve_link(link).await,
                 Role::Gateway => {
                     gateway_link::serve_link(link, GatewayId(link_number), cache, handle).await;
                 }
                 Role::Node(node_id) => peer_links::serve_accepted_link(link, node_id, handle).await,
-                Role::Operator => status::serve_link(link, handle).await,
+                Role::Operator => {}
             }
         });
     }

@@ -1,8 +1,10 @@
 //! Tests of `sorrel cluster` and `LocalCluster` with real node and gateway processes.
 
+mod checked_client;
 mod command_line;
 mod faults;
 mod mailbox_client;
+mod rejoin;
 
 use std::time::Duration;
 

@@ -1,0 +1,102 @@
+//! The queues between the control plane and the task that drives the replication core.
+
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
+
+use crate::NodeStatus;
+use crate::map::{ClusterMap, MapChange};
+
+/// When it is full, the control plane waits.
+const REQUEST_QUEUE_CAPACITY: usize = 64;
+
+/// When it is full, proposals are dropped. The core repeats them every second.
+const PROPOSAL_QUEUE_CAPACITY: usize = 1024;
+
+/// What the control plane asks of the core. Requests are handled in order.
+pub(crate) enum CoreRequest {
+    InstallMap(Arc<ClusterMap>),
+    QueryStatus(oneshot::Sender<(NodeStatus, Arc<ClusterMap>)>),
+}
+
+/// The driver's end. None of its methods waits for the control plane.
+pub(crate) struct CorePort {
+    requests: mpsc::Receiver<CoreRequest>,
+    proposals: mpsc::Sender<MapChange>,
+    map: watch::Sender<Arc<ClusterMap>>,
+    published_map: Arc<ClusterMap>,
+}
+
+/// The control plane's end.
+#[derive(Clone)]
+pub(crate) struct CoreHandle {
+    requests: mpsc::Sender<CoreRequest>,
+    proposals: Arc<Mutex<mpsc::Receiver<MapChange>>>,
+    map: watch::Receiver<Arc<ClusterMap>>,
+}
+
+/// Returns both ends for a core that starts with `map`.
+pub(crate) fn connect_core(map: &Arc<ClusterMap>) -> (CoreHandle, CorePort) {
+    let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
+    let (proposals, proposal_receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);
+    let (map_sender, map_receiver) = watch::channel(Arc::clone(map));
+    let handle = CoreHandle {
+        requests: request_sender,
+        proposals: Arc::new(Mutex::new(proposal_receiver)),
+        map: map_receiver,
+    };
+    let port = CorePort {
+        requests,
+        proposals,
+        map: map_sender,
+        published_map: Arc::clone(map),
+    };
+    (handle, port)
+}
+
+impl CorePort {
+    /// Cancel safe.
+    pub async fn receive_request(&mut self) -> Option<CoreRequest> {
+        self.requests.recv().await
+    }
+
+    pub fn propose_change(&self, change: MapChange) {
+        let _ = self.proposals.try_send(change);
+    }
+
+    /// Costs a pointer comparison if `map` is unchanged.
+    pub fn publish_map(&mut self, map: &Arc<ClusterMap>) {
+        if !Arc::ptr_eq(&self.published_map, map) {
+            self.published_map = Arc::clone(map);
+            self.map.send_replace(Arc::clone(map));
+        }
+    }
+}
+
+impl CoreHandle {
+    /// Returns the newest map that the core has, from any source.
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        Arc::clone(&self.map.borrow())
+    }
+
+    pub async fn install_map(&self, map: Arc<ClusterMap>) {
+        // It fails only if the node has stopped.
+        let _ = self.requests.send(CoreRequest::InstallMap(map)).await;
+    }
+
+    /// Returns `None` if the node has stopped.
+    pub async fn query_status(&self) -> Option<(NodeStatus, Arc<ClusterMap>)> {
+        let (reply, answer) = oneshot::channel();
+        let request = CoreRequest::QueryStatus(reply);
+        self.requests.send(request).await.ok()?;
+        answer.await.ok()
+    }
+
+    /// Waits for proposals and returns all that are queued, or none if the node has stopped.
+    pub async fn receive_proposals(&self) -> Vec<MapChange> {
+        let mut changes = Vec::new();
+        let mut proposals = self.proposals.lock().await;
+        (proposals.recv_many(&mut changes, PROPOSAL_QUEUE_CAPACITY)).await;
+        changes
+    }
+}

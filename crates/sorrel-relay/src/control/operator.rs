@@ -1,0 +1,174 @@
+//! The requests that an operator sends to a running cluster.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_net::link::LinkConnector;
+use sorrel_wire::frame::NodeId;
+use tokio::time::{Instant, sleep};
+
+use super::client::{CallError, Client, list_member_targets};
+use super::formation::declare_lost;
+use super::protocol::{Outcomes, Recovery, Request, Response};
+use super::{ClusterStatus, Refusal};
+use crate::MemberConfig;
+use crate::map::{ChangeError, ClusterMap, Incarnation, MapChange, NodeState};
+
+/// Covers several elections.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Covers two surveys of a large cluster with silent nodes.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A client of a cluster's control plane. Every operation may be repeated after a failure.
+pub struct Operator {
+    client: Client,
+    seeds: Vec<MemberConfig>,
+}
+
+/// Why an operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    /// The nodes are down, or the credentials belong to another cluster.
+    #[error("no node answers")]
+    NoAnswer,
+
+    /// A majority of the voters is down.
+    #[error("the control group had no leader for timeout={LEADER_TIMEOUT:?}")]
+    NoLeader,
+
+    /// The cluster map does not allow the change.
+    #[error(transparent)]
+    Rejected(#[from] ChangeError),
+
+    /// A shard needs distinct nodes.
+    #[error("node_count={node_count} would be below replication_factor={replication_factor}")]
+    TooFewNodes {
+        /// The active nodes that would remain.
+        node_count: usize,
+        /// Replicas per shard.
+        replication_factor: usize,
+    },
+
+    /// A node refused the request.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl Operator {
+    /// `connector` needs operator credentials. Any one of `seeds` leads to the other nodes.
+    pub fn new(connector: LinkConnector, seeds: Vec<MemberConfig>) -> Self {
+        let client = Client::new(connector);
+        Self { client, seeds }
+    }
+
+    /// Asks every node for its status.
+    pub async fn query_status(&self) -> ClusterStatus {
+        let seeds = list_member_targets(&self.seeds);
+        let (reports, map) = self.client.survey_cluster(seeds).await;
+        ClusterStatus::from_reports(&self.seeds, &reports, map)
+    }
+
+    /// Adds `members` in one step, so that no shard moves twice. They need not be running yet.
+    pub async fn add_nodes(&self, members: &[MemberConfig]) -> Result<(), OperatorError> {
+        let changes = members.iter().cloned().map(MapChange::AddNode).collect();
+        let outcomes = self.commit_changes(changes).await?;
+        for (member, outcome) in members.iter().zip(outcomes) {
+            if let Err(error) = outcome {
+                // An earlier attempt may have added it.
+                let map = self.fetch_map().await?;
+                let mut nodes = map.list_nodes();
+                if !nodes.any(|(id, node)| id == member.node_id && node.address == member.address) {
+                    return Err(error.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the state of each of `node_ids`. Removal requires that they hold no shard.
+    pub async fn set_node_states(
+        &self,
+        node_ids: &BTreeSet<NodeId>,
+        state: NodeState,
+    ) -> Result<(), OperatorError> {
+        let map = self.fetch_map().await?;
+        check_nodes_exist(&map, node_ids)?;
+        let node_count = (map.list_nodes())
+            .filter(|(id, node)| node.state == NodeState::Active && !node_ids.contains(id))
+            .filter(|(_, node)| node.incarnation != Incarnation::LOST)
+            .count();
+        let replica_counts = map.list_shards().map(|(_, entry)| entry.replicas.len());
+        let replication_factor = replica_counts.max().unwrap_or(1);
+        if state == NodeState::Draining && node_count < replication_factor {
+            return Err(OperatorError::TooFewNodes {
+                node_count,
+                replication_factor,
+            });
+        }
+        let build_change = |&node_id| MapChange::SetNodeState { node_id, state };
+        let outcomes = (self.commit_changes(node_ids.iter().map(build_change).collect())).await?;
+        outcomes.into_iter().try_for_each(|outcome| match outcome {
+            Err(ChangeError::UnknownNode(_)) if state == NodeState::Removed => Ok(()),
+            Err(ChangeError::Obsolete) => Ok(()),
+            outcome => Ok(outcome?),
+        })
+    }
+
+    /// Declares that the disks of `lost_ids` are gone for good, and replaces the control group if
+    /// they were its majority. Their shards continue from the replicas that survive.
+    pub async fn recover_cluster(&self, lost_ids: &BTreeSet<NodeId>) -> Result<(), OperatorError> {
+        let seeds = list_member_targets(&self.seeds);
+        let (reports, map) = self.client.survey_cluster(seeds.clone()).await;
+        let map = map.ok_or(OperatorError::NoAnswer)?;
+        let mut unknown_ids = lost_ids.clone();
+        unknown_ids.retain(|id| self.seeds.iter().all(|seed| seed.node_id != *id));
+        check_nodes_exist(&map, &unknown_ids)?;
+        let mut targets = seeds.iter().filter(|(id, _)| reports.contains_key(id));
+        let (node_id, address) = targets.next().ok_or(OperatorError::NoAnswer)?;
+        let request = Request::Recover(Recovery {
+            lost_ids: lost_ids.clone(),
+            members: self.seeds.clone(),
+        });
+        let response = (self.client).call_node((*node_id, address), &request, RECOVERY_TIMEOUT);
+        response.await.map_err(|error| match error {
+            CallError::Refused(refusal) => refusal.into(),
+            _ => OperatorError::NoAnswer,
+        })?;
+        // A new group has these changes already, so their outcomes do not matter.
+        let changes = lost_ids.iter().copied().map(declare_lost).collect();
+        self.commit_changes(changes).await.map(drop)
+    }
+
+    /// Returns the newest map that any node has.
+    pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>, OperatorError> {
+        let seeds = list_member_targets(&self.seeds);
+        let (_, map) = self.client.survey_cluster(seeds).await;
+        map.ok_or(OperatorError::NoAnswer)
+    }
+
+    async fn commit_changes(&self, changes: Vec<MapChange>) -> Result<Outcomes, OperatorError> {
+        let request = Request::Propose(changes);
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        while Instant::now() < deadline {
+            let map = self.fetch_map().await?;
+            if let Some(Response::Outcomes(outcomes)) =
+                self.client.call_leader(&map, &request).await
+            {
+                return Ok(outcomes);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(OperatorError::NoLeader)
+    }
+}
+
+fn check_nodes_exist(map: &ClusterMap, node_ids: &BTreeSet<NodeId>) -> Result<(), ChangeError> {
+    match node_ids.iter().find(|id| map.find_node(**id).is_none()) {
+        Some(node_id) => Err(ChangeError::UnknownNode(*node_id)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,11 @@
+//! Decides which shards move. Both steps are pure functions of the map and the nodes' health.
+//!
+//! [`plan_moves`] lists every move that separates the map from a balanced assignment, and
+//! [`schedule_changes`] picks those that can start now. Nothing is remembered between rounds, so a
+//! new leader continues where the previous one stopped.
+
+mod assignment;
+mod schedule;
+
+pub use assignment::{PlannedMove, plan_moves};
+pub use schedule::{Survey, schedule_changes};

@@ -1,0 +1,205 @@
+//! The status of a cluster, collected from its nodes over control links.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::Serialize;
+use sorrel_net::link::LinkConnector;
+
+use super::client::Reports;
+use super::planner::plan_moves;
+use super::voters::get_voter_count;
+use super::{ControlRole, Operator};
+use crate::map::{ClusterMap, Incarnation, NodeState};
+use crate::{MemberConfig, NodeStatus};
+
+/// The state of a cluster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct ClusterStatus {
+    /// Every shard has all its replicas, caught up, no move is in progress, and the control group
+    /// has a leader and all its voters.
+    pub healthy: bool,
+    /// Live cells, summed over all reachable replicas.
+    pub stored_cells: u64,
+    /// Shards with a move or a join in progress.
+    pub changing_shards: usize,
+    /// Moves that are needed for balance or a drain and have not started.
+    pub planned_moves: usize,
+    /// Every member, in ID order.
+    pub nodes: Vec<MemberStatus>,
+    /// The newest map, if any node answered.
+    #[serde(skip)]
+    pub map: Option<Arc<ClusterMap>>,
+}
+
+/// The state of one member.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct MemberStatus {
+    /// Its ID, address and zone.
+    #[serde(flatten)]
+    pub member: MemberConfig,
+    /// Whether it should hold shards.
+    pub state: NodeState,
+    /// An operator has declared its disk lost.
+    pub is_lost: bool,
+    /// Its role in the control group, if it answered and has one.
+    pub control_role: Option<ControlRole>,
+    /// `None` if it did not answer.
+    pub status: Option<NodeStatus>,
+}
+
+/// Asks `seeds` for the cluster map, then each member for its status. `connector` needs operator
+/// credentials. A replica that does not answer makes the result unhealthy.
+pub async fn query_cluster_status(
+    connector: &LinkConnector,
+    seeds: &[MemberConfig],
+) -> ClusterStatus {
+    let operator = Operator::new(connector.clone(), seeds.to_vec());
+    operator.query_status().await
+}
+
+impl ClusterStatus {
+    pub(super) fn from_reports(
+        seeds: &[MemberConfig],
+        reports: &Reports,
+        map: Option<Arc<ClusterMap>>,
+    ) -> Self {
+        let Some(map) = map else {
+            let build_member = |member| MemberStatus::new(member, NodeState::Active, reports);
+            return Self {
+                healthy: false,
+                stored_cells: 0,
+                changing_shards: 0,
+                planned_moves: 0,
+                nodes: seeds.iter().cloned().map(build_member).collect(),
+                map: None,
+            };
+        };
+        let nodes = map.list_nodes().map(|(node_id, node)| {
+            let member = MemberConfig {
+                node_id,
+                address: node.address.clone(),
+                zone: node.zone.clone(),
+            };
+            MemberStatus {
+                is_lost: node.incarnation == Incarnation::LOST,
+                ..MemberStatus::new(member, node.state, reports)
+            }
+        });
+        let nodes: Vec<_> = nodes.collect();
+        let list_statuses = || nodes.iter().filter_map(|node| node.status.as_ref());
+        let list_entries = || map.list_shards().map(|(_, entry)| entry);
+        let changing_shards = list_entries().filter(|entry| !entry.is_stable()).count();
+        let replica_count: usize = list_entries().map(|entry| entry.replicas.len()).sum();
+        let synced_count: usize = list_statuses()
+            .filter(|status| status.map_version == map.get_version())
+            .map(|status| status.synced_shard_count)
+            .sum();
+        // A silent node without shards has been replaced, or has not been started yet.
+        let holders: BTreeSet<_> = list_entries()
+            .flat_map(|entry| entry.list_holders())
+            .collect();
+        let absent_ids = (map.list_nodes().map(|(node_id, _)| node_id))
+            .filter(|node_id| !holders.contains(node_id) && !reports.contains_key(node_id));
+        Self {
+            healthy: changing_shards == 0
+                && synced_count == replica_count
+                && is_group_complete(&map, reports),
+            stored_cells: list_statuses().map(|status| status.cell_count).sum(),
+            changing_shards,
+            planned_moves: plan_moves(&map, &absent_ids.collect(), &BTreeSet::new()).len(),
+            nodes,
+            map: Some(map),
+        }
+    }
+
+    /// Returns whether the cluster is healthy and no move remains.
+    pub fn is_settled(&self) -> bool {
+        self.healthy && self.planned_moves == 0
+    }
+
+    /// Returns the leader of the control group.
+    pub fn find_leader(&self) -> Option<&MemberStatus> {
+        let mut nodes = self.nodes.iter();
+        nodes.find(|node| node.control_role == Some(ControlRole::Leader))
+    }
+}
+
+impl MemberStatus {
+    fn new(member: MemberConfig, state: NodeState, reports: &Reports) -> Self {
+        let report = reports.get(&member.node_id);
+        Self {
+            member,
+            state,
+            is_lost: false,
+            control_role: report.and_then(|report| Some(report.member.as_ref()?.role)),
+            status: report.map(|report| report.status.clone()),
+        }
+    }
+}
+
+/// Returns whether the leader's voters are those in the map, are enough, and all vote.
+fn is_group_complete(map: &ClusterMap, reports: &Reports) -> bool {
+    let list_members = || reports.values().filter_map(|report| report.member.as_ref());
+    let leader = list_members().find(|member| member.role == ControlRole::Leader);
+    let Some(view) = leader.and_then(|leader| leader.view.as_ref()) else {
+        return false;
+    };
+    let voters = view.list_voters();
+    let voting = list_members().filter(|member| member.role >= ControlRole::Voter);
+    let voting: BTreeSet<_> = voting.map(|member| member.admission.member_id).collect();
+    view.voter_sets.len() == 1
+        && voters.len() >= get_voter_count(map).min(reports.len())
+        && voters.is_subset(&voting)
+        && (voters.iter().map(|voter| voter.node_id)).eq(map.list_group_voters())
+}
+
+impl fmt::Display for ClusterStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let health = if self.healthy { "healthy" } else { "unhealthy" };
+        write!(
+            formatter,
+            "{health}, {} stored cells, {} changing shards, {} planned moves",
+            self.stored_cells, self.changing_shards, self.planned_moves
+        )?;
+        if self.find_leader().is_none() {
+            formatter.write_str("\nthe control group has no leader, so the map cannot change")?;
+        }
+        (self.nodes.iter()).try_for_each(|node| write!(formatter, "\n{node}"))
+    }
+}
+
+impl fmt::Display for MemberStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let MemberConfig {
+            node_id,
+            address,
+            zone,
+        } = &self.member;
+        write!(
+            formatter,
+            "node {} at {}",
+            node_id.0,
+            address.escape_debug()
+        )?;
+        if !zone.is_empty() {
+            write!(formatter, " in zone {}", zone.escape_debug())?;
+        }
+        let Some(status) = &self.status else {
+            let state = if self.is_lost { "lost" } else { "unreachable" };
+            return write!(formatter, ": {state}");
+        };
+        write!(
+            formatter,
+            ": {:?}, {} of {} shards caught up, {} incoming, {} cells, space {:?}",
+            self.state,
+            status.synced_shard_count,
+            status.shard_count,
+            status.incoming_shard_count,
+            status.cell_count,
+            status.space_level,
+        )?;
+        (self.control_role.iter()).try_for_each(|role| write!(formatter, ", control {role:?}"))
+    }
+}

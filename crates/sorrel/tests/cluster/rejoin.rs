@@ -1,0 +1,178 @@
+//! Nodes whose disks are emptied, corrupted or rolled back return without an operator.
+//!
+//! The client never repeats a confirmed write, so a loss cannot be hidden by a replay.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use sorrel::cluster::{ClusterOptions, ClusterStatus, LocalCluster, ProcessId};
+use sorrel_relay::map::{GroupId, Incarnation};
+use tempfile::TempDir;
+
+use crate::checked_client::{Client, MAILBOX_COUNT};
+use crate::{EXECUTABLE, wait_until};
+
+pub async fn start_cluster(node_count: usize) -> (TempDir, LocalCluster, Client) {
+    let directory = tempfile::tempdir().unwrap();
+    let options = ClusterOptions {
+        node_count,
+        ..ClusterOptions::new(EXECUTABLE)
+    };
+    let cluster = LocalCluster::start(&directory, options).await.unwrap();
+    let mut client = Client::connect(&cluster).await;
+    client.append_everywhere().await;
+    (directory, cluster, client)
+}
+
+/// Waits until the cluster is settled with 3 replicas of the cells of `round_count` rounds of writes.
+pub async fn wait_for_replicas(cluster: &LocalCluster, round_count: u64) -> ClusterStatus {
+    let mut status = cluster.get_status().await.unwrap();
+    wait_until(async || {
+        status = cluster.get_status().await.unwrap();
+        status.is_settled() && status.stored_cells >= 3 * round_count * MAILBOX_COUNT as u64
+    })
+    .await;
+    status
+}
+
+pub fn get_group_id(status: &ClusterStatus) -> GroupId {
+    status.map.as_ref().unwrap().find_group().unwrap().group_id
+}
+
+fn get_leader(status: &ClusterStatus) -> usize {
+    status.find_leader().unwrap().member.node_id.0 as usize
+}
+
+fn get_incarnation(status: &ClusterStatus, index: usize) -> Incarnation {
+    status.nodes[index].status.as_ref().unwrap().incarnation
+}
+
+fn get_data_directory(cluster: &LocalCluster, index: usize) -> PathBuf {
+    cluster.get_manifest().nodes[index]
+        .data_dir
+        .clone()
+        .unwrap()
+}
+
+fn read_log(cluster: &LocalCluster, index: usize) -> String {
+    fs::read_to_string(&cluster.get_manifest().nodes[index].log_file).unwrap()
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let destination = destination.join(entry.file_name());
+        match entry.file_type().unwrap().is_dir() {
+            true => copy_directory(&entry.path(), &destination),
+            false => drop(fs::copy(entry.path(), destination).unwrap()),
+        }
+    }
+}
+
+async fn wipe_nodes(cluster: &mut LocalCluster, indexes: &[usize]) {
+    for index in indexes {
+        cluster.kill(ProcessId::Node(*index)).await.unwrap();
+        cluster.wipe_node(*index).unwrap();
+    }
+    for index in indexes {
+        cluster.restart(ProcessId::Node(*index)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn keeps_cells_and_the_control_group_while_each_node_is_wiped_in_turn() {
+    let (_directory, mut cluster, mut client) = start_cluster(3).await;
+    let mut status = wait_for_replicas(&cluster, 1).await;
+    let expected_group_id = get_group_id(&status);
+    // Node 0 has started the group, so it is the one that could start a second.
+    assert_eq!(get_leader(&status), 0);
+    for index in 0..3 {
+        wipe_nodes(&mut cluster, &[index]).await;
+        status = wait_for_replicas(&cluster, 1).await;
+        assert_ne!(get_incarnation(&status, index), Incarnation::INITIAL);
+        assert_eq!(get_group_id(&status), expected_group_id);
+    }
+    client.assert_delivery(&cluster).await;
+}
+
+#[tokio::test]
+async fn rolled_back_leader_and_follower_rejoin_under_new_identities() {
+    let (directory, mut cluster, mut client) = start_cluster(3).await;
+    for (round, is_leader) in [(2, true), (3, false)] {
+        let status = wait_for_replicas(&cluster, round - 1).await;
+        let index = (get_leader(&status) + usize::from(!is_leader)) % 3;
+        let (id, data_directory) = (ProcessId::Node(index), get_data_directory(&cluster, index));
+        let backup_directory = directory.path().join(format!("backup-{round}"));
+        cluster.kill(id).await.unwrap();
+        copy_directory(&data_directory, &backup_directory);
+        cluster.restart(id).await.unwrap();
+        client.append_everywhere().await;
+        wait_for_replicas(&cluster, round).await;
+        // Another node's rejoin advances the Raft log and the map past the backup.
+        wipe_nodes(&mut cluster, &[(index + 1) % 3]).await;
+        let status_before = wait_for_replicas(&cluster, round).await;
+
+        cluster.kill(id).await.unwrap();
+        cluster.wipe_node(index).unwrap();
+        fs::rename(&backup_directory, &data_directory).unwrap();
+        let log_bytes = read_log(&cluster, index).len();
+        cluster.restart(id).await.unwrap();
+        let status = wait_for_replicas(&cluster, round).await;
+        assert_ne!(
+            get_incarnation(&status, index),
+            get_incarnation(&status_before, index)
+        );
+        assert_eq!(get_group_id(&status), get_group_id(&status_before));
+        let log = &read_log(&cluster, index)[log_bytes..];
+        let (log_before_detection, _) = log.split_once("the state file was rolled back").unwrap();
+        assert!(!log_before_detection.contains("role=Voter"), "{log}");
+    }
+    client.assert_delivery(&cluster).await;
+}
+
+#[tokio::test]
+async fn voter_with_a_corrupt_raft_file_rejoins_and_keeps_its_cells() {
+    let (_directory, mut cluster, _) = start_cluster(3).await;
+    let status_before = wait_for_replicas(&cluster, 1).await;
+    cluster.kill(ProcessId::Node(0)).await.unwrap();
+    let path = get_data_directory(&cluster, 0).join("control.state");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[20] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    cluster.restart(ProcessId::Node(0)).await.unwrap();
+    let status = wait_for_replicas(&cluster, 1).await;
+    assert_eq!(get_group_id(&status), get_group_id(&status_before));
+    assert_eq!(get_incarnation(&status, 0), Incarnation::INITIAL);
+}
+
+#[tokio::test]
+async fn wiped_founders_start_no_group_while_the_survivor_is_silent() {
+    let (_directory, mut cluster, mut client) = start_cluster(3).await;
+    let status_before = wait_for_replicas(&cluster, 1).await;
+    cluster.kill(ProcessId::Node(2)).await.unwrap();
+    let log_bytes = read_log(&cluster, 0).len();
+    wipe_nodes(&mut cluster, &[0, 1]).await;
+    let expected_line = "cannot start a control group yet reason=node_ids=[2] do not answer";
+    wait_until(async || read_log(&cluster, 0)[log_bytes..].contains(expected_line)).await;
+    assert_eq!(cluster.get_status().await.unwrap().find_leader(), None);
+
+    cluster.restart(ProcessId::Node(2)).await.unwrap();
+    let status = wait_for_replicas(&cluster, 1).await;
+    assert!(get_group_id(&status).start_version > get_group_id(&status_before).start_version);
+    client.assert_delivery(&cluster).await;
+}
+
+#[tokio::test]
+async fn cluster_returns_after_every_disk_is_erased() {
+    let (_directory, mut cluster, _) = start_cluster(4).await;
+    // The map must have advanced, so that the processes that survive have seen a newer one.
+    wipe_nodes(&mut cluster, &[1]).await;
+    wait_for_replicas(&cluster, 1).await;
+    wipe_nodes(&mut cluster, &[0, 1, 2, 3]).await;
+    assert_eq!(wait_for_replicas(&cluster, 0).await.stored_cells, 0);
+    let mut client = Client::connect(&cluster).await;
+    client.append_everywhere().await;
+    wipe_nodes(&mut cluster, &[2]).await;
+    wait_for_replicas(&cluster, 1).await;
+    client.assert_delivery(&cluster).await;
+}
