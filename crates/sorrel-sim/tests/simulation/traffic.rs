@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
-use sorrel_sim::simulate::{DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sim::simulate::{
+    DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, UpdateFault,
+};
 use sorrel_sim::workload::derive_rng;
 use sorrel_sync::BlobState;
 
@@ -50,6 +52,58 @@ fn steady_traffic_costs_at_most_15_control_cells_per_100_copies() {
         println!("sender_skew={sender_skew} cells_per_copy={cells_per_copy:.3} {max_delay:?}");
         assert!(cells_per_copy <= 0.15, "cells_per_copy={cells_per_copy}");
         assert!(max_delay <= 5 * MINUTE, "max_delay={max_delay:?}");
+    }
+}
+
+#[test]
+fn applies_the_newest_acknowledgment_of_a_backlog_whatever_else_fits_its_padding() {
+    // Some of these sizes leave room for the acknowledgment but not for the sender's aggregate.
+    for blob_bytes in (600..1000).step_by(20) {
+        let (mut simulation, members) = create_silent_group(5, 3);
+        let (author, recipient) = (members[0], members[1]);
+        simulation.set_presence(recipient, Presence::Offline);
+        let blob = simulation.send_blob(author, b"note");
+        simulation.run_for(MINUTE);
+        simulation.set_presence(author, Presence::Offline);
+        simulation.send_blobs(recipient, 5, SMALL_BLOB_BYTES);
+        simulation.set_presence(recipient, Presence::Online);
+        simulation.run_for(SECOND);
+        simulation.send_blobs(recipient, 1, blob_bytes);
+        simulation.run_for(10 * SECOND);
+
+        simulation.set_presence(author, Presence::Online);
+        simulation.run_for(SECOND);
+        let state = simulation.get_blob_state(blob);
+        assert_eq!(state, BlobState::Delivered, "blob_bytes={blob_bytes}");
+    }
+}
+
+#[test]
+fn acknowledges_separately_when_the_relay_may_have_an_earlier_version_of_the_data_cell() {
+    for seed in 0..20 {
+        let (mut simulation, members) = create_silent_group(seed, 2);
+        let (author, recipient) = (members[0], members[1]);
+        let upload_without_confirmation = |simulation: &mut Simulation| {
+            simulation.inject_update_fault(author, UpdateFault::LostConfirmation);
+            simulation.send_blob(recipient, b"unconfirmed");
+            simulation.set_presence(recipient, Presence::Online);
+            simulation.run_until(|s| s.count_pending_update_faults() == 0);
+            simulation.set_presence(recipient, Presence::Offline);
+            simulation.run_for(SECOND);
+        };
+        upload_without_confirmation(&mut simulation);
+        // Its report acknowledges the first blob, so the recipient rebuilds the second one's cell.
+        let blob = simulation.send_blob(author, b"note");
+        simulation.run_for(SECOND);
+        simulation.set_presence(author, Presence::Offline);
+        upload_without_confirmation(&mut simulation);
+
+        // The replay goes unanswered, so the acknowledgment arrives before any confirmation.
+        simulation.inject_update_fault(author, UpdateFault::LostRequest);
+        simulation.set_presences(&members, Presence::Online);
+        simulation.run_for(10 * SECOND);
+        let state = simulation.get_blob_state(blob);
+        assert_eq!(state, BlobState::Delivered, "seed={seed}");
     }
 }
 

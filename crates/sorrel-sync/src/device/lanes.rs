@@ -27,6 +27,8 @@ use crate::upload::Upload;
 pub(super) struct Lane {
     /// Original copies of own records.
     pub outbox: Upload<OutboxToken>,
+    /// The last own record whose copy `outbox` has discarded. The relay may have that version.
+    pub discarded_seq: u64,
     /// A repair answer or a redeposit.
     pub transfer: Upload<TransferStep>,
     pub control: ControlQueue,

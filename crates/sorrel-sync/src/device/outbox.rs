@@ -171,6 +171,12 @@ impl<S: Storage> Device<S> {
             .next()
             .is_some_and(|token| token.seq != outbox_seq + 1)
         {
+            let last_token = lane.outbox.iterate_tokens().next_back();
+            lane.discarded_seq = lane
+                .discarded_seq
+                .max(last_token.map_or(0, |token| token.seq));
+            // A discarded copy may have carried the acknowledgment.
+            self.schedule_ack(peer_id);
             lane.outbox = Default::default();
             self.record_outbox_progress(peer_id, lane);
         }
@@ -214,7 +220,7 @@ impl<S: Storage> Device<S> {
             lane.outbox.should_probe |= is_replay && lane.outbox.is_empty();
             let has_acknowledged = self.attach_report(peer_id, record.header.parent, &mut parcel);
             let peer = self.state.get_peer_mut(peer_id);
-            if has_acknowledged && !is_replay {
+            if has_acknowledged && !is_replay && seq > lane.discarded_seq {
                 peer.exchange.ack_due = None;
             }
             let partial_upload = peer

@@ -295,17 +295,21 @@ impl Deferred {
     }
 
     fn push_report(&mut self, sender: DeviceId, report: Report) {
-        let sum_heads = |report: &Report| -> u128 {
-            report
-                .summaries
-                .iter()
-                .map(|summary| u128::from(summary.head.seq))
-                .sum()
+        // The acknowledgment ranks first: the sender does not repeat it, and a newer report may have
+        // had no room for the sender's own stream.
+        let rank_report = |report: &Report| {
+            [false, true].map(|is_own_stream| {
+                let summaries = report.summaries.iter();
+                summaries
+                    .filter(|summary| (summary.author == sender) == is_own_stream)
+                    .map(|summary| u128::from(summary.head.seq))
+                    .sum::<u128>()
+            })
         };
         if self
             .reports
             .get(&sender)
-            .is_none_or(|known| sum_heads(known) <= sum_heads(&report))
+            .is_none_or(|known| rank_report(known) <= rank_report(&report))
         {
             self.reports.insert(sender, report);
         }
