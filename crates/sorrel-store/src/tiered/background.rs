@@ -13,9 +13,9 @@ use super::TieredStore;
 use super::checkpoint::Phase;
 use super::context::Context;
 use super::memtable::{Body, Memtable};
-use super::policy::select_merge_start;
+use super::policy;
 use super::run::Run;
-use super::run::format::RunId;
+use super::run::format::{MAX_RUN_ENTRIES, RunId};
 use super::run::merge::Merge;
 use super::shard::Flushed;
 use super::space::{DiskSpace, count_live_bytes};
@@ -86,13 +86,13 @@ impl TieredStore {
         }
     }
 
-    /// Starts the work that is due at `now`.
-    pub(super) fn run_timers(&mut self, now: Duration) -> Result<(), StoreError> {
-        self.now = Some(now);
-        self.retry_time = self.retry_time.filter(|retry_time| now < *retry_time);
+    /// Starts the work that is due at `monotonic_time`.
+    pub(super) fn run_timers(&mut self, monotonic_time: Duration) -> Result<(), StoreError> {
+        let previous_time = self.last_maintenance.replace(monotonic_time);
+        self.now += monotonic_time.saturating_sub(previous_time.unwrap_or(monotonic_time));
+        self.retry_time = self.retry_time.filter(|retry_time| self.now < *retry_time);
         self.measure_space()?;
-        let elapsed = now.saturating_sub(*self.last_checkpoint_time.get_or_insert(now));
-        if self.is_checkpoint_due(elapsed) {
+        if self.is_checkpoint_due(self.now - self.last_checkpoint_time) {
             self.start_checkpoint();
         }
         self.advance_checkpoint();
@@ -115,7 +115,7 @@ impl TieredStore {
         while let Ok(event) = self.events.try_recv() {
             match self.apply_event(event) {
                 Err(StoreError::Io(error)) if is_disk_full(&error) => {
-                    self.retry_time = Some(self.now.unwrap_or_default() + RETRY_DELAY);
+                    self.retry_time = Some(self.now + RETRY_DELAY);
                 }
                 result => result?,
             }
@@ -197,12 +197,9 @@ impl TieredStore {
     }
 
     fn start_merge_job(&mut self) {
-        let Some(now) = self
-            .now
-            .filter(|_| !self.is_merge_lane_busy && self.retry_time.is_none())
-        else {
+        if self.is_merge_lane_busy || self.retry_time.is_some() {
             return;
-        };
+        }
         for _ in 0..self.state.shards.len() {
             self.merge_cursor = (self.merge_cursor + 1) % self.state.shards.len();
             let shard = &self.state.shards[self.merge_cursor];
@@ -219,7 +216,7 @@ impl TieredStore {
                         run.build_filter(&context.filter_budget, &context.config.digest_key);
                     Event::FilterBuilt { run, result }
                 });
-            } else if let Some(merge) = self.plan_merge(self.merge_cursor, now) {
+            } else if let Some(merge) = self.plan_merge(self.merge_cursor) {
                 self.spawn_job(Lane::Merge, |context| {
                     let result = merge.write_run(context).map(|run| run.map(Box::new));
                     Event::Merged {
@@ -235,20 +232,14 @@ impl TieredStore {
         }
     }
 
-    fn plan_merge(&mut self, shard_index: usize, now: Duration) -> Option<Merge> {
+    fn plan_merge(&mut self, shard_index: usize) -> Option<Merge> {
         let cold = &mut self.state.shards[shard_index].cold;
-        let is_due = cold.next_merge_time.is_some_and(|time| time <= now);
-        let start = select_merge_start(cold, is_due, self.space.is_low());
-        if is_due || cold.next_merge_time.is_none() {
-            cold.next_merge_time = Some(
-                now + self
-                    .options
-                    .merge_interval
-                    .mul_f64(self.rng.random_range(0.5..1.5)),
-            );
-            cold.idle_interval_count += u64::from(is_due);
-        }
-        let inputs = cold.runs[start?..].to_vec();
+        let plan = policy::plan_merge(cold, self.now, self.space.is_low())?;
+        let inputs = cold.runs[plan.start..].to_vec();
+        let entry_count: u64 = inputs
+            .iter()
+            .map(|run| u64::from(run.descriptor.entry_count))
+            .sum();
         let input_bytes: u64 = inputs
             .iter()
             .map(|run| run.descriptor.get_disk_bytes())
@@ -257,9 +248,10 @@ impl TieredStore {
             cold.cell_count,
             cold.generations.tombstone_counts,
         ));
-        (output_bytes <= self.space.free_bytes).then(|| Merge {
+        (output_bytes <= self.space.free_bytes && entry_count <= MAX_RUN_ENTRIES).then(|| Merge {
             inputs,
-            includes_oldest: start == Some(0),
+            includes_oldest: plan.start == 0,
+            level: plan.level,
             generations: cold.generations,
             output_id: RunId(self.rng.random()),
         })

@@ -7,7 +7,7 @@ use super::StorageKey;
 use super::log::record::Record;
 use super::manifest::Manifest;
 
-pub use super::policy::{RunSize, select_periodic_merge};
+pub use super::policy::{MergePlan, MergeSchedule, RunSize};
 use super::recovery::{open_log_file, replay_epoch};
 use super::run::Run;
 

@@ -77,13 +77,15 @@ pub struct TieredStore {
     manifest: ManifestStatus,
     /// Memory of the memtables that the checkpoint in progress holds.
     frozen_bytes: usize,
-    last_checkpoint_time: Option<Duration>,
+    last_checkpoint_time: Duration,
 
     executor: Box<dyn Executor>,
     events: Receiver<Event>,
     event_sender: Sender<Event>,
+    /// Unix time at the start, plus the monotonic time since.
+    now: Duration,
     /// The argument of the last [`Store::run_maintenance`].
-    now: Option<Duration>,
+    last_maintenance: Option<Duration>,
     is_merge_lane_busy: bool,
     merge_cursor: usize,
     /// Set while jobs pause because one found the disk full.

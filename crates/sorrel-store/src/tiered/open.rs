@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::channel;
+use std::time::{Duration, SystemTime};
 
 use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
@@ -31,6 +32,8 @@ pub struct Environment {
     pub executor: Box<dyn Executor>,
     /// Seeds nonces, keys and file names, so it must differ at each start.
     pub seed: [u8; 32],
+    /// Unix time at the first [`crate::Store::run_maintenance`]. It only aligns the merges of replicas.
+    pub start_time: Duration,
 }
 
 impl TieredStore {
@@ -46,6 +49,7 @@ impl TieredStore {
             file_system: Arc::new(DiskFileSystem::open_exclusive(directory)?),
             executor: Box::new(ThreadExecutor::start(&notifier, options.commit_interval)?),
             seed: rand::random(),
+            start_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
         Self::open_in(environment, config, storage_key, options)
     }
@@ -61,6 +65,7 @@ impl TieredStore {
             file_system,
             executor,
             seed,
+            start_time,
         } = environment;
         let mut rng = ChaCha20Rng::from_seed(seed);
         let context = Arc::new(Context {
@@ -71,7 +76,7 @@ impl TieredStore {
             is_closing: AtomicBool::new(false),
         });
         let manifest = load_manifest(&context, &mut rng)?;
-        let mut state = load_state(&context, &manifest)?;
+        let mut state = load_state(&context, &manifest, options.merge_interval)?;
         let checkpoint = manifest.checkpoint;
 
         let open_file =
@@ -110,11 +115,12 @@ impl TieredStore {
                 obsolete_runs: Vec::new(),
             },
             frozen_bytes: 0,
-            last_checkpoint_time: None,
+            last_checkpoint_time: start_time,
             executor,
             events,
             event_sender,
-            now: None,
+            now: start_time,
+            last_maintenance: None,
             is_merge_lane_busy: false,
             merge_cursor: 0,
             retry_time: None,

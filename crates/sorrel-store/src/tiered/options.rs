@@ -16,7 +16,7 @@ pub struct StoreOptions {
     pub log_bytes: u64,
     /// Time between checkpoints, and so about the age of the oldest record in the log.
     pub checkpoint_interval: Duration,
-    /// Mean time between merges of one shard.
+    /// Time between the smallest merges of one shard, and the unit of the merge schedule. It should be the same on all nodes.
     pub merge_interval: Duration,
     /// Least time between the starts of two group commits. An idle log commits at once.
     pub commit_interval: Duration,
@@ -29,8 +29,8 @@ impl Default for StoreOptions {
             filter_bytes: 256 << 20,
             log_bytes: 512 << 20,
 
-            checkpoint_interval: Duration::from_secs(20),
-            merge_interval: Duration::from_secs(60),
+            checkpoint_interval: Duration::from_secs(10),
+            merge_interval: Duration::from_secs(20),
             commit_interval: Duration::from_millis(4),
         }
     }

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::ChaCha20Rng;
@@ -62,8 +63,12 @@ pub(super) fn load_manifest(
 }
 
 /// Opens the runs that `manifest` names and removes all others.
-pub(super) fn load_state(context: &Context, manifest: &Manifest) -> Result<State, StoreError> {
-    let mut state = State::new(context);
+pub(super) fn load_state(
+    context: &Context,
+    manifest: &Manifest,
+    merge_interval: Duration,
+) -> Result<State, StoreError> {
+    let mut state = State::new(context, merge_interval);
     state.metadata = manifest.checkpoint.metadata.clone();
     for record in &manifest.shards {
         load_shard(context, record, &mut state).map_err(|error| match error {

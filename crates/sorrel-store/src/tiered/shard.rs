@@ -9,6 +9,7 @@ use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 use super::context::Context;
 use super::marker::Generations;
 use super::memtable::{Body, Memtable, prefetch_body};
+use super::policy::MergeSchedule;
 use super::run::Run;
 use super::summaries::{ShardTotals, SummaryRow, SummaryTable, list_changed_rows, overlay_rows};
 use crate::{DigestKey, MailboxRange, ShardId, ShardLayout, Summary, Update};
@@ -53,13 +54,11 @@ pub(super) struct ColdTier {
     pub cell_count: u64,
     /// A background task found a damaged index, so the runs cannot be merged.
     pub is_corrupt: bool,
-    pub next_merge_time: Option<Duration>,
-    /// Merge intervals since the last flush or merge.
-    pub idle_interval_count: u64,
+    pub schedule: MergeSchedule,
 }
 
 impl Shard {
-    pub fn new(context: &Context, id: ShardId) -> Self {
+    pub fn new(context: &Context, id: ShardId, merge_interval: Duration) -> Self {
         Self {
             totals: ShardTotals::new(context.config.layout),
             generations: Generations::INITIAL,
@@ -72,8 +71,7 @@ impl Shard {
                 generations: Generations::INITIAL,
                 cell_count: 0,
                 is_corrupt: false,
-                next_merge_time: None,
-                idle_interval_count: 0,
+                schedule: MergeSchedule::new(&context.config.digest_key, id, merge_interval),
             },
             body_key: context.storage_key.derive_body_key(id),
         }
@@ -237,7 +235,6 @@ impl Shard {
         self.cold.summaries = flushed.summaries;
         if let Some(run) = flushed.run {
             self.cold.runs.push(Arc::new(run));
-            self.cold.idle_interval_count = 0;
         }
         self.cold.generations = frozen.generations;
         self.cold.cell_count = frozen.cell_count;
@@ -275,7 +272,6 @@ impl ColdTier {
             }
             None => obsolete_runs.extend(output),
         }
-        self.idle_interval_count = 0;
     }
 }
 

@@ -1,6 +1,7 @@
 //! The store's contents in memory, and the mutations that both callers and log replay apply.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sorrel_wire::{CellId, MailboxId};
 
@@ -22,14 +23,14 @@ pub(super) struct State {
 }
 
 impl State {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(context: &Context, merge_interval: Duration) -> Self {
         Self {
             config: context.config,
             shards: context
                 .config
                 .layout
                 .list_shards()
-                .map(|id| Shard::new(context, id))
+                .map(|id| Shard::new(context, id, merge_interval))
                 .collect(),
             metadata: BTreeMap::new(),
             active_bytes: 0,

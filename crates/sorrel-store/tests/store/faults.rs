@@ -281,7 +281,7 @@ fn corrupt_body_survives_a_merge_is_found_by_the_scrub_and_can_be_replaced() {
     node.store.write_checkpoint().unwrap();
     assert!(node.disk.flip_bit(&node.list_run_names()[0], 10_000));
     node.append_cells(0, 20..40).unwrap();
-    node.run_seconds(200);
+    node.run_seconds(500);
     assert_eq!(node.list_run_names().len(), 1);
 
     let [key]: [CellKey; 1] = node.run_scrub().unwrap().corrupt_cells.try_into().unwrap();

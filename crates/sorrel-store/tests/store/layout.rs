@@ -1,5 +1,6 @@
 //! What the tiered store's files hold, and how large they are.
 
+use sorrel_store::fs::SimulatedFileSystem;
 use sorrel_store::inspect::{Source, StoredValue, visit_entries};
 use sorrel_store::{EntryState, Store, StoreOptions, Update};
 use sorrel_wire::{CELL_BYTES, Cell, CellId};
@@ -53,7 +54,7 @@ fn log_is_trimmed_at_any_load_and_early_removals_never_reach_a_run() {
         node.append_cells(0, 2 * index..2 * index + 2).unwrap();
         node.remove_cells(0, 2 * index..2 * index + 1).unwrap();
         node.run_seconds(1);
-        assert!(count_readable_bodies(&node).1 <= 2 * 21);
+        assert!(count_readable_bodies(&node).1 <= 2 * 11);
     }
     node.run_seconds(61);
     assert_eq!(count_readable_bodies(&node), (100, 0));
@@ -70,7 +71,7 @@ fn merged_runs_do_not_depend_on_arrival_order() {
             node.append_cells(index % 7, index..index + 1).unwrap();
             node.run_seconds(5);
         }
-        node.run_seconds(200);
+        node.run_seconds(3 * 3600);
         let mut entries = Vec::new();
         visit_entries(&node.disk, &STORAGE_KEY, |entry| {
             entries.push((entry.mailbox_id, entry.cell_id))
@@ -80,6 +81,37 @@ fn merged_runs_do_not_depend_on_arrival_order() {
     });
     assert!(ascending.is_sorted());
     assert_eq!((ascending.len(), &ascending), (60, &descending));
+}
+
+#[test]
+fn replicas_merge_at_the_same_times_and_keep_few_runs() {
+    let [first, second] = [0, 1].map(|seed| {
+        // The nodes have different keys for their files and start at different times.
+        let mut node = Node::open(
+            SimulatedFileSystem::default(),
+            StoreOptions::default(),
+            seed,
+        )
+        .unwrap();
+        node.run_seconds(10 - seed);
+        for index in 0..100 {
+            node.append_cells(0, index..index + 1).unwrap();
+            node.run_seconds(20);
+        }
+        let mut file_names = Vec::new();
+        visit_entries(&node.disk, &STORAGE_KEY, |entry| {
+            if let Source::Run { file_name, .. } = entry.source {
+                file_names.push(file_name.to_owned());
+            }
+        })
+        .unwrap();
+        file_names
+            .chunk_by(String::eq)
+            .map(<[String]>::len)
+            .collect::<Vec<_>>()
+    });
+    assert!((2..=4).contains(&first.len()), "{first:?}");
+    assert_eq!(first, second);
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl Node {
         let environment = Environment {
             file_system: Arc::new(disk.clone()),
             executor: Box::new(executor.clone()),
+            start_time: Duration::from_secs(seed % (1 << 31)),
             seed: derive_bytes("test seed", &[&seed.to_le_bytes()]),
         };
         let store = TieredStore::open_in(environment, create_config(), STORAGE_KEY, options)?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use clap::Args;
 use rand::RngExt;
 use rand_distr::{Distribution, Exp, LogNormal};
+use sorrel_store::DigestKey;
 use sorrel_wire::MailboxId;
 
 pub use self::model::audit_model;
@@ -65,6 +66,10 @@ impl AgedOptions {
     /// By then every mailbox has had releases.
     fn get_end_time(&self) -> f64 {
         2.0 * self.release_after.as_secs_f64()
+    }
+
+    fn derive_digest_key(&self) -> DigestKey {
+        DigestKey(derive_rng(self.seed, "aged digest key", 0).random())
     }
 
     fn generate_sleepers(&self, group_index: u32) -> [Sleeper; 2] {

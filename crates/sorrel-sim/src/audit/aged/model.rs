@@ -2,11 +2,13 @@
 //! are 400 GB per node. The store's own merge policy decides the runs, and the cells are only
 //! counted. It models a snapshot of running nodes, logs included.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use rand::RngExt;
 use rayon::prelude::*;
-use sorrel_store::inspect::{RunSize, select_periodic_merge};
-use sorrel_store::{ShardLayout, StoreOptions};
+use sorrel_store::inspect::{MergeSchedule, RunSize};
+use sorrel_store::{ShardId, ShardLayout, StoreOptions};
 use sorrel_wire::CELL_BYTES;
 
 use super::{AgedOptions, Group, SHARD_COUNT, Sleeper};
@@ -116,47 +118,51 @@ fn simulate_node(
         .collect();
     let flush_bytes = (shard_bytes_per_second * interval) as u64;
     let live_bytes = (shard_bytes_per_second * options.release_after.as_secs_f64()) as u64;
+    let simulate_runs = |shard_index| {
+        let schedule = MergeSchedule::new(
+            &options.derive_digest_key(),
+            ShardId(shard_index as u16),
+            StoreOptions::default().merge_interval,
+        );
+        simulate_shard(schedule, &checkpoint_times, flush_bytes, live_bytes)
+    };
     NodeFiles {
-        run_times: (0..SHARD_COUNT)
-            .map(|_| simulate_shard(&checkpoint_times, flush_bytes, live_bytes, rng))
-            .collect(),
+        run_times: (0..SHARD_COUNT).map(simulate_runs).collect(),
         last_checkpoint_time: checkpoint_times.last().copied().unwrap_or_default(),
     }
 }
 
 /// Releases keep the live data at `live_bytes`, and the rest is garbage.
 fn simulate_shard(
+    mut schedule: MergeSchedule,
     checkpoint_times: &[f64],
     flush_bytes: u64,
     live_bytes: u64,
-    rng: &mut SeededRng,
 ) -> Vec<f64> {
-    let merge_interval = StoreOptions::default().merge_interval.as_secs_f64();
-    let (mut sizes, mut times) = (Vec::new(), Vec::new());
-    let mut merge_time = 0.0;
+    let (mut runs, mut times): (Vec<RunSize>, _) = (Vec::new(), Vec::new());
+
     for &time in checkpoint_times {
-        sizes.push(RunSize {
-            disk_bytes: flush_bytes,
-            random_value: rng.random(),
-        });
-        times.push(time);
-        if time < merge_time {
-            continue;
-        }
-        merge_time += merge_interval * rng.random_range(0.5..1.5);
-        let garbage_bytes = sizes
+        let garbage_bytes = runs
             .iter()
             .map(|run| run.disk_bytes)
             .sum::<u64>()
             .saturating_sub(live_bytes);
-        if let Some(start) = select_periodic_merge(&sizes, garbage_bytes, 0) {
-            let input_bytes: u64 = sizes.drain(start..).map(|run| run.disk_bytes).sum();
-            sizes.push(RunSize {
+        if let Some(level) = schedule.poll_due_level(Duration::from_secs_f64(time))
+            && let Some(plan) = schedule.plan_due_merge(level, &runs, garbage_bytes)
+        {
+            let input_bytes: u64 = runs.drain(plan.start..).map(|run| run.disk_bytes).sum();
+
+            runs.push(RunSize {
                 disk_bytes: input_bytes.min(live_bytes),
-                random_value: rng.random(),
+                level: plan.level,
             });
-            times.splice(start.., [time]);
+            times.drain(plan.start..times.len() - 1);
         }
+        runs.push(RunSize {
+            disk_bytes: flush_bytes,
+            level: 0,
+        });
+        times.push(time);
     }
     times
 }

@@ -13,8 +13,7 @@ use sorrel_net::secrets::Secret;
 use sorrel_store::executor::{Executor, Lane, ManualExecutor};
 use sorrel_store::fs::{DiskFileSystem, FileSystem};
 use sorrel_store::{
-    DigestKey, Environment, StorageKey, Store, StoreConfig, StoreError, StoreOptions, TieredStore,
-    Update,
+    Environment, StorageKey, Store, StoreConfig, StoreError, StoreOptions, TieredStore, Update,
 };
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
@@ -117,6 +116,8 @@ fn build_store(
     )?;
 
     let data_directory = &node_directory.join(DATA_DIRECTORY_NAME);
+    let interval = StoreOptions::default().checkpoint_interval;
+    let first_time = interval.mul_f64(rng.random());
     let (file_system, executor) = (
         Arc::new(DiskFileSystem::open_exclusive(data_directory)?),
         ManualExecutor::default(),
@@ -125,10 +126,11 @@ fn build_store(
         file_system: file_system.clone(),
         executor: Box::new(executor.clone()),
         seed: rng.random(),
+        start_time: first_time,
     };
     let config = StoreConfig {
         layout: SHARD_COUNT.try_into()?,
-        digest_key: DigestKey(rng.random()),
+        digest_key: options.derive_digest_key(),
     };
     let store = TieredStore::open_in(
         environment,
@@ -144,8 +146,7 @@ fn build_store(
         dated_files: BTreeSet::new(),
     };
 
-    let interval = StoreOptions::default().checkpoint_interval;
-    let mut checkpoint_time = interval.mul_f64(rng.random());
+    let mut checkpoint_time = first_time;
     let mut rotation_time = 0.0;
     for event in events {
         while checkpoint_time.as_secs_f64() < event.time {

@@ -38,8 +38,8 @@ pub struct RunDescriptor {
     /// and leaves the unused part as a hole.
     pub body_offset: u64,
     pub directory_bytes: u64,
-    /// Highest generation of any marker.
-    pub newest_generation: u32,
+    /// The level of the merge that wrote the run.
+    pub level: u8,
 }
 
 /// One mailbox in the directory. Its entries follow those of the mailbox before it.

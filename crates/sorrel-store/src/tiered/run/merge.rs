@@ -22,6 +22,7 @@ pub(in crate::tiered) struct Merge {
     /// The generations of the last checkpoint. A later rotation may yet be lost in a crash.
     pub generations: Generations,
     pub output_id: RunId,
+    pub level: u8,
 }
 
 struct Source<'a> {
@@ -55,6 +56,7 @@ impl Merge {
             context,
             shard,
             self.output_id,
+            self.level,
             max_entry_count,
             self.generations,
         )?;

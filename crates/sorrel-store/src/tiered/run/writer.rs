@@ -89,6 +89,7 @@ pub(in crate::tiered) fn flush_memtable(
         context,
         shard,
         RunId(rng.random()),
+        0,
         entries.len() as u32,
         generations,
     )?;
@@ -127,6 +128,7 @@ impl<'a> RunWriter<'a> {
         context: &'a Context,
         shard: ShardId,
         id: RunId,
+        level: u8,
         max_entry_count: u32,
         generations: Generations,
     ) -> Result<Self, StoreError> {
@@ -142,7 +144,7 @@ impl<'a> RunWriter<'a> {
                 cell_count: 0,
                 body_offset,
                 directory_bytes: 0,
-                newest_generation: Generations::EXPIRED,
+                level,
             },
             generations,
             key: context.storage_key.derive_run_key(id),
@@ -195,8 +197,6 @@ impl<'a> RunWriter<'a> {
             // The generation would date the removal.
             marker.generation = Generations::EXPIRED;
         }
-        self.descriptor.newest_generation =
-            self.descriptor.newest_generation.max(marker.generation);
         self.add_entry(mailbox_id, key, Entry::Marker(marker))
     }
 

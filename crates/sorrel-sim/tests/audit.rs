@@ -1,0 +1,245 @@
+//! The audit succeeds against deliberately leaky stores, and fails against the real one.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rand::{Rng, RngExt};
+use sorrel_net::secrets::Secret;
+use sorrel_sim::audit::aged::{AgedOptions, audit_model, build_stores};
+use sorrel_sim::audit::{AuditReport, audit_directory};
+use sorrel_sim::ground_truth::GroundTruth;
+use sorrel_sim::workload::derive_rng;
+use sorrel_wire::{CELL_BYTES, MailboxId};
+
+const GROUP_COUNT: usize = 200;
+const BLOB_COUNT: usize = 3000;
+
+/// One copy of a blob, in arrival order.
+#[derive(Clone)]
+struct Arrival {
+    mailbox_id: MailboxId,
+    sequence_number: u64,
+    body: Vec<u8>,
+    /// The same for both copies.
+    shared_body: Vec<u8>,
+}
+
+/// Audits a node whose files `write_files` creates, given the node's directory.
+fn audit_leaky_store(write_files: impl FnOnce(&Path, Vec<Arrival>)) -> AuditReport {
+    let mut rng = derive_rng(1, "leaky store", 0);
+    let groups: Vec<_> = (0..GROUP_COUNT)
+        .map(|_| vec![MailboxId(rng.random()), MailboxId(rng.random())])
+        .collect();
+    let mut arrivals = Vec::new();
+    for _ in 0..BLOB_COUNT {
+        let mut bodies = [(); 3].map(|()| vec![0; CELL_BYTES]);
+        bodies.iter_mut().for_each(|body| rng.fill_bytes(body));
+        for (&mailbox_id, body) in groups[rng.random_range(0..GROUP_COUNT)].iter().zip(&bodies) {
+            let sequence_number = arrivals.len() as u64;
+            arrivals.push(Arrival {
+                mailbox_id,
+                sequence_number,
+                body: body.clone(),
+                shared_body: bodies[2].clone(),
+            });
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    GroundTruth { groups }.save(directory.path()).unwrap();
+    let node_directory = directory.path().join("node-0");
+    for name in ["data", "credentials"] {
+        fs::create_dir_all(node_directory.join(name)).unwrap();
+    }
+    let secrets = format!("storage_key = {:?}", String::from(Secret([0; 32])));
+    fs::write(node_directory.join("credentials/secrets.toml"), secrets).unwrap();
+    write_files(&node_directory, arrivals);
+    audit_directory(directory.path()).unwrap()
+}
+
+/// Returns the records of `arrivals`, sorted by mailbox and then at random.
+fn encode_sorted(arrivals: &[Arrival], encode_value: impl Fn(&Arrival) -> Vec<u8>) -> Vec<u8> {
+    let mut records: Vec<_> = arrivals
+        .iter()
+        .map(|arrival| (arrival.mailbox_id, &arrival.body, encode_value(arrival)))
+        .collect();
+    records.sort();
+    records
+        .into_iter()
+        .flat_map(|(mailbox_id, _, value)| mailbox_id.0.into_iter().chain(value))
+        .collect()
+}
+
+fn audit_sorted_store(encode_value: impl Fn(&Arrival) -> Vec<u8>) -> AuditReport {
+    audit_leaky_store(|node_directory, arrivals| {
+        fs::write(
+            node_directory.join("data/table"),
+            encode_sorted(&arrivals, encode_value),
+        )
+        .unwrap()
+    })
+}
+
+#[test]
+fn sorted_store_leaks_only_cell_counts() {
+    let report = audit_sorted_store(|arrival| arrival.body.clone());
+    assert_eq!(
+        (report.stored_mailbox_count, report.data_id_count),
+        (2 * GROUP_COUNT, 2 * BLOB_COUNT as u64)
+    );
+    assert!(
+        report.disk_attacks["cell_counts"] > 5.0 * report.chance_precision,
+        "{report}"
+    );
+    assert!(report.disk_link_precision < 0.15, "{report}");
+}
+
+#[test]
+fn pairs_mailboxes_by_sequence_numbers() {
+    let report = audit_sorted_store(|arrival| {
+        [
+            &arrival.body[..16],
+            &arrival.sequence_number.to_be_bytes(),
+            &arrival.body[16..],
+        ]
+        .concat()
+    });
+    assert!(report.disk_attacks["sequence_numbers"] > 0.95, "{report}");
+}
+
+#[test]
+fn pairs_mailboxes_by_repeated_ciphertext() {
+    let report = audit_sorted_store(|arrival| arrival.shared_body.clone());
+    assert!(
+        report.disk_attacks["repeated_ciphertext"] > 0.95,
+        "{report}"
+    );
+}
+
+#[test]
+fn pairs_mailboxes_by_adjacency_in_an_append_only_file() {
+    let report = audit_leaky_store(|node_directory, arrivals| {
+        let records = arrivals
+            .iter()
+            .map(|arrival| [&arrival.mailbox_id.0[..], &arrival.body].concat());
+        fs::write(
+            node_directory.join("data/journal"),
+            records.collect::<Vec<_>>().concat(),
+        )
+        .unwrap();
+    });
+    assert!(report.disk_attacks["adjacency"] > 0.95, "{report}");
+    assert!(report.operator_link_precision >= report.disk_link_precision);
+}
+
+#[test]
+fn pairs_mailboxes_by_a_log_that_names_them() {
+    let report = audit_leaky_store(|node_directory, arrivals| {
+        let lines = arrivals.iter().map(|arrival| {
+            format!(
+                "append mailbox={:032x}\n",
+                u128::from_be_bytes(arrival.mailbox_id.0)
+            )
+        });
+        fs::write(
+            node_directory.join("process.log"),
+            lines.collect::<String>(),
+        )
+        .unwrap();
+    });
+    assert_eq!(
+        (report.data_id_count, report.log_id_count),
+        (0, 2 * BLOB_COUNT as u64)
+    );
+    assert!(report.disk_link_precision > 0.95, "{report}");
+}
+
+#[test]
+fn pairs_mailboxes_by_counts_in_unmerged_runs() {
+    let report = audit_leaky_store(|node_directory, arrivals| {
+        for (index, flushed) in arrivals.chunks(200).enumerate() {
+            // The names are not in time order, so the attack needs the file times.
+            let path = node_directory.join(format!("data/run-{}", index * 7 % 30));
+            fs::write(
+                &path,
+                encode_sorted(flushed, |arrival| arrival.body.clone()),
+            )
+            .unwrap();
+            File::open(path)
+                .unwrap()
+                .set_modified(UNIX_EPOCH + Duration::from_secs(60 * index as u64))
+                .unwrap();
+        }
+    });
+    assert!(report.disk_attacks["counts_by_file_time"] > 0.9, "{report}");
+    assert!(
+        report.disk_attacks["counts_by_likelihood"] > 0.9,
+        "{report}"
+    );
+}
+
+#[test]
+fn real_stores_reveal_nothing_without_credentials() {
+    let options = AgedOptions {
+        group_count: 100,
+        node_count: 2,
+        daily_blobs: 20_000,
+        release_after: Duration::from_secs(25),
+        seed: 1,
+    };
+    let directory = tempfile::tempdir().unwrap();
+    build_stores(&options, directory.path()).unwrap();
+    let report = audit_directory(directory.path()).unwrap();
+    assert!(
+        report.stored_mailbox_count > 150 && report.scanned_bytes > 1 << 20,
+        "{report}"
+    );
+    assert_eq!((report.data_id_count, report.disk_link_precision), (0, 0.0));
+    // The credentials open the log of the last seconds, which at this rate covers many mailboxes.
+    assert!(report.operator_attacks["adjacency"] > 0.1, "{report}");
+    assert_eq!(report.operator_attacks["repeated_ciphertext"], 0.0);
+    assert!(
+        build_stores(&options, directory.path()).is_err(),
+        "the directory is not empty"
+    );
+}
+
+#[test]
+fn further_replicas_reveal_little_more_than_one() {
+    let [one, three] = [1, 3].map(|node_count| {
+        let options = AgedOptions {
+            group_count: 1000,
+            node_count,
+            daily_blobs: 200,
+            release_after: Duration::from_secs(86_400),
+            seed: 1,
+        };
+        audit_model(&options).unwrap().operator_attacks["counts_by_likelihood"]
+    });
+    assert!(one > 0.01 && three < 1.5 * one, "one={one} three={three}");
+}
+
+#[test]
+fn refuses_a_run_without_stored_cells() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(
+        audit_directory(directory.path())
+            .unwrap_err()
+            .to_string()
+            .contains("ground truth")
+    );
+    let options = AgedOptions {
+        group_count: 1,
+        node_count: 1,
+        daily_blobs: 1,
+        release_after: Duration::from_secs(1),
+        seed: 1,
+    };
+    build_stores(&options, directory.path()).unwrap();
+    assert!(
+        audit_directory(directory.path())
+            .unwrap_err()
+            .to_string()
+            .contains("--no-drain")
+    );
+}
