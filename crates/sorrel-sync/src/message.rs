@@ -60,7 +60,7 @@ pub(crate) struct TransferPart {
 pub(crate) enum RepairOutcome {
     /// The holder has no more of the requested records.
     Complete,
-    /// It has pruned the next one.
+    /// It has pruned some of them.
     Pruned,
     /// It is the author, and is still uploading the original copies of the next ones.
     Uploading,

@@ -139,6 +139,8 @@ pub(crate) struct Repair {
     pub request: Option<OpenRepair>,
     /// The digest of the ranges that the peer last answered, and how.
     pub last_answer: Option<([u8; 16], RepairOutcome)>,
+    /// From the peer's last status that named a record which this device lacks.
+    pub holdings_digest: [u8; 16],
     /// What this device is uploading to the peer.
     pub transfer: Option<Transfer>,
     pub answered_nonce: Option<u64>,

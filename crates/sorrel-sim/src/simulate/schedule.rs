@@ -187,6 +187,11 @@ impl Schedule {
         }
         self.simulation.stop_faults();
         self.simulation.run_until_converged();
+        // A roster change that raced with the removal of its author may be void.
+        self.members = self.simulation.oracle.list_members();
+        self.removed_devices = self.simulation.list_live_devices();
+        self.removed_devices
+            .retain(|device| !self.members.contains(device));
     }
 
     fn finish(mut self) -> RunSummary {

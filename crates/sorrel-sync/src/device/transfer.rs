@@ -261,7 +261,9 @@ impl<S: Storage> Device<S> {
                     })
             {
                 transfer.outcome = transfer.outcome.max(RepairOutcome::Pruned);
-                break;
+                // Below a fork the range starts among records that the peer has, so later ones
+                // may be all that it lacks.
+                continue;
             }
             let copy = RecordCopy {
                 header: record.header,

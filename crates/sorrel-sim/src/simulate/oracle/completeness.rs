@@ -39,15 +39,40 @@ impl Oracle {
         Ok(())
     }
 
+    /// Returns the live installations of the members, once the group has converged.
+    pub fn list_members(&mut self) -> Vec<DeviceHandle> {
+        let (_, roster) = self.find_reference_roster();
+        self.list_live_installations(&roster).collect()
+    }
+
+    /// Returns whether a member has no installation left, once the group has converged.
+    pub fn has_destroyed_member(&mut self) -> bool {
+        let (_, roster) = self.find_reference_roster();
+        roster.iter().any(|device_id| {
+            let mut installations = self.identities[device_id].installations.iter();
+            installations.all(|device| self.is_destroyed(*device))
+        })
+    }
+
+    /// Returns the live device that has applied the most removals, and its roster. A removed device,
+    /// or one whose add record is void, may never learn of that.
+    fn find_reference_roster(&mut self) -> (DeviceHandle, BTreeSet<DeviceId>) {
+        let mut candidates = Vec::new();
+        for device in (0..self.installations.len()).map(DeviceHandle) {
+            if !self.is_destroyed(device) {
+                let roster: BTreeSet<DeviceId> = self.list_roster(device).into_iter().collect();
+                let is_outsider = !roster.contains(&self.get_device_id(device));
+                let removal_count = roster.iter().filter(|id| self.has_removal(**id)).count();
+                candidates.push((is_outsider, removal_count, device, roster));
+            }
+        }
+        let (.., device, roster) = candidates.into_iter().min().expect("a live device remains");
+        (device, roster)
+    }
+
     /// Returns the roster that all remaining members agree on.
     fn check_rosters(&mut self) -> Result<BTreeSet<DeviceId>, Violation> {
-        let reference = (0..self.installations.len())
-            .map(DeviceHandle)
-            .find(|&device| {
-                !self.is_destroyed(device) && !self.has_removal(self.get_device_id(device))
-            })
-            .expect("a device that is neither destroyed nor removed remains");
-        let roster: BTreeSet<DeviceId> = self.list_roster(reference).into_iter().collect();
+        let (reference, roster) = self.find_reference_roster();
         for (&device_id, identity) in &self.identities {
             let is_removed = (identity.removers.iter()).any(|&remover| self.is_reliable(remover));
             let is_listed = roster.contains(&device_id);

@@ -322,17 +322,6 @@ impl Oracle {
         self.get_identity(device).installations.len() > 1
     }
 
-    /// Returns whether a device that nobody has removed has no installation left.
-    pub fn has_destroyed_member(&self) -> bool {
-        self.identities.values().any(|identity| {
-            let mut installations = identity.installations.iter();
-            let is_added = identity.adder.is_some() || identity.installations[0].0 == 0;
-            is_added
-                && identity.removers.is_empty()
-                && installations.all(|device| self.is_destroyed(*device))
-        })
-    }
-
     /// Returns whether any device has called `remove_device` for `device_id`.
     pub fn has_removal(&self, device_id: DeviceId) -> bool {
         !self.identities[&device_id].removers.is_empty()
