@@ -74,7 +74,8 @@ pub fn send_heartbeat(context: &mut Context, node_id: NodeId) -> bool {
 
 pub fn handle_heartbeat(context: &mut Context, node_id: NodeId, heartbeat: &Heartbeat) -> Finding {
     let registered = context.map.find_node(node_id).map(|node| node.incarnation);
-    let is_intact = (context.identity).observe_peer(node_id, heartbeat, registered);
+    let is_neighbor = context.peers.is_neighbor(node_id);
+    let is_intact = (context.identity).observe_peer(node_id, heartbeat, registered, is_neighbor);
     let version = context.map.get_version();
     let peer = context.peers.get_peer(node_id);
     let needs_answer = !peer.is_heard() || heartbeat.map_version < version;

@@ -106,13 +106,14 @@ impl Identity {
         self.witnesses.insert(node_id)
     }
 
-    /// Remembers the history of a peer. Returns false, and keeps the evidence, if the peer's disk
-    /// was rolled back or is not the one that the map has registered.
+    /// Remembers the history of a neighbor. Returns false, and keeps the evidence, if the peer's
+    /// disk was rolled back or is not the one that the map has registered.
     pub fn observe_peer(
         &mut self,
         node_id: NodeId,
         heartbeat: &Heartbeat,
         registered: Option<Incarnation>,
+        is_neighbor: bool,
     ) -> bool {
         let history = heartbeat.history;
         if registered != Some(history.incarnation) {
@@ -127,8 +128,10 @@ impl Identity {
                 return true;
             }
         }
-        self.observed.insert(node_id, history);
-        self.is_observed_saved = false;
+        if is_neighbor {
+            self.observed.insert(node_id, history);
+            self.is_observed_saved = false;
+        }
         true
     }
 

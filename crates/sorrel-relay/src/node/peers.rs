@@ -89,6 +89,10 @@ impl Peers {
         peer.live_since.map(|_| peer.space_level)
     }
 
+    pub fn is_neighbor(&self, node_id: NodeId) -> bool {
+        self.neighbors.contains_key(&node_id)
+    }
+
     pub fn list_neighbors(&self) -> Vec<NodeId> {
         self.neighbors.keys().copied().collect()
     }
