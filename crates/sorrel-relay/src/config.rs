@@ -33,6 +33,10 @@ pub struct NodeConfig {
     /// Most that this node holds, at 1 KiB per cell. Free disk space limits it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<ByteSize>,
+    /// Memory for the store, besides its per-mailbox state: half for recent cells and half for
+    /// Bloom filters. Less means more disk writes and reads. Values below 16 MiB count as 16 MiB.
+    #[serde(default = "get_default_store_memory")]
+    pub store_memory: ByteSize,
     /// Bytes per second that repair may fetch, and separately that shard moves may copy.
     #[serde(default = "get_default_repair_rate")]
     pub repair_rate: ByteSize,
@@ -113,6 +117,7 @@ impl NodeConfig {
             credentials_directory: node_directory.join("credentials"),
             mailbox_quota: get_default_mailbox_quota(),
             capacity: None,
+            store_memory: get_default_store_memory(),
             repair_rate: get_default_repair_rate(),
             scrub_rate: get_default_scrub_rate(),
             tombstone_retention_s: get_default_tombstone_retention_s(),
@@ -170,6 +175,10 @@ fn get_default_mailbox_quota() -> ByteSize {
 
 fn get_default_batch_interval_us() -> u16 {
     1000
+}
+
+fn get_default_store_memory() -> ByteSize {
+    ByteSize::mib(512)
 }
 
 fn get_default_repair_rate() -> ByteSize {

@@ -15,8 +15,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use sorrel_store::{
-    DigestKey, FjallStore, LogPosition, MailboxRange, StorageKey, Store, StoreConfig, StoreError,
-    StoreOptions, TieredStore, Update,
+    DigestKey, LogPosition, MailboxRange, StorageKey, Store, StoreConfig, StoreError, StoreOptions,
+    TieredStore, Update,
 };
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
@@ -25,8 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Cells are offered in one batch per tick, as a node receives them from its peers.
 const TICK: Duration = Duration::from_millis(1);
-/// Updates that are prefetched together.
-const BATCH_UPDATES: usize = 16;
+
 /// Spreads consecutive integers evenly over the mailbox IDs.
 const GOLDEN_RATIO: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,9 +50,6 @@ struct Arguments {
     /// Evicts the store's files from the page cache every second, as if memory were scarce.
     #[arg(long)]
     evict_page_cache: bool,
-    /// Uses the fjall store.
-    #[arg(long)]
-    baseline: bool,
 }
 
 /// The load generator. Mailboxes below `dormant_count` are never acked.
@@ -61,8 +57,7 @@ struct Load {
     rng: SmallRng,
     mailbox_count: usize,
     dormant_count: usize,
-    /// Mailbox, whether it is dormant, and cell of each update of a batch.
-    batch: Vec<(MailboxId, bool, Cell)>,
+    cell: Cell,
     unconfirmed: VecDeque<(LogPosition, Duration)>,
     unacked: VecDeque<(Duration, MailboxId, CellId)>,
     appended_count: u64,
@@ -76,22 +71,18 @@ fn main() -> Result<()> {
         layout: 64.try_into()?,
         digest_key: DigestKey([1; 16]),
     };
-    let open_store = || -> Result<Box<dyn Store>> {
-        let notifier = Arc::new(|| {});
-        Ok(match arguments.baseline {
-            true => Box::new(FjallStore::open(directory.path(), config, notifier)?),
-            false => Box::new(TieredStore::open(
-                directory.path(),
-                config,
-                StorageKey([2; 32]),
-                StoreOptions::default(),
-                notifier,
-            )?),
-        })
+    let open_store = || {
+        TieredStore::open(
+            directory.path(),
+            config,
+            StorageKey([2; 32]),
+            StoreOptions::default(),
+            Arc::new(|| {}),
+        )
     };
     let mut store = open_store()?;
     let cell_count = std::thread::scope(|scope| {
-        let writer = scope.spawn(|| measure_writes(&mut *store, config, &arguments));
+        let writer = scope.spawn(|| measure_writes(&mut store, config, &arguments));
         while arguments.evict_page_cache && !writer.is_finished() {
             std::thread::sleep(Duration::from_secs(1));
             evict_page_cache(directory.path());
@@ -119,8 +110,8 @@ fn main() -> Result<()> {
         usage.disk_bytes as f64 / (cell_count * CELL_BYTES as u64) as f64
     );
     evict_page_cache(directory.path());
-    measure_reads(&mut *store, "cold")?;
-    measure_reads(&mut *store, "warm")
+    measure_reads(&mut store, "cold")?;
+    measure_reads(&mut store, "warm")
 }
 
 /// Returns the number of cells that should be live.
@@ -196,17 +187,10 @@ impl Load {
         Ok(Self {
             mailbox_count: arguments.mailbox_count,
             dormant_count: arguments.mailbox_count * arguments.dormant_percent / 100,
-            batch: vec![
-                (
-                    MailboxId([0; 16]),
-                    false,
-                    Cell {
-                        id: CellId([0; 16]),
-                        body
-                    }
-                );
-                BATCH_UPDATES
-            ],
+            cell: Cell {
+                id: CellId([0; 16]),
+                body,
+            },
             rng,
             unconfirmed: VecDeque::new(),
             unacked: VecDeque::new(),
@@ -223,64 +207,38 @@ impl Load {
         rate: u64,
         total_count: u64,
     ) -> Result<(), StoreError> {
-        while self.unacked.front().is_some_and(|entry| entry.0 <= now) {
-            let batch = self
-                .unacked
-                .iter()
-                .take(BATCH_UPDATES)
-                .take_while(|entry| entry.0 <= now);
-            let batch_size = batch
-                .map(|(_, mailbox_id, cell_id)| {
-                    store.prefetch_update(Update::from_removals(
-                        *mailbox_id,
-                        slice::from_ref(cell_id),
-                    ))
-                })
-                .count();
-            for _ in 0..batch_size {
-                let (_, mailbox_id, cell_id) = self.unacked[0];
-                self.acked_count += store
-                    .apply_update(Update::from_removals(mailbox_id, &[cell_id]))?
-                    .removed_count;
-                self.unacked.pop_front();
-            }
+        while let Some(&(_, mailbox_id, cell_id)) =
+            self.unacked.front().filter(|entry| entry.0 <= now)
+        {
+            self.acked_count += store
+                .apply_update(Update::from_removals(mailbox_id, &[cell_id]))?
+                .removed_count;
+            self.unacked.pop_front();
         }
-        let due_count = ((now.as_secs_f64() * rate as f64) as u64)
-            .min(total_count)
-            .min(self.appended_count + rate / 100 + 1);
-        while self.appended_count < due_count {
-            let batch_size = BATCH_UPDATES.min((due_count - self.appended_count) as usize);
-            let mut batch = std::mem::take(&mut self.batch);
-            for (mailbox_id, is_dormant, cell) in &mut batch[..batch_size] {
-                // Squaring makes the traffic uneven, and the multiplier spreads the busy mailboxes.
-                let rank = (self.rng.random::<f64>().powi(2) * self.mailbox_count as f64) as usize;
-                let index = rank * 1_000_003 % self.mailbox_count;
-                *mailbox_id = MailboxId((index as u128).wrapping_mul(GOLDEN_RATIO).to_be_bytes());
-                *is_dormant = index < self.dormant_count;
-                cell.id = CellId(self.rng.random::<u128>().to_le_bytes());
-                store.prefetch_update(Update::from_appends(*mailbox_id, slice::from_ref(cell)));
+        let due_count = ((now.as_secs_f64() * rate as f64) as u64).min(total_count);
+        for index in self.appended_count..due_count.min(self.appended_count + rate / 100 + 1) {
+            // Squaring makes the traffic uneven, and the multiplier spreads the busy mailboxes.
+            let rank = (self.rng.random::<f64>().powi(2) * self.mailbox_count as f64) as usize;
+            let mailbox_index = rank * 1_000_003 % self.mailbox_count;
+            let mailbox_id = MailboxId(
+                (mailbox_index as u128)
+                    .wrapping_mul(GOLDEN_RATIO)
+                    .to_be_bytes(),
+            );
+            self.cell.id = CellId(self.rng.random::<u128>().to_le_bytes());
+            let applied = store.apply_update(Update::from_appends(
+                mailbox_id,
+                slice::from_ref(&self.cell),
+            ))?;
+            self.appended_count += 1;
+            self.unconfirmed.push_back((
+                applied.position,
+                Duration::from_nanos(index * 1_000_000_000 / rate),
+            ));
+            if mailbox_index >= self.dormant_count {
+                self.unacked
+                    .push_back((now + ACK_DELAY, mailbox_id, self.cell.id));
             }
-            let result =
-                batch[..batch_size]
-                    .iter()
-                    .try_for_each(|(mailbox_id, is_dormant, cell)| {
-                        let applied = store.apply_update(Update::from_appends(
-                            *mailbox_id,
-                            slice::from_ref(cell),
-                        ))?;
-                        self.unconfirmed.push_back((
-                            applied.position,
-                            Duration::from_nanos(self.appended_count * 1_000_000_000 / rate),
-                        ));
-                        self.appended_count += 1;
-                        if !is_dormant {
-                            self.unacked
-                                .push_back((now + ACK_DELAY, *mailbox_id, cell.id));
-                        }
-                        Ok::<_, StoreError>(())
-                    });
-            self.batch = batch;
-            result?;
         }
         Ok(())
     }

@@ -16,9 +16,3 @@ pub fn erase_directory(directory: &Path) -> io::Result<()> {
     }
     fs::File::open(directory)?.sync_all()
 }
-
-/// Returns the bytes that an unprivileged process can allocate on the file system of `directory`.
-pub(crate) fn get_available_bytes(directory: &Path) -> io::Result<u64> {
-    let statistics = rustix::fs::statvfs(directory)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
-}

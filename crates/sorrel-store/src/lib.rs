@@ -1,6 +1,5 @@
 //! One relay node's durable set of cells and tombstones. `docs/storage.md` describes the formats.
 
-mod baseline;
 mod digest;
 mod directory;
 mod error;
@@ -9,11 +8,9 @@ pub mod fs;
 mod memory;
 mod shard;
 mod store;
-mod summary_index;
 mod tiered;
 mod update;
 
-pub use baseline::FjallStore;
 pub use digest::{Digest, DigestKey, Summary};
 pub use directory::erase_directory;
 pub use error::StoreError;

@@ -405,10 +405,20 @@ impl Store for MemoryStore {
     }
 
     fn scrub_cells(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError> {
-        let cursor = self.scrub_cursor;
-        let (report, cursor) = crate::store::scrub_by_reading(self, cursor, cell_budget)?;
-        self.scrub_cursor = cursor;
-        Ok(report)
+        let keys = self.list_cell_keys(MailboxRange::ALL, self.scrub_cursor, cell_budget)?;
+        let is_pass_complete = keys.len() < cell_budget;
+        self.scrub_cursor = keys
+            .last()
+            .copied()
+            .or(self.scrub_cursor)
+            .filter(|_| !is_pass_complete);
+        let is_corrupt =
+            |key: &CellKey| self.find_body(&key.mailbox_id, &key.cell_id) == Some(&None);
+        Ok(ScrubReport {
+            checked_count: keys.len() as u64,
+            corrupt_cells: keys.into_iter().filter(is_corrupt).collect(),
+            is_pass_complete,
+        })
     }
 
     fn get_usage(&self) -> Usage {

@@ -22,10 +22,6 @@ pub trait Store: Send {
     /// Applies `update` atomically.
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError>;
 
-    /// Hints that `update` follows soon. Calling this for the next several updates overlaps their
-    /// cache misses.
-    fn prefetch_update(&self, _update: Update<'_>) {}
-
     /// Makes a live cell absent, without a tombstone, so that an append or anti-entropy can store
     /// it again. For a cell whose body failed its checksum. Does nothing in any other state.
     fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError>;
@@ -229,35 +225,4 @@ pub(crate) fn select_by_prefix<'a>(
         .take_while(|(key, _)| key.starts_with(prefix))
         .map(|(key, value)| (key.as_slice(), value.as_slice()))
         .collect()
-}
-
-/// Implements [`Store::scrub_cells`] by reading the live cells above `cursor`. Returns the next
-/// cursor too.
-pub(crate) fn scrub_by_reading(
-    store: &mut impl Store,
-    cursor: Option<CellKey>,
-    cell_budget: usize,
-) -> Result<(ScrubReport, Option<CellKey>), StoreError> {
-    let keys = store.list_cell_keys(MailboxRange::ALL, cursor, cell_budget)?;
-    let mut report = ScrubReport {
-        checked_count: keys.len() as u64,
-        corrupt_cells: Vec::new(),
-        is_pass_complete: keys.len() < cell_budget,
-    };
-    for mailbox_keys in keys.chunk_by(|left, right| left.mailbox_id == right.mailbox_id) {
-        let mailbox_id = mailbox_keys[0].mailbox_id;
-        let cell_ids: Vec<_> = mailbox_keys.iter().map(|key| key.cell_id).collect();
-        let corrupt_ids = store.read_cells(&mailbox_id, &cell_ids)?.corrupt_cell_ids;
-        let corrupt_keys = corrupt_ids.into_iter().map(|cell_id| CellKey {
-            mailbox_id,
-            cell_id,
-        });
-        report.corrupt_cells.extend(corrupt_keys);
-    }
-    let next_cursor = keys
-        .last()
-        .copied()
-        .or(cursor)
-        .filter(|_| !report.is_pass_complete);
-    Ok((report, next_cursor))
 }

@@ -19,7 +19,9 @@ use sorrel_net::link::{LinkAcceptor, LinkConnector};
 use sorrel_net::listener::{BindError, accept_connection, bind_listener};
 use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
 use sorrel_net::secrets::{NodeCredentials, NodeCredentialsError, NodeSecrets, RelayKeySeed};
-use sorrel_store::{DigestKey, FjallStore, Notifier, StoreConfig, StoreError};
+use sorrel_store::{
+    DigestKey, Notifier, StorageKey, StoreConfig, StoreError, StoreOptions, TieredStore,
+};
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::keys::derive_bytes;
@@ -131,7 +133,15 @@ async fn serve_store(
         let store_signal = Arc::clone(&store_signal);
         Arc::new(move || store_signal.notify_one())
     };
-    let store = FjallStore::open(&config.data_directory, store_config, notifier)?;
+    let storage_key = StorageKey(credentials.secrets.storage_key.0);
+    let store_options = StoreOptions::from_memory_bytes(config.store_memory.as_u64());
+    let store = TieredStore::open(
+        &config.data_directory,
+        store_config,
+        storage_key,
+        store_options,
+        notifier,
+    )?;
     let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = control::connect_core(node.get_map());

@@ -186,10 +186,6 @@ impl Store for TieredStore {
         Ok(self.plan.to_applied(self.log.get_position()))
     }
 
-    fn prefetch_update(&self, update: Update<'_>) {
-        self.state.prefetch_update(&update);
-    }
-
     fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError> {
         if self.get_state(&key.mailbox_id, &key.cell_id)? == EntryState::Live {
             self.append_control(Control::DiscardCell(*key));

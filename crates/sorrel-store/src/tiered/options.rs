@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// With less, one checkpoint would follow another.
+const MIN_MEMORY_BYTES: u64 = 16 << 20;
+
 /// Resource limits and intervals. All may change between restarts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StoreOptions {
@@ -20,6 +23,19 @@ pub struct StoreOptions {
     pub merge_interval: Duration,
     /// Least time between the starts of two group commits. An idle log commits at once.
     pub commit_interval: Duration,
+}
+
+impl StoreOptions {
+    /// Returns the defaults, with `memory_bytes` divided between the memory tier and the filters.
+    pub fn from_memory_bytes(memory_bytes: u64) -> Self {
+        let half_bytes =
+            usize::try_from(memory_bytes.max(MIN_MEMORY_BYTES) / 2).unwrap_or(usize::MAX);
+        Self {
+            memory_tier_bytes: half_bytes,
+            filter_bytes: half_bytes,
+            ..Self::default()
+        }
+    }
 }
 
 impl Default for StoreOptions {

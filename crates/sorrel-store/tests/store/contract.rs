@@ -8,8 +8,8 @@ use crate::common::{
     wait_until_durable,
 };
 use sorrel_store::{
-    CellKey, EntryState, FjallStore, MailboxRange, MemoryStore, Store, StoreError, StoreOptions,
-    Summary, TieredStore, Update,
+    CellKey, EntryState, MailboxRange, MemoryStore, Store, StoreError, StoreOptions, Summary,
+    TieredStore, Update,
 };
 use tempfile::TempDir;
 
@@ -76,36 +76,9 @@ impl Fixture for OnDisk {
     }
 }
 
-struct Baseline(FjallStore, TempDir);
-
-impl Baseline {
-    fn open(directory: TempDir) -> Self {
-        Self(
-            FjallStore::open(directory.path(), create_config(), Arc::new(|| {})).unwrap(),
-            directory,
-        )
-    }
-}
-
-impl Fixture for Baseline {
-    fn create_empty() -> Self {
-        Self::open(TempDir::new().unwrap())
-    }
-
-    fn restart_store(self) -> Self {
-        drop(self.0);
-        Self::open(self.1)
-    }
-
-    fn get_store(&mut self) -> &mut dyn Store {
-        &mut self.0
-    }
-}
-
 macro_rules! define_contract_tests {
     ($($name:ident),* $(,)?) => {
         mod memory { $(#[test] fn $name() { super::$name(<super::MemoryStore as super::Fixture>::create_empty()); })* }
-        mod baseline { $(#[test] fn $name() { super::$name(<super::Baseline as super::Fixture>::create_empty()); })* }
         mod disk { $(#[test] fn $name() { super::$name(<super::OnDisk as super::Fixture>::create_empty()); })* }
     };
 }
