@@ -10,7 +10,7 @@ use super::simulation::{Presence, Simulation};
 use super::time::{DAY, HOUR, MINUTE, SECOND};
 
 /// The virtual time after which a wait fails. It covers the slowest retry timers of a device.
-const WAIT_TIMEOUT: Duration = DAY.saturating_mul(4);
+const WAIT_TIMEOUT: Duration = DAY.saturating_mul(7);
 
 /// The length of each session in [`Simulation::run_sessions`]. It covers the acknowledgment delay
 /// of the largest group.

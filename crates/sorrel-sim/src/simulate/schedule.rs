@@ -186,6 +186,17 @@ impl Schedule {
             }
         }
         self.simulation.stop_faults();
+        // A device that was restored from before it joined knows no member, so it can only wait
+        // until one has a reason to write.
+        let simulation = &mut self.simulation;
+        let is_isolated = |device: &DeviceHandle| {
+            simulation.oracle.has_copies(*device) && simulation.list_roster(*device).is_empty()
+        };
+        if self.members.iter().any(is_isolated) {
+            for &member in &self.members {
+                self.blob_count += u64::from(simulation.try_send_blob(member, b"note").is_ok());
+            }
+        }
         self.simulation.run_until_converged();
         // A roster change that raced with the removal of its author may be void.
         self.members = self.simulation.oracle.list_members();

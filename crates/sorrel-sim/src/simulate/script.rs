@@ -14,7 +14,7 @@ use super::mailboxes::{RelayLimits, Replication};
 use super::network::LinkProperties;
 use super::oracle::{AppState, BlobId, DeviceHandle};
 use super::relay::{Availability, UpdateFault};
-use super::simulation::{Host, Presence, ProcessId, Simulation};
+use super::simulation::{Host, Presence, ProcessId, ScheduledEvent, Simulation};
 use crate::workload::generate_payload;
 
 /// A copy of a device's disk and of its app's state.
@@ -61,6 +61,10 @@ impl Simulation {
         if result.is_err() {
             self.destroy(device);
         }
+        self.events.schedule(
+            self.config.release_after,
+            ScheduledEvent::AdderTimeout(device),
+        );
         result.map(|()| device)
     }
 
@@ -279,6 +283,7 @@ impl Simulation {
     pub fn set_clock_offset(&mut self, device: DeviceHandle, offset_ms: i64) {
         self.log(format_args!("{device:?} has clock offset_ms={offset_ms}"));
         self.hosts[device.0].clock_offset_ms = offset_ms;
+        self.oracle.record_adder_timeout(device);
     }
 
     /// While the disk of `device` is full, every transaction that stores a value fails.

@@ -148,6 +148,7 @@ pub(super) enum ScheduledEvent {
     Reset(ConnectionId),
     Message(ConnectionId, Direction, Bytes),
     ToggleSession(DeviceHandle),
+    AdderTimeout(DeviceHandle),
     Relay(RelayTask),
 }
 
@@ -203,6 +204,7 @@ impl Simulation {
             ScheduledEvent::ToggleSession(device) => {
                 self.set_awake(device, !self.hosts[device.0].is_awake);
             }
+            ScheduledEvent::AdderTimeout(device) => self.oracle.record_adder_timeout(device),
             ScheduledEvent::Relay(task) => self.relay.handle_task(self.get_now(), task),
         }
         self.drain_relay_actions();

@@ -69,6 +69,25 @@ fn a_restored_device_continues_past_blobs_that_every_peer_has_pruned() {
 }
 
 #[test]
+fn a_device_restored_from_before_all_its_peers_were_replaced_is_found_again() {
+    let mut simulation = Simulation::from_seed(10);
+    let [old_peer, original] = simulation.create_group();
+    let backup = simulation.take_backup(original);
+    let new_peer = simulation.add_device(old_peer);
+    simulation.run_until_converged();
+    simulation.destroy(old_peer);
+    simulation.remove_device(new_peer, old_peer);
+    simulation.run_for(HOUR);
+    assert_eq!(simulation.count_mailboxes(original), 2);
+    simulation.destroy(original);
+
+    let restored = simulation.restore_backup(&backup);
+    let blobs = send_until_sent(&mut simulation, new_peer, 3);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(restored), blobs);
+}
+
+#[test]
 fn peers_get_the_blobs_of_two_clones_once_each() {
     let mut simulation = Simulation::from_seed(4);
     let [original, peer] = simulation.create_group();

@@ -142,6 +142,25 @@ fn gives_a_new_device_everything_above_what_its_adder_has_pruned() {
 }
 
 #[test]
+fn a_new_device_waits_for_history_that_only_its_sleeping_adder_has_kept() {
+    let mut simulation = Simulation::from_seed(13);
+    let [author, adder] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, author, 10);
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 10);
+
+    let new_device = simulation.add_device(adder);
+    simulation.set_presence(new_device, Presence::Asleep);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(adder, Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(6 * DAY, 6);
+    simulation.set_presence(adder, Presence::Online);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(new_device), blobs);
+}
+
+#[test]
 fn refuses_the_fifty_first_device() {
     let mut simulation = Simulation::from_seed(5);
     let members = simulation.create_sized_group(MAX_GROUP_DEVICES);

@@ -24,6 +24,7 @@ impl<S: Storage> Device<S> {
         let now = self.timers.now;
         let peer = self.state.get_peer_mut(peer_id);
         (peer.liveness.heard_at, peer.liveness.silent_since) = (now, None);
+        peer.liveness.has_tried_home = false;
         if std::mem::take(&mut peer.liveness.probe_count) > 0 {
             peer.liveness.probe_due = None;
         }
@@ -163,6 +164,7 @@ impl<S: Storage> Device<S> {
         status_states: &[CellState],
         record_states: &[CellState],
     ) {
+        let (now, timing) = (self.timers.now, self.get_timing());
         let roster_length = self.state.get_roster_length();
         let peer = self.state.get_peer_mut(peer_id);
         if record_states.contains(&CellState::Unknown) {
@@ -177,8 +179,15 @@ impl<S: Storage> Device<S> {
             .iter()
             .any(|&state| state != CellState::Stored);
         let is_unread = !is_status_gone && !status_states.is_empty();
-        let tries_home = is_unread && peer.exchange.home_copy == HomeCopy::IfUnread;
-        peer.exchange.is_introduction_due |= is_status_gone;
+        // A device that was restored from before its move, and that knows no current member, can
+        // only be reached at home.
+        let is_long_silence = peer.mailbox.generation > 0
+            && (peer.liveness.silent_since)
+                .is_some_and(|time| now >= time + timing.get_poll_timeout())
+            && !std::mem::replace(&mut peer.liveness.has_tried_home, true);
+        let tries_home =
+            is_long_silence || is_unread && peer.exchange.home_copy == HomeCopy::IfUnread;
+        peer.exchange.is_introduction_due |= is_status_gone || is_long_silence;
         if tries_home {
             peer.exchange.home_copy = HomeCopy::Due;
         }

@@ -18,8 +18,7 @@ impl Oracle {
         // Members may know of a blob that was never reported sent, and that its author can no
         // longer supply. They are right to report it missing.
         let has_lost_tail = self.installations.iter().any(|author| {
-            author.is_destroyed
-                && roster.contains(&author.device_id)
+            (author.is_destroyed || !roster.contains(&author.device_id))
                 && author.owed_count < author.authored_blobs.len() as u64
         });
         for &device in &members {

@@ -62,7 +62,12 @@ impl Oracle {
         for record_id in record_ids {
             let blob = self.blobs_by_record.get(&record_id).copied();
             let holder_ids = self.find_two_holders(record_id);
-            if holder_ids.len() < 2
+            // History that others pruned before the owner joined has had one holder from the start.
+            let is_pruned_history = blob.map(|blob| &self.blobs[blob.0]).is_some_and(|blob| {
+                blob.is_pruned_anywhere && !blob.recipients.contains(&owner_id)
+            });
+            let required_count = if is_pruned_history { 1 } else { 2 };
+            if holder_ids.len() < required_count
                 && !holder_ids.contains(&owner_id)
                 && !blob.is_some_and(|blob| self.is_served(owner_id, blob))
             {

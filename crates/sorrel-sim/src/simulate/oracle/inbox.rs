@@ -185,7 +185,9 @@ impl Oracle {
         let Some(adder) = self.get_identity(device).adder else {
             return false;
         };
-        let is_adder_gone = self.is_destroyed(adder) || self.has_removal(self.get_device_id(adder));
+        let is_adder_gone = self.get_identity(device).may_give_up_on_adder
+            || self.is_destroyed(adder)
+            || self.has_removal(self.get_device_id(adder));
         let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
         !blob.recipients.contains(&self.get_device_id(device))
             && (is_adder_gone && blob.is_pruned_anywhere

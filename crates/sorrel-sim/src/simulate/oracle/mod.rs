@@ -154,6 +154,8 @@ struct Identity {
     installations: Vec<DeviceHandle>,
     /// `None` for the founder, and for a device that waits to be added.
     adder: Option<DeviceHandle>,
+    /// By its clock, `release_after` may have passed since it was added.
+    may_give_up_on_adder: bool,
     removers: Vec<DeviceHandle>,
     mailbox_ids: Vec<MailboxId>,
     appended: CellCounts,
@@ -217,6 +219,7 @@ impl Oracle {
         let identity = self.identities.entry(device_id).or_insert(Identity {
             installations: Vec::new(),
             adder: None,
+            may_give_up_on_adder: false,
             removers: Vec::new(),
             mailbox_ids: Vec::new(),
             appended: CellCounts::default(),
@@ -256,6 +259,11 @@ impl Oracle {
         let app = self.get_app(adder);
         let pruned_blobs = &app.seen_blobs - &app.retained_blobs;
         self.installations[device.0].app.unowed_blobs = &pruned_blobs | &app.unowed_blobs;
+    }
+
+    /// A new device cannot wait forever for history, or a dead adder would block all later blobs.
+    pub fn record_adder_timeout(&mut self, device: DeviceHandle) {
+        self.get_identity_mut(device).may_give_up_on_adder = true;
     }
 
     pub fn record_removal(&mut self, remover: DeviceHandle, device: DeviceHandle) {
