@@ -41,3 +41,8 @@ again. At 50,000 appends per second for 30 s it fetched 1 cell: the write arrive
   subscriptions now repeat their majority read, which ignores the space level.
 - Answered writes stayed in memory for a replica that was being dialed, and counted toward overload. A dial to a
   paused node takes 10 s to fail, so one paused node would have shed writes. Found by reading the code.
+- A replica dropped a damaged cell and kept answering majority reads. The first draft accepted that as a transient
+  double fault. The simulator showed an early `caught_up` in 1 seed of 600, and that a move at that moment deletes the
+  last copy. Discarded cells are now recorded durably, and exclude the replica from reads that cover them.
+- The majority read ignored the space level altogether, so a small replica that had missed a large backlog filled its
+  disk and never served the mailbox. It now fetches one batch beyond the limit and then redirects.

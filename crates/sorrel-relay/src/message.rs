@@ -222,6 +222,18 @@ impl MailboxWrite {
     }
 }
 
+impl SyncQuery {
+    /// Returns the mailboxes that the query is about.
+    pub fn get_mailbox_range(&self) -> MailboxRange {
+        match *self {
+            Self::Mailboxes(range, _) => range,
+            Self::Cells(mailbox_id, ..) | Self::Exchange { mailbox_id, .. } => {
+                MailboxRange::from_mailbox(mailbox_id)
+            }
+        }
+    }
+}
+
 impl CellRange {
     /// Returns whether `cell_id` is above the range.
     pub fn ends_before(&self, cell_id: &CellId) -> bool {

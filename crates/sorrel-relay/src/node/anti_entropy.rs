@@ -189,6 +189,12 @@ impl AntiEntropy {
             .count()
     }
 
+    /// Returns whether a complete pull of `shard` from `peer_id` has started after `time`.
+    pub fn has_synced_since(&self, shard: ShardId, peer_id: NodeId, time: Duration) -> bool {
+        let state = self.shards.get(&shard);
+        state.and_then(|state| state.peers.get(&peer_id)?.synced_at) > Some(time)
+    }
+
     fn find_peer(&mut self, shard: ShardId, peer_id: NodeId) -> Option<&mut PeerState> {
         self.shards.get_mut(&shard)?.peers.get_mut(&peer_id)
     }

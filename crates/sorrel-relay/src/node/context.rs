@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
-use sorrel_store::{Applied, CellKey, LogPosition, ShardId, Store, StoreError, Update};
+use sorrel_store::{Applied, LogPosition, ShardId, Store, StoreError, Update};
+use sorrel_wire::MailboxId;
 use sorrel_wire::frame::NodeId;
-use sorrel_wire::{CellId, MailboxId};
 
+use super::damage::Damage;
 use super::identity::Identity;
 use super::interface::{Action, Counters, GatewayEvent, GatewayId, NodeOptions};
 use super::peers::Peers;
@@ -34,6 +35,7 @@ pub struct State<S: ?Sized> {
     pub identity: Identity,
     /// Per shard, whether this node holds everything that it has voted for.
     pub is_source: Vec<bool>,
+    pub damage: Damage,
     pub peers: Peers,
     pub space: Space,
     pub counters: Counters,
@@ -186,20 +188,7 @@ impl Context {
         if applied.position > previous_position {
             self.identity.record_write(applied.position);
         }
+        self.damage.record_update(&mut self.store, update)?;
         Ok(applied)
-    }
-
-    /// Drops a cell that failed its checksum. The digests then differ, so anti-entropy refetches it.
-    pub fn discard_cell(
-        &mut self,
-        mailbox_id: MailboxId,
-        cell_id: CellId,
-    ) -> Result<(), StoreError> {
-        self.counters.corrupt_cells += 1;
-        let key = CellKey {
-            mailbox_id,
-            cell_id,
-        };
-        self.store.discard_cell(&key).map(drop)
     }
 }

@@ -4,6 +4,7 @@
 mod anti_entropy;
 mod context;
 mod coordinator;
+mod damage;
 mod heartbeats;
 mod identity;
 mod interface;
@@ -34,6 +35,7 @@ pub(crate) use subscriptions::PUSH_REPORT_CELLS;
 use self::anti_entropy::AntiEntropy;
 use self::context::{Context, State};
 use self::coordinator::Coordinator;
+use self::damage::Damage;
 use self::heartbeats::{Finding, Heartbeats};
 use self::identity::Identity;
 use self::scrub::Scrubber;
@@ -99,6 +101,7 @@ impl<S: Store + 'static> Node<S> {
             map_position: Default::default(),
             durable_position: Default::default(),
             identity: Identity::load(&store, rng.random(), now)?,
+            damage: Damage::load(&store)?,
             peers: Default::default(),
             space: Space::new(options.capacity_cells, store.get_usage()),
             counters: Counters::default(),
@@ -364,6 +367,11 @@ impl Components {
         self.transfers.advance_transfers(context, &mut self.pulls);
         self.anti_entropy.start_pulls(context, &mut self.pulls);
         self.anti_entropy.rotate_tombstones(context)?;
+        if context.damage.is_overflowing() {
+            self.start_incarnation(context)?;
+            context.damage.forget_cells(&mut context.store, |_| true)?;
+        }
+        context.expire_damage(&self.anti_entropy)?;
         self.scrubber.handle_tick(context)
     }
 
@@ -373,6 +381,7 @@ impl Components {
         while let Some(message) = context.loopback.pop_front() {
             self.handle_message(context, own_id, message)?;
         }
+        self.subscriptions.refresh_damaged(context, &mut self.pulls);
         while let Some(outcome) = self.pulls.poll_outcome() {
             match outcome.purpose {
                 Purpose::Subscription(id, number) => {
@@ -429,6 +438,7 @@ impl Components {
             let entry = map.get_shard(pull.shard);
             entry.epoch != pull.epoch || !entry.is_holder(own_id)
         });
+        (context.damage).handle_map_change(&context.map, &map, context.now);
         context.map = map;
         for node_id in context.peers.list_neighbors() {
             context.share_map(node_id);

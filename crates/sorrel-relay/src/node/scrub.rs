@@ -31,7 +31,7 @@ impl Scrubber {
             let report = context.store.scrub_cells(BATCH_CELLS)?;
             context.counters.scrubbed_cells += report.checked_count;
             for key in report.corrupt_cells {
-                context.discard_cell(key.mailbox_id, key.cell_id)?;
+                context.discard_cells(key.mailbox_id, &[key.cell_id])?;
             }
             if report.is_pass_complete {
                 self.resume_at = context.now + PASS_DELAY;

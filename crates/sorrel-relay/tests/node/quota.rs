@@ -1,5 +1,6 @@
 //! The mailbox quota and the node watermark.
 
+use sorrel_relay::GatewayEvent;
 use sorrel_relay::message::SpaceLevel;
 use sorrel_wire::mailbox::{RefusalReason, WriteResponse};
 
@@ -107,4 +108,21 @@ fn replica_without_space_for_repair_still_delivers_to_its_subscribers() {
     cluster.block_link(0, 2);
     cluster.store_cells(0, MAILBOX, 0..1);
     cluster.wait_until(|cluster| cluster.list_pushed_ids(tag) == build_ids(0..1));
+}
+
+#[test]
+fn replica_without_space_for_a_backlog_redirects_and_keeps_its_reserve() {
+    let mut cluster = Cluster::start_three();
+    let store = cluster.kill_node(2);
+    cluster.store_cells(0, MAILBOX, 0..4000);
+    cluster.options.capacity_cells = Some(2000);
+    cluster.start_node(2, store);
+    cluster.run_for(SECOND / 50);
+    let tag = cluster.subscribe(2, MAILBOX, 10);
+    cluster.run_for(SECOND);
+    assert!(matches!(
+        cluster.list_events(tag),
+        [GatewayEvent::Redirect(..)]
+    ));
+    assert_eq!(cluster.get_status(2).space_level, SpaceLevel::Critical);
 }

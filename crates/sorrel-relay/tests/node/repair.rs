@@ -1,6 +1,8 @@
 //! Anti-entropy, tombstone expiry and the scrub.
 
-use sorrel_store::CellKey;
+use sorrel_relay::map::{Incarnation, MapChange};
+use sorrel_store::{CellKey, MemoryStore};
+use sorrel_wire::frame::NodeId;
 
 use crate::cluster::*;
 
@@ -106,4 +108,71 @@ fn scrub_finds_and_refetches_a_corrupt_cell() {
     cluster.wait_until(|cluster| cluster.get_status(1).counters.repaired_cells == 1);
     assert_eq!(cluster.get_status(1).counters.corrupt_cells, 1);
     assert_eq!(cluster.count_cells(1), 500);
+}
+
+/// Confirms cell 0 on nodes 0 and 1, damages it on node 0, and starts node 2 without it. Returns
+/// the disk of node 1, which is down.
+fn damage_the_only_reachable_copy(cluster: &mut Cluster) -> MemoryStore {
+    let stale_store = cluster.kill_node(2);
+    cluster.store_cells(0, MAILBOX, 0..2);
+    let key = CellKey {
+        mailbox_id: MAILBOX,
+        cell_id: build_ids(0..1)[0],
+    };
+    assert!(cluster.get_node(0).get_store_mut().corrupt_cell(&key));
+    cluster.run_for(SECOND / 100);
+    let intact_store = cluster.kill_node(1);
+    cluster.start_node(2, stale_store);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status(0).counters.corrupt_cells, 1);
+    intact_store
+}
+
+#[test]
+fn replica_that_discarded_a_cell_counts_in_no_read_or_join_even_after_a_restart() {
+    let mut cluster = Cluster::start_three();
+    let intact_store = damage_the_only_reachable_copy(&mut cluster);
+    let store = cluster.kill_node(0);
+    cluster.start_node(0, store);
+    cluster.run_for(2 * SECOND);
+    let tags = [0, 2].map(|index| cluster.subscribe(index, MAILBOX, 10));
+    cluster.add_node(3);
+    cluster.commit_change(&MapChange::StartMove {
+        shard: SHARD,
+        from: NodeId(1),
+        to: NodeId(3),
+    });
+    cluster.run_for(10 * SECOND);
+    assert!(tags.iter().all(|tag| !cluster.is_caught_up(*tag)));
+    assert!(!cluster.map.get_shard(SHARD).is_stable());
+
+    cluster.start_node(1, intact_store);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.read_mailbox(0), build_ids(0..2));
+}
+
+#[test]
+fn discarded_cell_stops_blocking_reads_once_no_voter_has_it() {
+    let mut cluster = Cluster::start_three();
+    damage_the_only_reachable_copy(&mut cluster);
+    cluster.start_empty_node(1);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.read_mailbox(0), build_ids(1..2));
+}
+
+#[test]
+fn node_with_widespread_damage_rejoins() {
+    let config = build_config(3, 3, 1);
+    let mut cluster = Cluster::start(&config, |options| options.scrub_cells_per_s = 1 << 20);
+    cluster.store_cells(0, MAILBOX, 0..1100);
+    for cell_id in build_ids(0..1100) {
+        let key = CellKey {
+            mailbox_id: MAILBOX,
+            cell_id,
+        };
+        assert!(cluster.get_node(1).get_store_mut().corrupt_cell(&key));
+    }
+    cluster.wait_until(|cluster| cluster.get_status(1).incarnation != Incarnation::INITIAL);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.read_mailbox(1), build_ids(0..1100));
 }

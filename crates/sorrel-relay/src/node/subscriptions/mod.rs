@@ -125,7 +125,7 @@ impl Subscriptions {
     /// Repeats the majority reads that have failed.
     pub fn retry_reads(&mut self, context: &mut Context, pulls: &mut Pulls) {
         let reading = self.reading.iter().copied();
-        let failed = reading.filter(|id| self.subscriptions[id].has_read_failed());
+        let failed = reading.filter(|id| self.subscriptions[id].has_read_failed(context));
         for id in failed.collect::<Vec<_>>() {
             self.start_read(context, pulls, id);
         }
@@ -141,6 +141,20 @@ impl Subscriptions {
         }
     }
 
+    /// Repeats the majority read of the subscriptions whose mailbox has just lost a cell.
+    pub fn refresh_damaged(&mut self, context: &mut Context, pulls: &mut Pulls) {
+        while let Some(mailbox_id) = context.damage.pop_unreported_mailbox() {
+            for id in self
+                .by_mailbox
+                .get(&mailbox_id)
+                .cloned()
+                .unwrap_or_default()
+            {
+                self.start_read(context, pulls, id);
+            }
+        }
+    }
+
     pub fn handle_pull_result(
         &mut self,
         context: &mut Context,
@@ -149,7 +163,7 @@ impl Subscriptions {
         result: PullResult,
     ) {
         if let Some(subscription) = self.subscriptions.get_mut(&id) {
-            let progress = subscription.record_pull(read_number, result);
+            let progress = subscription.record_pull(context, read_number, result);
             self.handle_read_progress(context, id, progress);
         }
     }
@@ -263,7 +277,7 @@ impl Subscriptions {
                 queue.queued_cell_count += cell_count;
                 queue.schedule_scan(subscription);
             }
-            ScanProgress::FoundCorruption => self.start_read(context, pulls, id),
+            ScanProgress::FoundCorruption => self.refresh_damaged(context, pulls),
             ScanProgress::TooManyUnacked => self.fail_subscription(context, id, OVERLOADED),
         }
         Ok(())
@@ -289,7 +303,15 @@ impl Subscriptions {
                 self.reading.remove(&id);
                 self.schedule_scan(id);
             }
-            ReadProgress::Exhausted => self.fail_subscription(context, id, Failure::Unavailable),
+            // A gateway can follow a redirect only before the first push.
+            ReadProgress::OutOfSpace if !self.subscriptions[&id].has_pushed() => {
+                let redirect = build_redirect(context, id.1, &self.subscriptions[&id].mailbox_id);
+                self.close_subscription(id);
+                context.send_event(id.0, redirect);
+            }
+            ReadProgress::Exhausted | ReadProgress::OutOfSpace => {
+                self.fail_subscription(context, id, Failure::Unavailable)
+            }
         }
     }
 

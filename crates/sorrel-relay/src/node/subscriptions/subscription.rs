@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use sorrel_store::{ShardId, StoreError};
+use sorrel_store::{MailboxRange, ShardId, StoreError};
 use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_CREDIT_CELLS, Push};
 use sorrel_wire::{Cell, CellId, MailboxId};
 
@@ -31,6 +31,7 @@ pub struct Subscription {
     credit_cells: u32,
     unacked: HashSet<CellId>,
     phase: Phase,
+    has_pushed: bool,
     has_reported_caught_up: bool,
     is_scan_scheduled: bool,
 }
@@ -41,8 +42,7 @@ enum Phase {
         read_number: u64,
         attempt_count: u32,
         running_count: usize,
-        /// Complete pulls that are still needed for a majority.
-        missing_count: usize,
+        complete_count: usize,
     },
     Scanning {
         after: Option<CellId>,
@@ -58,6 +58,8 @@ pub enum ReadProgress {
     Unchanged,
     Finished,
     Exhausted,
+    /// This replica lacks too much of the mailbox to store it.
+    OutOfSpace,
 }
 
 pub enum ScanProgress {
@@ -85,6 +87,7 @@ impl Subscription {
             credit_cells: credit.min(MAX_CREDIT_CELLS),
             unacked: HashSet::new(),
             phase: Phase::Live,
+            has_pushed: false,
             has_reported_caught_up: false,
             is_scan_scheduled: false,
         }
@@ -113,11 +116,10 @@ impl Subscription {
             Phase::Reading { attempt_count, .. } => attempt_count + 1,
             _ => 1,
         };
-        let missing_count = context.map.get_shard(self.shard).get_quorum_size() - 1;
         if attempt_count > MAX_READ_ATTEMPTS {
             return ReadProgress::Exhausted;
         }
-        if missing_count == 0 {
+        if self.count_required_pulls(context) == 0 {
             self.phase = Phase::NEW_SCAN;
             return ReadProgress::Finished;
         }
@@ -133,37 +135,50 @@ impl Subscription {
             read_number,
             attempt_count,
             running_count: peer_ids.len(),
-            missing_count,
+            complete_count: 0,
         };
         ReadProgress::Unchanged
     }
 
-    pub fn record_pull(&mut self, pull_read_number: u64, result: PullResult) -> ReadProgress {
+    pub fn record_pull(
+        &mut self,
+        context: &Context,
+        pull_read_number: u64,
+        result: PullResult,
+    ) -> ReadProgress {
+        let required_count = self.count_required_pulls(context);
         if let Phase::Reading {
             read_number,
             running_count,
-            missing_count,
+            complete_count,
             ..
         } = &mut self.phase
             && *read_number == pull_read_number
         {
             *running_count -= 1;
-            *missing_count -= usize::from(result == PullResult::Complete);
-            if *missing_count == 0 {
+            *complete_count += usize::from(result == PullResult::Complete);
+            if *complete_count >= required_count {
                 self.phase = Phase::NEW_SCAN;
                 return ReadProgress::Finished;
             }
+            if result == PullResult::OutOfSpace {
+                return ReadProgress::OutOfSpace;
+            }
         }
         ReadProgress::Unchanged
+    }
+
+    pub fn has_pushed(&self) -> bool {
+        self.has_pushed
     }
 
     pub fn is_live(&self) -> bool {
         matches!(self.phase, Phase::Live)
     }
 
-    pub fn has_read_failed(&self) -> bool {
-        matches!(self.phase, Phase::Reading { running_count, missing_count, .. }
-            if running_count < missing_count)
+    pub fn has_read_failed(&self, context: &Context) -> bool {
+        matches!(self.phase, Phase::Reading { running_count, complete_count, .. }
+            if running_count == 0 || running_count + complete_count < self.count_required_pulls(context))
     }
 
     /// Pushes at most `room` of `cells`, leaves the rest to a scan, and returns the pushed count.
@@ -226,9 +241,7 @@ impl Subscription {
         }
         let read = context.store.read_cells(&self.mailbox_id, &fresh_ids)?;
         if !read.corrupt_cell_ids.is_empty() {
-            for cell_id in read.corrupt_cell_ids {
-                context.discard_cell(self.mailbox_id, cell_id)?;
-            }
+            context.discard_cells(self.mailbox_id, &read.corrupt_cell_ids)?;
             return Ok(ScanProgress::FoundCorruption);
         }
 
@@ -248,10 +261,19 @@ impl Subscription {
         Ok(ScanProgress::Pushed(pushed_count))
     }
 
+    /// This replica is part of the majority unless it has discarded a cell of the mailbox.
+    fn count_required_pulls(&self, context: &Context) -> usize {
+        let entry = context.map.get_shard(self.shard);
+        let is_incomplete =
+            (context.damage).is_incomplete(MailboxRange::from_mailbox(self.mailbox_id));
+        (entry.get_quorum_size() - usize::from(!is_incomplete)).min(entry.replicas.len() - 1)
+    }
+
     fn send_push(&mut self, context: &mut Context, cells: Vec<Cell>, is_caught_up: bool) -> usize {
         let cell_count = cells.len();
         if cell_count > 0 || is_caught_up {
             self.unacked.extend(cells.iter().map(|cell| cell.id));
+            self.has_pushed = true;
             self.credit_cells -= cell_count as u32;
             context.counters.pushed_cells += cell_count as u64;
             let push = Push {

@@ -214,26 +214,26 @@ impl Pulls {
         let SyncQuery::Exchange { fetch, .. } = query else {
             return true;
         };
+        if !fetch.is_empty() && !outcome.has_space(context) {
+            fetch.clear();
+            outcome.result = PullResult::OutOfSpace;
+        }
         let rate_limit = match outcome.purpose {
             Purpose::Subscription(..) => return true,
             Purpose::Copy => &mut self.copy_limit,
             Purpose::AntiEntropy | Purpose::Join => &mut self.repair_limit,
         };
-        if !fetch.is_empty() && !outcome.purpose.has_space(context) {
-            fetch.clear();
-            outcome.result = PullResult::OutOfSpace;
-        }
         fetch.is_empty() || rate_limit.try_consume(fetch.len() as u64)
     }
 }
 
-impl Purpose {
-    fn has_space(self, context: &Context) -> bool {
-        match self {
+impl PullOutcome {
+    fn has_space(&self, context: &Context) -> bool {
+        match self.purpose {
             // The subscriber is about to ack these cells, and a full node must still serve reads.
-            Self::Subscription(..) => true,
-            Self::Copy => context.space.get_level() < SpaceLevel::AboveWatermark,
-            Self::AntiEntropy | Self::Join => context.space.get_level() < SpaceLevel::Critical,
+            Purpose::Subscription(..) if self.fetched_count < MAX_BATCH_CELLS as u64 => true,
+            Purpose::Copy => context.space.get_level() < SpaceLevel::AboveWatermark,
+            _ => context.space.get_level() < SpaceLevel::Critical,
         }
     }
 }
@@ -286,7 +286,7 @@ impl Pull {
         removed: &[CellId],
     ) -> Result<(), StoreError> {
         // The responses of one window may have used up the space that existed when it was sent.
-        if !cells.is_empty() && !self.outcome.purpose.has_space(context) {
+        if !cells.is_empty() && !self.outcome.has_space(context) {
             cells = &[];
             self.outcome.result = PullResult::OutOfSpace;
         }

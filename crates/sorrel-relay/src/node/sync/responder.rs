@@ -25,7 +25,8 @@ pub fn handle_request(
 ) -> Result<(), StoreError> {
     // A joining replica relies on this node rejecting older epochs, also after a crash.
     let mut position = context.map_position;
-    let answer = match request.query {
+    let range = request.query.get_mailbox_range();
+    let mut answer = match request.query {
         _ if !can_answer(context, &request) => SyncAnswer::Rejected,
         SyncQuery::Mailboxes(range, summary) => compare_mailboxes(context, range, summary),
         SyncQuery::Cells(mailbox_id, range, summary) => {
@@ -51,6 +52,10 @@ pub fn handle_request(
             }
         }
     };
+    // Checked last, because the exchange itself may have discarded a cell.
+    if request.is_quorum_read && context.damage.is_incomplete(range) {
+        answer = SyncAnswer::Rejected;
+    }
     let request_id = request.request_id;
     let response = PeerMessage::SyncResponse { request_id, answer };
     if !context.is_deferred_queue_full() {
@@ -61,13 +66,9 @@ pub fn handle_request(
 
 fn can_answer(context: &Context, request: &SyncRequest) -> bool {
     let is_in_shard = |mailbox_id| context.get_shard(mailbox_id) == request.shard;
-    let is_well_formed = match &request.query {
-        SyncQuery::Mailboxes(range, _) => is_in_shard(&range.first) && is_in_shard(&range.last),
-        SyncQuery::Cells(mailbox_id, ..) => is_in_shard(mailbox_id),
-        SyncQuery::Exchange {
-            mailbox_id, fetch, ..
-        } => is_in_shard(mailbox_id) && fetch.len() <= MAX_BATCH_CELLS,
-    };
+    let range = request.query.get_mailbox_range();
+    let is_oversize = matches!(&request.query, SyncQuery::Exchange { fetch, .. } if fetch.len() > MAX_BATCH_CELLS);
+    let is_well_formed = is_in_shard(&range.first) && is_in_shard(&range.last) && !is_oversize;
     is_well_formed && {
         let ShardId(index) = request.shard;
         let entry = context.map.get_shard(request.shard);
@@ -135,9 +136,7 @@ fn exchange_cells(
     check: &[CellId],
 ) -> Result<SyncAnswer, StoreError> {
     let page = context.store.read_cells(&mailbox_id, fetch)?;
-    for cell_id in page.corrupt_cell_ids {
-        context.discard_cell(mailbox_id, cell_id)?;
-    }
+    context.discard_cells(mailbox_id, &page.corrupt_cell_ids)?;
     let mut removed = Vec::new();
     for cell_id in check {
         if context.store.get_state(&mailbox_id, cell_id)? == EntryState::Tombstone {
