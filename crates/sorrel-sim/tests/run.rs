@@ -172,6 +172,16 @@ fn survives_every_event_kind_and_reports_every_send() {
 }
 
 #[test]
+fn survives_every_event_kind_with_offline_devices_suspended() {
+    let harness = Harness::new(include_str!("../../../workloads/all-events.toml"));
+    harness.expect_success("run workload.toml --dir cluster --report report.json --threads 4 --suspend-offline-devices");
+    assert!(
+        sum_periods(&harness.read_report("report.json"), "received")
+            > harness.count_scheduled_sends()
+    );
+}
+
+#[test]
 fn checker_detects_faults_injected_into_real_history() {
     let harness = Harness::new(PAIRS_WORKLOAD);
     harness.expect_success(

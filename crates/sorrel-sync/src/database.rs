@@ -247,7 +247,8 @@ impl<T: DeserializeOwned> PagedScan<T> {
 /// would still cost an fsync.
 #[derive(Default)]
 pub(crate) struct Cached<T> {
-    value: T,
+    /// Boxed, because a `BTreeMap` node has room for 11 values however small the group is.
+    value: Box<T>,
     was_borrowed_mutably: bool,
     stored_hash: Option<blake3::Hash>,
 }
@@ -256,7 +257,7 @@ impl<T: Serialize> Cached<T> {
     /// Wraps a value that is not stored yet.
     pub fn new(value: T) -> Self {
         Self {
-            value,
+            value: Box::new(value),
             was_borrowed_mutably: true,
             stored_hash: None,
         }
@@ -267,7 +268,7 @@ impl<T: Serialize> Cached<T> {
         Self {
             stored_hash: Some(blake3::hash(&codec::encode(&value))),
             was_borrowed_mutably: false,
-            value,
+            value: Box::new(value),
         }
     }
 

@@ -78,7 +78,7 @@ pub struct Device<S> {
     /// The keys of incoming cells, most recently used first. Empty until it is rebuilt.
     keyring: Vec<receive::KeyringEntry>,
     /// The uploads in progress, by recipient.
-    lanes: BTreeMap<DeviceId, lanes::Lane>,
+    lanes: BTreeMap<DeviceId, Box<lanes::Lane>>,
     /// A connection has ended, so the requests that the lanes wait for will not be answered.
     has_lost_requests: bool,
     /// Own records through here may have been uploaded by an earlier process.

@@ -10,19 +10,18 @@ use rand::seq::IndexedRandom;
 use sorrel_client::{ConnectionError, ConnectionState, Driver};
 use sorrel_net::device::{ConnectOptions, GatewayConnector};
 use sorrel_sync::{
-    Counters, Cursor, Device, DeviceConfig, DeviceError, Event, MemoryStorage, RuntimeConfig,
-    Timestamp,
+    Counters, Cursor, Device, DeviceConfig, DeviceError, Event, RuntimeConfig, Timestamp,
 };
 use tokio::sync::Notify;
 
 use super::{
     group::{DueSend, GroupState, Orders, RosterChange, SharedGroup},
     monitor::MonitorInputs,
+    storage::{CompactStorage, build_payload},
 };
 use crate::{
     history::{Observation, PayloadDigest},
     report::{Counter, DeviceSample, Latency, SizeClass},
-    workload::generate_payload,
 };
 
 const INBOX_BATCH_ENTRIES: usize = 256;
@@ -34,6 +33,7 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct DeviceContext {
     pub runtime: tokio::runtime::Handle,
     pub connector: GatewayConnector,
+    pub suspends_offline_devices: bool,
     pub source_addresses: Vec<IpAddr>,
     pub monitor_inputs: Arc<MonitorInputs>,
 }
@@ -80,7 +80,7 @@ struct App {
 
 /// The state that a crash loses.
 struct Session {
-    driver: Driver<MemoryStorage>,
+    driver: Driver<CompactStorage>,
     reported_counters: Counters,
     reported_state: ConnectionState,
     pruned_at: Instant,
@@ -117,7 +117,7 @@ impl App {
             ..DeviceConfig::default()
         };
         let device = create(
-            MemoryStorage::default(),
+            CompactStorage::default(),
             config,
             self.build_runtime_config(),
             self.read_clock(),
@@ -137,7 +137,7 @@ impl App {
         Ok(self.open_session(device))
     }
 
-    fn open_session(&self, device: Device<MemoryStorage>) -> Box<Session> {
+    fn open_session(&self, device: Device<CompactStorage>) -> Box<Session> {
         let mut driver = Driver::new(device, self.context.connector.clone());
         let local_address = self
             .context
@@ -156,7 +156,7 @@ impl App {
         })
     }
 
-    fn close_session(&self, session: Box<Session>) -> MemoryStorage {
+    fn close_session(&self, session: Box<Session>) -> CompactStorage {
         if session.reported_state.is_connected() {
             self.context
                 .monitor_inputs
@@ -173,8 +173,11 @@ impl App {
                 let mut group = self.group.lock().unwrap();
                 let member = group.get_member(self.member);
                 self.clock_offset_ms = member.acknowledge_stops();
-                if member.is_running() || member.remover.is_some() {
-                    return member.is_running();
+                if member.remover.is_some() {
+                    return false;
+                }
+                if member.should_be_open(self.context.suspends_offline_devices) {
+                    return true;
                 }
             }
             self.notify.notified().await;
@@ -205,7 +208,7 @@ impl App {
                 let orders = self
                     .lock_group()
                     .get_member(self.member)
-                    .take_orders(self.is_in_group);
+                    .take_orders(self.is_in_group, self.context.suspends_offline_devices);
                 let Some(orders) = orders else { return Ok(()) };
                 self.apply_orders(session, orders)?;
             }
@@ -223,6 +226,10 @@ impl App {
     fn apply_orders(&mut self, session: &mut Session, orders: Orders) -> Result<(), DeviceError> {
         self.clock_offset_ms = orders.clock_offset_ms;
         session.driver.set_online(orders.is_online);
+        if self.context.suspends_offline_devices && !orders.is_online && self.is_in_group {
+            // The next orders, after the commit, suspend it again.
+            self.notify.notify_one();
+        }
         let device = session.driver.get_device_mut();
         if orders.must_flush_acknowledgments {
             device.flush_acknowledgments();
@@ -249,10 +256,10 @@ impl App {
 
     fn send_blob(
         &self,
-        device: &mut Device<MemoryStorage>,
+        device: &mut Device<CompactStorage>,
         send: &DueSend,
     ) -> Result<(), DeviceError> {
-        let payload = generate_payload(send.payload_seed, send.payload_bytes);
+        let payload = build_payload(send.payload_seed, send.payload_bytes);
         let digest = PayloadDigest::compute(&payload);
         let now = Instant::now();
         let seq = device.send(None, payload.into())?.seq;
@@ -299,7 +306,10 @@ impl App {
         self.report_session(session)
     }
 
-    fn detect_membership(&mut self, device: &mut Device<MemoryStorage>) -> Result<(), DeviceError> {
+    fn detect_membership(
+        &mut self,
+        device: &mut Device<CompactStorage>,
+    ) -> Result<(), DeviceError> {
         self.is_in_group = !device.get_status()?.members.is_empty();
         if self.is_in_group {
             self.lock_group().record_join(self.member);
@@ -311,7 +321,7 @@ impl App {
 
     fn handle_event(
         &mut self,
-        device: &mut Device<MemoryStorage>,
+        device: &mut Device<CompactStorage>,
         event: Event,
     ) -> anyhow::Result<()> {
         if event == Event::InboxAdvanced {
@@ -345,7 +355,7 @@ impl App {
         Ok(())
     }
 
-    fn read_inbox(&mut self, device: &mut Device<MemoryStorage>) -> Result<(), DeviceError> {
+    fn read_inbox(&mut self, device: &mut Device<CompactStorage>) -> Result<(), DeviceError> {
         loop {
             let entries = device.read_inbox(self.cursor, INBOX_BATCH_ENTRIES)?;
             let Some(last_entry) = entries.last() else {

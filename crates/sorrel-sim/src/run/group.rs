@@ -275,8 +275,15 @@ impl GroupState {
 
 impl MemberState {
     /// Returns true if the schedule has the device neither stopped nor destroyed.
-    pub fn is_running(&self) -> bool {
+    fn is_running(&self) -> bool {
         self.stop_count == 0 && self.remover.is_none()
+    }
+
+    /// Returns true if the device must be in memory. With `suspends_offline`, an offline one must
+    /// be only while it has orders to carry out.
+    pub fn should_be_open(&self, suspends_offline: bool) -> bool {
+        let has_work = !self.due_sends.is_empty() || !self.due_roster_changes.is_empty();
+        self.is_running() && (self.disconnect_count == 0 || has_work || !suspends_offline)
     }
 
     /// Marks the stops so far as carried out and returns the clock offset to restart with.
@@ -286,8 +293,8 @@ impl MemberState {
     }
 
     /// Returns `None` if the device must stop. Sends stay due until the device `is_in_group`.
-    pub fn take_orders(&mut self, is_in_group: bool) -> Option<Orders> {
-        if self.is_stop_pending || !self.is_running() {
+    pub fn take_orders(&mut self, is_in_group: bool, suspends_offline: bool) -> Option<Orders> {
+        if self.is_stop_pending || !self.should_be_open(suspends_offline) {
             self.synced_member_count = None;
             return None;
         }

@@ -10,6 +10,7 @@ mod group;
 mod monitor;
 mod options;
 mod recorder;
+mod storage;
 mod supervisor;
 mod tracker;
 
@@ -96,6 +97,7 @@ pub fn run_workload(options: &RunOptions) -> anyhow::Result<Measurements> {
     let context = DeviceContext {
         runtime: runtime.handle().clone(),
         connector: GatewayConnector::new(url),
+        suspends_offline_devices: options.suspend_offline_devices,
         source_addresses: options.source_address.clone(),
         monitor_inputs: monitor_inputs.clone(),
     };

@@ -48,6 +48,12 @@ pub struct RunOptions {
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
 
+    /// Close a device while it is offline and has nothing to send, to fit more devices in memory
+    // Off by default: a reopened device has no warm channels, so the relay sees a different load than
+    // the workload describes. For millions of devices it is worth it; see journal/load-generator.md.
+    #[arg(long)]
+    pub suspend_offline_devices: bool,
+
     /// Write every observation of the history checker to this file, as JSON Lines
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

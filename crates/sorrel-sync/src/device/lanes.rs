@@ -98,7 +98,9 @@ impl<S: Storage> Device<S> {
             return Ok(());
         }
         if std::mem::take(&mut self.has_lost_requests) {
-            self.lanes.values_mut().for_each(Lane::rewind_uploads);
+            self.lanes
+                .values_mut()
+                .for_each(|lane| lane.rewind_uploads());
             self.cancel_control_requests();
         }
         // Data goes first, because its padding can carry an acknowledgment that is due.
@@ -115,7 +117,7 @@ impl<S: Storage> Device<S> {
         }
         self.is_idle = is_drained
             && !self.session.has_open_requests()
-            && !self.lanes.values().any(Lane::is_busy)
+            && !self.lanes.values().any(|lane| lane.is_busy())
             && !self.gaps.is_request_pending
             && !self.has_unwritten_removal();
         Ok(())
