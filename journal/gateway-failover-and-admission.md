@@ -18,7 +18,7 @@ gateway, looks like, and a wrong reaction then adds load.
 | **Three thresholds, and pings only on quiet links that are in use** | Chosen. |
 
 A reaction is the later the more a false alarm costs: 50 ms to reroute writes (a cold channel on another
-node), 400 ms to end subscriptions, 5 s to close the link. Four guards keep false alarms from becoming a
+node), 400 ms to end subscriptions, 15 s to close the link. Four guards keep false alarms from becoming a
 storm: a tick counts for at most 20 ms, so the gateway's own stall is not blamed on nodes; a false alarm
 doubles the first threshold, up to 200 ms; subscriptions stay while half of the nodes are silent; and hedges
 draw on a budget in bytes, most of which is reserved for silent nodes.
@@ -36,6 +36,25 @@ The medians were 8 to 10 ms in the first row and 31 to 108 ms in the second, so 
 A coordinator that is cut off from its peers still answers pings. Its channels would fail forever once the
 budget is empty, since they always hash to it. So a node is avoided for a second whenever another node
 completes a write that it answered with `Unavailable`.
+
+## Overloaded nodes
+
+The first full-rate run of the reference workload saturated the nodes, and its gateway lost 151 links in
+80 s (reported by the load generator's author, not reproduced here). Each loss ends all subscriptions on the
+link, which adds load. Two rules could have closed them, and the log did not say which: a ping that did not fit
+the send queue, or 5 s of silence from a node whose pings waited behind up to 16 MiB of writes. The first rule is
+gone, the timeout is 15 s and is logged, and a window per link now keeps the queue short (`write_window.rs`).
+
+With `--connections 2000 --worker-threads 4 --backlog-cells 0 --sends-per-s 20000 --duration 12s`, about three
+times what the nodes sustained, two alternating runs at a load average of 100 to 120:
+
+| | Median of confirmed writes | p99 | Confirmed of 720,000 |
+|---|---|---|---|
+| Byte limits only | 2.4 s, 3.1 s | 5.4 s, 5.6 s | 277,000, 176,000 |
+| With the window | 0.8 s, 0.8 s | 3.8 s, 4.1 s | 174,000, 263,000 |
+
+The effect on goodput is lost in the noise of that machine. The p99 presumably comes from the start, since the
+window has no limit until the first slow interval.
 
 ## Tags
 

@@ -136,7 +136,7 @@ impl Default for Timeouts {
             batch: Duration::from_millis(2),
             suspect: Duration::from_millis(50),
             unresponsive: Duration::from_millis(400),
-            link: Duration::from_secs(5),
+            link: Duration::from_secs(15),
             hedge: Duration::from_millis(250),
             write: Duration::from_secs(5),
             handshake: Duration::from_secs(10),

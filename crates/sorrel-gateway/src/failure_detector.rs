@@ -143,7 +143,7 @@ mod tests {
         assert_eq!(count_ticks_until(&mut detector, Liveness::Unresponsive), 35);
         assert_eq!(
             count_ticks_until(&mut detector, Liveness::Disconnected),
-            460
+            1_460
         );
         detector.record_message();
         assert_eq!(detector.get_liveness(), Liveness::Responsive);

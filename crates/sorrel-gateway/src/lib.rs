@@ -15,6 +15,7 @@ mod router;
 mod server;
 mod token_bucket;
 mod worker;
+mod write_window;
 
 pub use config::{GatewayConfig, Limits, NodeAddress, Timeouts};
 pub use server::{Gateway, GatewayError, run_gateway};

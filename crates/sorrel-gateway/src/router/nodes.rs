@@ -11,6 +11,7 @@ use super::OVERLOADED;
 use crate::config::Timeouts;
 use crate::failure_detector::{FailureDetector, LinkUsage, Liveness};
 use crate::metrics::Metrics;
+use crate::write_window::WriteWindow;
 
 /// Capacity of a link's send queue. Writes may fill half of it and acks three quarters, so that
 /// acks, which free space, and `Unsubscribe` frames, which must not be lost, still fit.
@@ -29,7 +30,7 @@ pub(super) struct Node {
     id: NodeId,
     link: Option<(LinkSender, FailureDetector)>,
     avoided_until: Option<Instant>,
-    pub write_count: usize,
+    pub window: WriteWindow,
     pub subscription_count: usize,
 }
 
@@ -48,7 +49,7 @@ impl NodeTable {
                 id,
                 link: None,
                 avoided_until: None,
-                write_count: 0,
+                window: WriteWindow::new(),
                 subscription_count: 0,
             };
             self.nodes.insert(index, node);
@@ -81,7 +82,7 @@ impl NodeTable {
     /// Returns whether a silent node has open writes while another node is responsive.
     pub fn has_reroutable_writes(&self) -> bool {
         let is_responsive = |node: &Node| node.get_liveness() == Liveness::Responsive;
-        let is_blocking = |node: &Node| node.write_count > 0 && !is_responsive(node);
+        let is_blocking = |node: &Node| !node.window.is_empty() && !is_responsive(node);
         self.nodes.iter().any(is_blocking) && self.nodes.iter().any(is_responsive)
     }
 
@@ -139,6 +140,7 @@ impl Node {
     pub fn send(&self, tag: Tag, body: UpstreamBody) -> Result<(), Failure> {
         let (sender, _) = self.link.as_ref().ok_or(Failure::Unavailable)?;
         let max_queued_bytes = match body {
+            UpstreamBody::Write(..) if self.window.is_full() => return Err(OVERLOADED),
             UpstreamBody::Write(..) | UpstreamBody::Subscribe(..) => LINK_QUEUE_BYTES / 2,
             UpstreamBody::Ack(_) => LINK_QUEUE_BYTES / 4 * 3,
             UpstreamBody::Unsubscribe => usize::MAX,
@@ -170,18 +172,22 @@ impl Node {
     }
 
     fn advance(&mut self, now: Instant, elapsed: Duration, timeouts: &Timeouts) {
+        self.window.advance(now);
         self.avoided_until.take_if(|deadline| *deadline <= now);
         let Some((sender, detector)) = &mut self.link else {
             return;
         };
-        let usage = match (self.write_count, self.subscription_count) {
-            (1.., _) => LinkUsage::Writes,
-            (0, 1..) => LinkUsage::Subscriptions,
-            (0, 0) => LinkUsage::Unused,
+        let usage = match (self.window.is_empty(), self.subscription_count) {
+            (false, _) => LinkUsage::Writes,
+            (true, 1..) => LinkUsage::Subscriptions,
+            (true, 0) => LinkUsage::Unused,
         };
-        let is_ping_lost = detector.advance(elapsed, usage, timeouts)
-            && sender.try_send_frame(&GatewayLinkFrame::Ping).is_err();
-        if is_ping_lost || detector.get_liveness() == Liveness::Disconnected {
+        if detector.advance(elapsed, usage, timeouts) {
+            // If it does not fit, the answers to the frames that fill the queue serve as well.
+            let _ = sender.try_send_frame(&GatewayLinkFrame::Ping);
+        }
+        if detector.get_liveness() == Liveness::Disconnected && !sender.is_closed() {
+            tracing::warn!(node_id = self.id.0, timeout = ?timeouts.link, "closing a silent node link");
             sender.close();
         }
     }

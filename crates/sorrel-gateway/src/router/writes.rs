@@ -118,6 +118,13 @@ impl Router {
         };
         match body {
             DownstreamBody::Response(_) => {
+                let sent_at = if write.attempted_nodes.last() == Some(&node_id) {
+                    write.attempted_at
+                } else {
+                    write.started_at
+                };
+                let window = &mut self.nodes.get_mut(node_id).window;
+                window.record_response(write.get_bytes(), now - sent_at, now);
                 if let Some(failed_id) = write.unavailable_node
                     && self.nodes.get_liveness(failed_id) != Liveness::Disconnected
                 {
@@ -196,7 +203,10 @@ impl Router {
     pub(super) fn remove_write(&mut self, tag: Tag) -> Write {
         let write = self.writes.remove(&tag).expect("the write is open");
         for node_id in &write.pending_nodes {
-            self.nodes.get_mut(*node_id).write_count -= 1;
+            self.nodes
+                .get_mut(*node_id)
+                .window
+                .remove_write(write.get_bytes());
         }
         let connection = self.connections.get_mut(write.origin.connection_id);
         connection.writes.remove(write.origin.device_tag);
@@ -238,7 +248,7 @@ impl Router {
                 UpstreamBody::Write(write.channel, write.sealed.clone()),
             ) {
                 Ok(()) => {
-                    node.write_count += 1;
+                    node.window.add_write(write.get_bytes());
                     write.pending_nodes.push(node_id);
                     write.attempted_at = now;
                     return true;
@@ -255,7 +265,10 @@ impl Router {
         let write = self.writes.get_mut(&tag).expect("the write is open");
         if let Some(index) = write.pending_nodes.iter().position(|id| *id == node_id) {
             write.pending_nodes.remove(index);
-            self.nodes.get_mut(node_id).write_count -= 1;
+            self.nodes
+                .get_mut(node_id)
+                .window
+                .remove_write(write.get_bytes());
         }
         write.pending_nodes.is_empty()
     }

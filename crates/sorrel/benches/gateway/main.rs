@@ -163,9 +163,10 @@ fn report_load(sends_per_s: f64, cpu_us: f64, results: &[LoadResult]) {
         [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     println!(
         "{sends_per_s} sends/s: {:.1} us of CPU per send, {:.1} per forwarded frame; \
-         writes p50={p50:.1?} p99={p99:.1?} max={max:.1?} failed={failure_count}",
+         writes p50={p50:.1?} p99={p99:.1?} max={max:.1?} confirmed={} failed={failure_count}",
         cpu_us / send_count as f64,
         cpu_us / frame_count as f64,
+        latencies.len(),
     );
 }
 
