@@ -12,7 +12,7 @@ use rand::rngs::ChaCha20Rng;
 use super::checkpoint::{ManifestStatus, Phase};
 use super::context::Context;
 use super::log::{Log, LogTail};
-use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch};
+use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch, rewrite_last_frame};
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
 use super::scrub::Scrub;
@@ -82,8 +82,6 @@ impl TieredStore {
         let open_file =
             |file_index| open_log_file(&*context.file_system, file_index, Access::Direct);
         let files = [open_file(0)?, open_file(1)?];
-        // After a process crash the last frame may be readable but not durable.
-        files.iter().try_for_each(|file| file.sync_data())?;
         let [epoch, next_epoch] = checkpoint.epochs;
         let tail = replay_epoch(
             &*files[epoch.file_index],
@@ -92,6 +90,7 @@ impl TieredStore {
             checkpoint.position,
             |record| state.apply_record(record),
         )?;
+        rewrite_last_frame(&*files[epoch.file_index], &tail)?;
 
         let mut log = Log::new(files, storage_key, &tail, ChaCha20Rng::from_rng(&mut rng))?;
         let (event_sender, events) = channel();
@@ -128,6 +127,7 @@ impl TieredStore {
         };
         store.resume_checkpoint(LogTail {
             epoch: next_epoch,
+            last_frame_offset: 0,
             offset: 0,
             ..tail
         })?;
@@ -152,6 +152,7 @@ impl TieredStore {
                 self.state.apply_record(record);
             },
         )?;
+        rewrite_last_frame(&*files[start.epoch.file_index], &tail)?;
         if tail.position > start.position {
             self.log = Log::new(
                 files,

@@ -17,7 +17,7 @@ use super::log::{self, LogEpoch, LogTail};
 use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::run::{Run, format};
 use super::state::State;
-use crate::fs::{Access, File, FileSystem};
+use crate::fs::{Access, AlignedBuffer, File, FileSystem};
 use crate::{LogPosition, MailboxRange, StoreError, Summary};
 
 /// Reads the manifest, or creates an empty store if the directory holds none.
@@ -148,6 +148,7 @@ pub(super) fn replay_epoch(
 ) -> Result<LogTail, StoreError> {
     let mut reader = FrameReader::new(file, epoch.derive_key(storage_key))?;
 
+    let (mut last_frame_offset, mut offset) = (0, 0);
     while let Some(mut frame) = reader.read_frame()? {
         if frame.previous_position != position {
             let detail = format!(
@@ -163,10 +164,22 @@ pub(super) fn replay_epoch(
             visit_record(record);
             position.0 += 1;
         }
+        last_frame_offset = std::mem::replace(&mut offset, reader.offset);
     }
     Ok(LogTail {
         epoch,
-        offset: reader.offset,
+        last_frame_offset,
+        offset,
         position,
     })
+}
+
+/// Makes the last frame durable, which it may not be after a process crash. A sync alone is not
+/// enough: after a failed fsync the frame stays readable, but no later fsync writes it.
+pub(super) fn rewrite_last_frame(file: &dyn File, tail: &LogTail) -> io::Result<()> {
+    let mut buffer = AlignedBuffer::default();
+    let frame = buffer.get_slice((tail.offset - tail.last_frame_offset) as usize);
+    file.read_exact_at(frame, tail.last_frame_offset)?;
+    file.write_all_at(frame, tail.last_frame_offset)?;
+    file.sync_data()
 }

@@ -171,6 +171,21 @@ fn failed_fsync_confirms_nothing_ever_again() {
     }
 }
 
+#[test]
+fn keeps_commits_that_follow_a_restart_after_a_failed_fsync() {
+    let mut node = Node::create(create_small_options());
+    node.disk.fail_next_sync();
+    for index in 0..2 {
+        node.append_cells(0, index..index + 1).unwrap();
+        node.store.request_sync();
+        node.executor.run_task(Lane::Log);
+        node = Node::open(node.disk, create_small_options(), u64::from(index) + 1).unwrap();
+    }
+    let disk = node.disk.recover_after_power_loss(0);
+    let node = Node::open(disk, create_small_options(), 3).unwrap();
+    assert_eq!(node.store.get_usage().cell_count, 2);
+}
+
 /// Returns a node with three commits of one block each, and no checkpoint.
 fn create_node_with_log() -> Node {
     let mut node = Node::create(create_small_options());

@@ -52,6 +52,8 @@ pub(super) struct Log {
 /// Where the log ends after recovery.
 pub(super) struct LogTail {
     pub epoch: LogEpoch,
+    /// Where the last frame starts. It ends at `offset`.
+    pub last_frame_offset: u64,
     pub offset: u64,
     pub position: LogPosition,
 }
