@@ -6,4 +6,5 @@ pub mod history;
 pub mod report;
 pub mod run;
 pub mod simulate;
+pub mod simulate_relay;
 pub mod workload;

@@ -8,8 +8,8 @@ use sorrel_sim::audit::aged::{AgedOptions, audit_model, build_stores};
 use sorrel_sim::audit::{AuditReport, audit_directory};
 use sorrel_sim::report::Measurements;
 use sorrel_sim::run::{RunOptions, run_workload};
-use sorrel_sim::simulate;
 use sorrel_sim::workload::{Population, Workload};
+use sorrel_sim::{simulate, simulate_relay};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -77,6 +77,8 @@ enum Command {
 
     #[command(flatten)]
     Server(ServerCommand),
+    /// Run real relay nodes on simulated disks in virtual time, under seeded random faults.
+    SimulateRelay(simulate_relay::SimulateRelayArguments),
 }
 
 fn main() -> ExitCode {
@@ -104,6 +106,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             build_stores(&options, &directory).map(|()| ExitCode::SUCCESS)
         }
         Command::AuditModel { report, options } => publish_audit(&audit_model(&options)?, &report),
+        Command::SimulateRelay(arguments) => simulate_relay::run_simulate_relay_command(&arguments),
         Command::Check { workload } => {
             let population = Population::generate(&Workload::load(&workload)?);
             println!(

@@ -32,8 +32,8 @@ mod retention;
 mod schedule;
 mod script;
 mod simulation;
-mod time;
-mod trace;
+pub(crate) mod time;
+pub(crate) mod trace;
 
 pub use command::{SimulateArguments, run_simulate_command};
 pub use faults::FaultRates;

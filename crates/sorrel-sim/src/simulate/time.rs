@@ -14,13 +14,13 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 
 /// Identifies a scheduled event. Events with equal deadlines run in scheduling order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct EventKey {
+pub(crate) struct EventKey {
     pub deadline: Duration,
     sequence_number: u64,
 }
 
 /// The virtual clock and the events that are scheduled on it.
-pub(super) struct EventQueue<E> {
+pub(crate) struct EventQueue<E> {
     now: Duration,
     next_sequence_number: u64,
     events: BTreeMap<EventKey, E>,

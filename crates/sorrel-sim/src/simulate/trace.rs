@@ -7,7 +7,7 @@ use std::time::Duration;
 /// If this variable is set, every simulation prints its trace.
 const TRACE_VARIABLE: &str = "SORREL_SIM_TRACE";
 
-pub(super) struct Trace {
+pub(crate) struct Trace {
     is_printing: bool,
     hasher: DefaultHasher,
 }
@@ -36,7 +36,7 @@ impl Trace {
 }
 
 /// Displays as days and time of day.
-pub(super) struct VirtualTime(pub Duration);
+pub(crate) struct VirtualTime(pub Duration);
 
 impl fmt::Display for VirtualTime {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -1,0 +1,171 @@
+//! The checks that look at the disks: durability of answers, loss, and convergence.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use sorrel_store::{EntryState, Store, StoreError, TieredStore};
+use sorrel_wire::Cell;
+use sorrel_wire::frame::NodeId;
+
+use super::cluster::Cluster;
+use super::gateway::{DurabilityClaim, ReadMode};
+use super::oracle::{CellIndex, MailboxIndex, Oracle};
+use super::violation::Violation;
+
+/// Reading every replica is slow, so it is repeated at this interval.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    /// Checks, after the faults and the traffic have stopped, that the cluster becomes healthy, that
+    /// its replicas become equal and hold every owed cell, and [`Self::verify_delivery`].
+    pub fn verify_recovery(&mut self) -> Result<(), Violation> {
+        self.wait_until_healthy()?;
+        self.wait_until_converged()?;
+        self.check_owed_cells()?;
+        self.verify_delivery()
+    }
+
+    /// Acks everything. Checks that each mailbox delivers its owed cells, and that the nodes then
+    /// drop every cell and every tombstone.
+    pub fn verify_delivery(&mut self) -> Result<(), Violation> {
+        let mut tags = Vec::new();
+        for mailbox in self.list_mailboxes() {
+            let node_id = self.list_replicas(mailbox)[0];
+            self.download_mailbox(node_id, mailbox, ReadMode::Consume)?;
+            // A write that was in flight, or a lost ack, may still produce a cell.
+            tags.push((
+                self.open_subscription(node_id, mailbox, ReadMode::Consume),
+                mailbox,
+            ));
+        }
+        self.wait_until("all cells and tombstones are gone", |cluster| {
+            for (tag, mailbox) in &mut tags {
+                if !cluster.get_subscription(*tag).is_open {
+                    let node_id = cluster.list_replicas(*mailbox)[0];
+                    *tag = cluster.open_subscription(node_id, *mailbox, ReadMode::Consume);
+                }
+            }
+            cluster.get_map().list_nodes().all(|(node_id, _)| {
+                let usage = (cluster.find_node(node_id)).map(|node| node.get_store().get_usage());
+                usage.is_some_and(|usage| usage.cell_count + usage.tombstone_count == 0)
+            })
+        })
+    }
+
+    /// Waits until the replicas of every mailbox hold the same intact cells, and other members none.
+    pub fn wait_until_converged(&mut self) -> Result<(), Violation> {
+        let mut next_comparison_at = self.get_now();
+        let mut result = Ok(false);
+        self.wait_until("the replicas are equal", |cluster| {
+            if cluster.get_now() >= next_comparison_at {
+                next_comparison_at += COMPARISON_INTERVAL;
+                result = cluster.compare_replicas();
+            }
+            result != Ok(false)
+        })?;
+        result.map(drop)
+    }
+
+    /// Checks that some running node has each owed cell.
+    pub fn check_owed_cells(&mut self) -> Result<(), Violation> {
+        let oracle = &self.gateway.oracle;
+        let mut missing_cells: Vec<_> = oracle.list_owed_cells().collect();
+        for process in self
+            .hosts
+            .values_mut()
+            .filter_map(|host| host.process.as_mut())
+        {
+            let store = process.node.get_store_mut();
+            missing_cells.retain(|index| !is_live(oracle, store, *index));
+        }
+        (missing_cells.first()).map_or(Ok(()), |index| Err(Violation::LostCell(*index)))
+    }
+
+    /// Returns the replicas of the shard that holds `mailbox`.
+    pub fn list_replicas(&self, mailbox: MailboxIndex) -> Vec<NodeId> {
+        let (map, mailbox_id) = (self.get_map(), self.gateway.oracle.mailboxes[mailbox.0].id);
+        (map.get_shard(map.get_layout().get_shard(&mailbox_id))
+            .replicas)
+            .clone()
+    }
+
+    /// Checks that a power loss on all nodes at this moment would leave the cells of `claim` on a
+    /// majority. A lost disk may have been part of that majority, so it counts as a copy.
+    pub(super) fn audit_claim(&mut self, claim: DurabilityClaim) {
+        let (oracle, world) = (&self.gateway.oracle, &mut self.world);
+        let owed_cells = claim.cells.into_iter();
+        let owed_cells = owed_cells.filter(|index| !oracle.cells[index.0].is_removal_requested);
+        let mut copy_counts: Vec<_> = owed_cells
+            .map(|index| (index, self.destroyed_count))
+            .collect();
+        if copy_counts.is_empty() || !world.rng.random_bool(self.audit_probability) {
+            return;
+        }
+        world.statistics.audited_answers += 1;
+        let quorum_size = world.options.replica_count / 2 + 1;
+        for host in self.hosts.values() {
+            let store = (!host.is_damaged()).then(|| host.open_durable_store(world));
+            let mut store = match store.transpose() {
+                Ok(store) => store,
+                Err(error) => {
+                    let (node_id, error) = (host.node_id, error.to_string());
+                    return world.report_violation(Violation::UnexpectedStop { node_id, error });
+                }
+            };
+            copy_counts.retain_mut(|(index, copy_count)| {
+                let has_copy = (store.as_mut()).is_none_or(|store| is_live(oracle, store, *index));
+                *copy_count += usize::from(has_copy);
+                *copy_count < quorum_size
+            });
+            if copy_counts.is_empty() {
+                return;
+            }
+        }
+        world.report_violation((claim.build_violation)(copy_counts[0].0));
+    }
+
+    fn list_mailboxes(&self) -> impl Iterator<Item = MailboxIndex> + use<> {
+        (0..self.world.options.mailbox_count).map(MailboxIndex)
+    }
+
+    fn compare_replicas(&mut self) -> Result<bool, Violation> {
+        let members: Vec<_> = self.get_map().list_nodes().map(|(id, _)| id).collect();
+        for mailbox in self.list_mailboxes() {
+            let replicas = self.list_replicas(mailbox);
+            let mut replica_cells = None;
+            for node_id in &members {
+                let Some(cells) = self.read_stored_cells(*node_id, mailbox) else {
+                    return Ok(false);
+                };
+                for cell in &cells {
+                    self.gateway.oracle.verify_cell(mailbox, cell)?;
+                }
+                let is_expected = match replicas.contains(node_id) {
+                    true => *replica_cells.get_or_insert_with(|| cells.clone()) == cells,
+                    false => cells.is_empty(),
+                };
+                if !is_expected {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns `None` if the node is stopped, or has damage that its scrub has yet to find.
+    fn read_stored_cells(&mut self, node_id: NodeId, mailbox: MailboxIndex) -> Option<Vec<Cell>> {
+        let mailbox_id = self.gateway.oracle.mailboxes[mailbox.0].id;
+        let process = self.hosts.get_mut(&node_id)?.process.as_mut()?;
+        let store = process.node.get_store_mut();
+        let cell_ids = store.list_cell_ids(&mailbox_id, None, usize::MAX).ok()?;
+        let page = store.read_cells(&mailbox_id, &cell_ids).ok()?;
+        page.corrupt_cell_ids.is_empty().then_some(page.cells)
+    }
+}
+
+fn is_live(oracle: &Oracle, store: &mut TieredStore, index: CellIndex) -> bool {
+    let cell = &oracle.cells[index.0];
+    let state: Result<_, StoreError> =
+        store.get_state(&oracle.mailboxes[cell.mailbox.0].id, &cell.id);
+    matches!(state, Ok(EntryState::Live))
+}

@@ -1,0 +1,220 @@
+//! The machine of one node: its disk, its power, and the supervisor that restarts its process.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+use sorrel_store::executor::{Lane, ManualExecutor};
+use sorrel_store::fs::SimulatedFileSystem;
+use sorrel_store::{StoreError, TieredStore};
+use sorrel_wire::frame::NodeId;
+
+use super::network::Address;
+use super::process::{Arrival, Process, open_store};
+use super::violation::Violation;
+use super::world::{Event, World};
+use crate::simulate::time::EventKey;
+
+const DISK_LATENCY: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(20);
+
+/// Events that arrive within this time share one iteration of the event loop.
+const WAKE_LATENCY: Range<Duration> = Duration::from_micros(10)..Duration::from_micros(500);
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) struct Host {
+    pub node_id: NodeId,
+    pub disk: SimulatedFileSystem,
+    pub process: Option<Process>,
+    pub is_paused: bool,
+    /// Without power a host drops packets. With power and no process it resets connections.
+    pub has_power: bool,
+    pub extra_disk_latency: Duration,
+    /// The injected fault that makes an I/O error legitimate.
+    pub io_fault: Option<IoFault>,
+    pub damage: Damage,
+    wake_event: Option<EventKey>,
+    disk_events: [Option<EventKey>; Lane::ALL.len()],
+}
+
+/// In ascending order of severity.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum IoFault {
+    FullDisk,
+    SyncError,
+    /// The power fails in the middle of a write.
+    PowerLoss,
+}
+
+/// The durable data that a disk has lost, in ascending order of severity.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Damage {
+    None,
+    /// It lost data, and the cluster has since reported itself healthy.
+    Repaired,
+    /// It was wiped, rolled back or destroyed.
+    Unrepaired,
+    /// It has flipped bits, which a healthy cluster may not have noticed yet.
+    Latent,
+}
+
+/// A copy of a node's disk, as a power loss would have left it.
+#[derive(Clone)]
+pub struct DiskSnapshot(pub(super) SimulatedFileSystem);
+
+impl Host {
+    pub fn new(node_id: NodeId) -> Self {
+        Self {
+            node_id,
+            disk: SimulatedFileSystem::default(),
+            process: None,
+            is_paused: false,
+            has_power: true,
+            extra_disk_latency: Duration::ZERO,
+            io_fault: None,
+            damage: Damage::None,
+            wake_event: None,
+            disk_events: Default::default(),
+        }
+    }
+
+    /// Returns whether the disk counts as one of the minority that may be lost.
+    pub fn is_damaged(&self) -> bool {
+        self.damage >= Damage::Unrepaired
+    }
+
+    pub fn take_snapshot(&self, world: &mut World) -> DiskSnapshot {
+        DiskSnapshot(self.disk.recover_after_power_loss(world.rng.random()))
+    }
+
+    /// Opens a copy of the disk as a power loss at this moment might leave it.
+    pub fn open_durable_store(&self, world: &mut World) -> Result<TieredStore, StoreError> {
+        let DiskSnapshot(disk) = self.take_snapshot(world);
+        disk.set_capacity(None);
+        open_store(world, disk, ManualExecutor::default())
+    }
+
+    /// Does nothing if the process is running.
+    pub fn start_process(&mut self, world: &mut World) {
+        if self.process.is_none() {
+            world.print_line(format_args!("start {:?}", self.node_id));
+            self.has_power = true;
+            match Process::start(world, self.node_id, self.disk.clone()) {
+                Ok(process) => self.process = Some(process),
+                Err(error) => return self.handle_error(world, &error),
+            }
+            self.request_wake(world);
+        }
+    }
+
+    /// The kernel closes the connections, and keeps unsynced writes in its page cache.
+    pub fn kill_process(&mut self, world: &mut World) {
+        if let Some(mut process) = self.take_process(world) {
+            process.links.close_all(world);
+        }
+    }
+
+    pub fn cut_power(&mut self, world: &mut World) {
+        self.take_process(world);
+        self.has_power = false;
+        self.replace_disk(self.take_snapshot(world).0);
+    }
+
+    /// A full disk may stay full, but the other injected faults belong to the old handle.
+    pub fn replace_disk(&mut self, disk: SimulatedFileSystem) {
+        self.disk = disk;
+        self.io_fault = self.io_fault.min(Some(IoFault::FullDisk));
+    }
+
+    pub fn handle_arrival(&mut self, world: &mut World, arrival: Arrival) {
+        match (&mut self.process, arrival) {
+            (Some(process), arrival) => {
+                process.inbox.push_back(arrival);
+                self.request_wake(world);
+            }
+            (None, Arrival::Packet(from, packet)) if self.has_power => {
+                world.reset_connection(Address::Node(self.node_id), from, packet);
+            }
+            (None, _) => {}
+        }
+    }
+
+    pub fn request_wake(&mut self, world: &mut World) {
+        self.schedule_wake(world, Duration::ZERO);
+    }
+
+    pub fn handle_wake(&mut self, world: &mut World) {
+        self.wake_event = None;
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else {
+            return;
+        };
+        match process.run_step(world) {
+            Ok(true) if self.damage == Damage::None && is_founding_replica(world, self.node_id) => {
+                world.report_violation(Violation::NeedlessIncarnation(self.node_id));
+            }
+            Ok(_) => {}
+            Err(error) => return self.handle_error(world, &error),
+        }
+        for lane in Lane::ALL {
+            let disk_event = &mut self.disk_events[lane as usize];
+            if disk_event.is_none() && process.executor.has_task(lane) {
+                let delay = world.draw_duration(DISK_LATENCY) + self.extra_disk_latency;
+                let event = Event::DiskStep(self.node_id, lane);
+                *disk_event = Some(world.queue.schedule(delay, event));
+            }
+        }
+        let timeout_at = process.started_at + process.node.poll_timeout();
+        self.schedule_wake(world, timeout_at.saturating_sub(world.get_now()));
+    }
+
+    pub fn handle_disk_step(&mut self, world: &mut World, lane: Lane) {
+        self.disk_events[lane as usize] = None;
+        if let Some(process) = self.process.as_ref().filter(|_| !self.is_paused) {
+            process.executor.run_task(lane);
+            self.request_wake(world);
+        }
+    }
+
+    /// Does what the server and its supervisor do after a fatal error.
+    pub fn handle_error(&mut self, world: &mut World, error: &StoreError) {
+        world.print_line(format_args!("{:?} stopped: {error}", self.node_id));
+        match (error, self.io_fault) {
+            (StoreError::Io(_), Some(IoFault::PowerLoss)) => self.cut_power(world),
+            (StoreError::Io(_) | StoreError::DiskFull, Some(_)) => self.kill_process(world),
+            (StoreError::Corrupt { .. }, _) if self.damage == Damage::Latent => {
+                self.kill_process(world);
+                self.replace_disk(SimulatedFileSystem::default());
+            }
+            _ => {
+                self.kill_process(world);
+                return world.report_violation(Violation::UnexpectedStop {
+                    node_id: self.node_id,
+                    error: error.to_string(),
+                });
+            }
+        }
+        (world.queue).schedule(RESTART_DELAY, Event::Restart(self.node_id));
+    }
+
+    fn take_process(&mut self, world: &mut World) -> Option<Process> {
+        for event in self.disk_events.iter_mut().chain([&mut self.wake_event]) {
+            world.queue.cancel(event.take());
+        }
+        self.is_paused = false;
+        self.process.take()
+    }
+
+    fn schedule_wake(&mut self, world: &mut World, delay: Duration) {
+        let delay = delay + world.draw_duration(WAKE_LATENCY);
+        if (self.wake_event).is_none_or(|event| event.deadline > world.get_now() + delay) {
+            world.queue.cancel(self.wake_event);
+            self.wake_event = Some(world.queue.schedule(delay, Event::Wake(self.node_id)));
+        }
+    }
+}
+
+/// Any other node may restart before its first vote, when it cannot tell its disk from a wiped one.
+fn is_founding_replica(world: &World, node_id: NodeId) -> bool {
+    let mut shards = world.initial_map.list_shards();
+    shards.any(|(_, entry)| entry.replicas.contains(&node_id))
+}

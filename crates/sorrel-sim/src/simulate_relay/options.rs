@@ -1,0 +1,111 @@
+//! The parameters of a simulated cluster.
+
+use std::time::Duration;
+
+use sorrel_relay::message::PeerMessage;
+use sorrel_relay::{ClusterConfig, MemberConfig, NodeOptions};
+use sorrel_store::{DigestKey, ShardLayout, StoreConfig, StoreOptions};
+use sorrel_wire::frame::NodeId;
+
+const DIGEST_KEY: DigestKey = DigestKey([3; 16]);
+
+/// Sees every message between two nodes before it is sent. It may change the message, and returns
+/// false to drop it. Tests use it to stage races, and to show that the checks can fail.
+pub type MessageFilter = fn(from: NodeId, to: NodeId, message: &mut PeerMessage) -> bool;
+
+/// The shape and limits of a [`Cluster`](super::Cluster).
+#[derive(Debug, Clone, Copy)]
+pub struct ClusterOptions {
+    /// Determines every random choice.
+    pub seed: u64,
+    /// Founding nodes. Their IDs count from 0.
+    pub node_count: u32,
+    /// Replicas per shard.
+    pub replica_count: usize,
+    /// A power of two.
+    pub shard_count: u32,
+    /// Mailboxes that clients use.
+    pub mailbox_count: usize,
+    /// Most live cells in one mailbox.
+    pub mailbox_quota_cells: u64,
+    /// Most live cells on one node.
+    pub capacity_cells: Option<u64>,
+    /// The rate limit of repair and of shard moves.
+    pub repair_cells_per_s: u64,
+    /// Least lifetime of a tombstone.
+    pub tombstone_retention: Duration,
+    /// The limits of each store.
+    pub store_options: StoreOptions,
+    /// The filter that is installed at the start.
+    pub message_filter: Option<MessageFilter>,
+    /// Print faults, map changes and client requests.
+    pub is_tracing: bool,
+}
+
+impl Default for ClusterOptions {
+    /// Three nodes and one shard, with store limits that a few hundred cells reach, so that short
+    /// runs include checkpoints and merges.
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            node_count: 3,
+            replica_count: 3,
+            shard_count: 1,
+            mailbox_count: 4,
+            mailbox_quota_cells: 1 << 16,
+            capacity_cells: None,
+            repair_cells_per_s: 1 << 15,
+            tombstone_retention: Duration::from_secs(5),
+            store_options: StoreOptions {
+                memory_tier_bytes: 512 << 10,
+                log_bytes: 512 << 10,
+                checkpoint_interval: Duration::from_secs(4),
+                merge_interval: Duration::from_secs(10),
+                ..StoreOptions::default()
+            },
+            message_filter: None,
+            is_tracing: false,
+        }
+    }
+}
+
+impl ClusterOptions {
+    pub(super) fn get_layout(&self) -> ShardLayout {
+        (self.shard_count.try_into()).expect("shard_count is a power of two")
+    }
+
+    pub(super) fn build_cluster_config(&self) -> ClusterConfig {
+        ClusterConfig {
+            replication_factor: self.replica_count,
+            shard_count: self.get_layout(),
+            nodes: (0..self.node_count).map(NodeId).map(build_member).collect(),
+        }
+    }
+
+    pub(super) fn build_store_config(&self) -> StoreConfig {
+        StoreConfig {
+            layout: self.get_layout(),
+            digest_key: DIGEST_KEY,
+        }
+    }
+
+    pub(super) fn build_node_options(&self, node_id: NodeId) -> NodeOptions {
+        NodeOptions {
+            node_id,
+            digest_key: DIGEST_KEY,
+            mailbox_quota_cells: self.mailbox_quota_cells,
+            capacity_cells: self.capacity_cells,
+            repair_cells_per_s: self.repair_cells_per_s,
+            scrub_cells_per_s: 640,
+            tombstone_retention: self.tombstone_retention,
+        }
+    }
+}
+
+pub(super) fn build_member(node_id: NodeId) -> MemberConfig {
+    MemberConfig {
+        node_id,
+        address: format!("node{}:1", node_id.0),
+        zone: String::new(),
+    }
+}

@@ -1,0 +1,208 @@
+//! One run of a node process: the event loop around the real [`Node`] and [`GatewaySession`].
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use sorrel_relay::map::{ClusterMap, MapChange};
+use sorrel_relay::message::PeerMessage;
+use sorrel_relay::{Action, ChannelCache, GatewayId, GatewaySession, Input, Node, SessionOutput};
+use sorrel_store::executor::ManualExecutor;
+use sorrel_store::fs::SimulatedFileSystem;
+use sorrel_store::{Environment, StorageKey, StoreError, TieredStore};
+use sorrel_wire::codec;
+use sorrel_wire::frame::NodeId;
+
+use super::gateway::derive_relay_key;
+use super::links::{LinkEvent, Links};
+use super::map_service::COMMIT_LATENCY;
+use super::network::{Address, Packet};
+use super::world::{Event, World};
+
+const STORAGE_KEY: StorageKey = StorageKey([9; 32]);
+
+pub(super) struct Process {
+    pub node: Node<TieredStore>,
+    pub executor: ManualExecutor,
+    pub links: Links,
+    /// What has arrived since the event loop last ran.
+    pub inbox: VecDeque<Arrival>,
+    /// The origin of this process's monotonic clock.
+    pub started_at: Duration,
+    node_id: NodeId,
+    channel_cache: Arc<ChannelCache>,
+    session: Option<(GatewayId, GatewaySession)>,
+}
+
+pub(super) enum Arrival {
+    Packet(Address, Packet),
+    Map(Arc<ClusterMap>),
+}
+
+/// Opens the store on `disk`. Its background work runs only through `executor`.
+pub(super) fn open_store(
+    world: &mut World,
+    disk: SimulatedFileSystem,
+    executor: ManualExecutor,
+) -> Result<TieredStore, StoreError> {
+    let environment = Environment {
+        file_system: Arc::new(disk),
+        executor: Box::new(executor),
+        seed: world.rng.random(),
+    };
+    let config = world.options.build_store_config();
+    TieredStore::open_in(
+        environment,
+        config,
+        STORAGE_KEY,
+        world.options.store_options,
+    )
+}
+
+impl Process {
+    pub fn start(
+        world: &mut World,
+        node_id: NodeId,
+        disk: SimulatedFileSystem,
+    ) -> Result<Self, StoreError> {
+        let executor = ManualExecutor::default();
+        let store = open_store(world, disk, executor.clone())?;
+        let options = world.options.build_node_options(node_id);
+        let map = Arc::clone(&world.initial_map);
+        let channel_cache = ChannelCache::new([derive_relay_key()], world.options.mailbox_count);
+        Ok(Self {
+            node: Node::new(options, map, store, world.rng.random(), Duration::ZERO)?,
+            executor,
+            links: Links::new(Address::Node(node_id)),
+            inbox: VecDeque::new(),
+            started_at: world.get_now(),
+            node_id,
+            channel_cache: Arc::new(channel_cache),
+            session: None,
+        })
+    }
+
+    /// Runs one iteration of the event loop. Returns whether the node proposed a new incarnation.
+    pub fn run_step(&mut self, world: &mut World) -> Result<bool, StoreError> {
+        let mut proposals = Vec::new();
+        while let Some(arrival) = self.inbox.pop_front() {
+            match arrival {
+                Arrival::Packet(from, packet) => {
+                    if let Some(event) = self.links.handle_packet(world, from, packet) {
+                        self.handle_link_event(world, from, event)?;
+                    }
+                }
+                Arrival::Map(map) => self.handle_input(world, Input::Map(map))?,
+            }
+            self.perform_actions(world, &mut proposals)?;
+        }
+        for peer in self.links.expire_dials(world.get_now()) {
+            self.handle_link_event(world, peer, LinkEvent::Closed)?;
+        }
+        self.node.flush(world.get_now() - self.started_at)?;
+        self.perform_actions(world, &mut proposals)?;
+
+        let is_rejoining =
+            (proposals.iter()).any(|change| matches!(change, MapChange::SetIncarnation { .. }));
+        if !(world.network).is_blocked(Address::Node(self.node_id), Address::MapService) {
+            for change in proposals {
+                let delay = world.draw_duration(COMMIT_LATENCY);
+                world.queue.schedule(delay, Event::Proposal(change));
+            }
+        }
+        Ok(is_rejoining)
+    }
+
+    fn handle_input(&mut self, world: &World, input: Input) -> Result<(), StoreError> {
+        (self.node).handle_input(world.get_now() - self.started_at, input)
+    }
+
+    fn handle_link_event(
+        &mut self,
+        world: &mut World,
+        from: Address,
+        event: LinkEvent,
+    ) -> Result<(), StoreError> {
+        let Address::Node(peer_id) = from else {
+            return self.handle_gateway_event(world, event);
+        };
+        let input = match event {
+            LinkEvent::Opened(_) => Input::PeerConnected(peer_id),
+            LinkEvent::Closed => Input::PeerDisconnected(peer_id),
+            LinkEvent::Received(bytes) => {
+                let message = codec::decode(&bytes).expect("a peer's message decodes");
+                Input::Peer(peer_id, message)
+            }
+        };
+        self.handle_input(world, input)
+    }
+
+    fn handle_gateway_event(
+        &mut self,
+        world: &mut World,
+        event: LinkEvent,
+    ) -> Result<(), StoreError> {
+        if let LinkEvent::Received(bytes) = &event {
+            let frame = codec::decode(bytes).expect("the gateway's frame decodes");
+            return self.run_session(world, |session, output| session.handle_frame(frame, output));
+        }
+        if let Some((gateway_id, _)) = self.session.take() {
+            self.handle_input(world, Input::GatewayClosed(gateway_id))?;
+        }
+        if let LinkEvent::Opened(connection_id) = event {
+            let session = GatewaySession::new(Arc::clone(&self.channel_cache), world.rng.random());
+            self.session = Some((GatewayId(connection_id.0), session));
+        }
+        Ok(())
+    }
+
+    fn run_session(
+        &mut self,
+        world: &mut World,
+        step: impl FnOnce(&mut GatewaySession, &mut SessionOutput),
+    ) -> Result<(), StoreError> {
+        let (gateway_id, session) = self.session.as_mut().expect("the gateway link is open");
+        let (gateway_id, mut output) = (*gateway_id, SessionOutput::default());
+        step(session, &mut output);
+        for frame in output.frames {
+            (self.links).send_data(world, Address::Gateway, codec::encode(&frame));
+        }
+        let mut requests = output.requests.into_iter();
+        requests
+            .try_for_each(|request| self.handle_input(world, Input::Gateway(gateway_id, request)))
+    }
+
+    fn perform_actions(
+        &mut self,
+        world: &mut World,
+        proposals: &mut Vec<MapChange>,
+    ) -> Result<(), StoreError> {
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Gateway(gateway_id, event) => {
+                    if matches!(self.session, Some((open_id, _)) if open_id == gateway_id) {
+                        self.run_session(world, |session, output| {
+                            session.handle_event(event, output);
+                        })?;
+                    }
+                }
+                Action::Send(peer_id, message) => self.send_message(world, peer_id, message),
+                Action::Connect(peer_id, _) => self.links.dial_peer(world, Address::Node(peer_id)),
+                Action::Disconnect(peer_id) => self.links.close_link(world, Address::Node(peer_id)),
+                Action::Propose(change) => proposals.push(change),
+            }
+        }
+        Ok(())
+    }
+
+    fn send_message(&self, world: &mut World, peer_id: NodeId, mut message: PeerMessage) {
+        let is_passed =
+            (world.message_filter).is_none_or(|filter| filter(self.node_id, peer_id, &mut message));
+        if is_passed && !world.rng.random_bool(world.network.loss_probability) {
+            let bytes = codec::encode(&message);
+            world.statistics.peer_bytes += bytes.len() as u64;
+            self.links.send_data(world, Address::Node(peer_id), bytes);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Client requests for scripted scenarios.
+
+use sorrel_wire::frame::{NodeId, Tag};
+use sorrel_wire::mailbox::{MAX_BATCH_CELLS, WriteResponse};
+
+use super::cluster::Cluster;
+use super::gateway::{ReadMode, SubscriptionState, Write, WriteOutcome};
+use super::oracle::{CellIndex, MailboxIndex};
+use super::violation::Violation;
+
+impl Cluster {
+    /// Creates cells for `mailbox` without sending them.
+    pub fn create_cells(&mut self, mailbox: MailboxIndex, cell_count: usize) -> Vec<CellIndex> {
+        let cells = (0..cell_count).map(|_| self.gateway.oracle.create_cell(mailbox));
+        cells.collect()
+    }
+
+    /// Sends one update through the coordinator `node_id` and waits for its answer.
+    pub fn update_mailbox(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+        append: &[CellIndex],
+        release: &[CellIndex],
+    ) -> Result<WriteOutcome, Violation> {
+        let (append, release) = (append.to_vec(), release.to_vec());
+        self.send_write(node_id, mailbox, Write::Update { append, release })
+    }
+
+    /// Sends one probe through the coordinator `node_id` and waits for its answer.
+    pub fn probe_cells(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+        cells: &[CellIndex],
+    ) -> Result<WriteOutcome, Violation> {
+        self.send_write(node_id, mailbox, Write::Probe(cells.to_vec()))
+    }
+
+    /// Creates and appends any number of cells.
+    ///
+    /// # Panics
+    /// If an update is not confirmed.
+    #[track_caller]
+    pub fn store_cells(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+        cell_count: usize,
+    ) -> Result<Vec<CellIndex>, Violation> {
+        let cells = self.create_cells(mailbox, cell_count);
+        for batch in cells.chunks(MAX_BATCH_CELLS) {
+            let outcome = self.update_mailbox(node_id, mailbox, batch, &[])?;
+            let is_confirmed = matches!(outcome, Ok(WriteResponse::Confirmed { .. }));
+            assert!(is_confirmed, "the append ended as {outcome:?}");
+        }
+        Ok(cells)
+    }
+
+    /// Opens a subscription at `node_id`. A redirect ends it.
+    pub fn open_subscription(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+        mode: ReadMode,
+    ) -> Tag {
+        (self.gateway).open_subscription(&mut self.world, node_id, mailbox, mode)
+    }
+
+    /// Returns what the subscription `tag` has delivered.
+    pub fn get_subscription(&self, tag: Tag) -> &SubscriptionState {
+        &self.gateway.subscriptions[&tag]
+    }
+
+    /// Returns the cells that `node_id` pushes before `caught_up`, and acks none.
+    pub fn read_mailbox(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<Vec<CellIndex>, Violation> {
+        self.download_mailbox(node_id, mailbox, ReadMode::Observe)
+    }
+
+    /// Subscribes at `node_id`, again after each failure, until a subscription catches up. Returns
+    /// its cells in ascending order.
+    pub fn download_mailbox(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+        mode: ReadMode,
+    ) -> Result<Vec<CellIndex>, Violation> {
+        let mut tag = self.open_subscription(node_id, mailbox, mode);
+        self.wait_until("a subscription catches up", |cluster| {
+            let state = cluster.get_subscription(tag);
+            let is_caught_up = state.is_caught_up;
+            if !is_caught_up && !state.is_open {
+                tag = cluster.open_subscription(node_id, mailbox, mode);
+            }
+            is_caught_up
+        })?;
+        self.gateway.close_subscription(&mut self.world, tag);
+        Ok(Vec::from_iter(
+            self.get_subscription(tag).pushed_cells.clone(),
+        ))
+    }
+
+    fn send_write(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+        write: Write,
+    ) -> Result<WriteOutcome, Violation> {
+        let tag = (self.gateway).start_write(&mut self.world, node_id, mailbox, write);
+        self.wait_until("a write is answered", |cluster| {
+            cluster.gateway.outcomes.contains_key(&tag)
+        })?;
+        Ok(self.gateway.outcomes[&tag].clone())
+    }
+}

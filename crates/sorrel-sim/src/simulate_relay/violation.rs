@@ -1,0 +1,69 @@
+//! The promises that a run can find broken.
+
+use std::time::Duration;
+
+use sorrel_wire::frame::{NodeId, Tag};
+
+use super::oracle::CellIndex;
+
+/// A broken promise. A cell is *owed* from its confirmation until a client acks or releases it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// No node has an owed cell.
+    #[error("confirmed {0:?} is on no node")]
+    LostCell(CellIndex),
+
+    /// An update was confirmed that a power loss at that moment leaves on a minority.
+    #[error("{0:?} was confirmed without a durable majority")]
+    PrematureConfirmation(CellIndex),
+
+    /// A probe reported `Stored` for a cell that a power loss at that moment leaves on a minority.
+    #[error("{0:?} was probed as stored without a durable majority")]
+    FalselyStored(CellIndex),
+
+    /// A probe reported `Removed` for a cell that no client has acked or released.
+    #[error("{0:?} was probed as removed")]
+    FalselyRemoved(CellIndex),
+
+    /// A subscription reported `caught_up` before it had pushed a cell that was owed at its start.
+    #[error("subscription {0:?} caught up without {1:?}")]
+    PrematureCaughtUp(Tag, CellIndex),
+
+    /// A subscription stayed open without pushing an owed cell.
+    #[error("subscription {0:?} stayed open without pushing {1:?}")]
+    StaleSubscription(Tag, CellIndex),
+
+    /// A subscription pushed an unacked cell twice.
+    #[error("subscription {0:?} pushed {1:?} twice")]
+    DuplicatePush(Tag, CellIndex),
+
+    /// A pushed or stored cell differs from every cell that was written to its mailbox.
+    #[error("a cell differs from the one that was written")]
+    CorruptCell,
+
+    /// A node that kept answering pings never answered a write.
+    #[error("write {0:?} has no answer")]
+    UnansweredWrite(Tag),
+
+    /// A node without an injected disk fault stopped, or found its disk corrupt.
+    #[error("node_id={} stopped: {error}", node_id.0)]
+    UnexpectedStop {
+        /// The node.
+        node_id: NodeId,
+        /// The store's error.
+        error: String,
+    },
+
+    /// A node whose disk has lost no durable data gave up its votes.
+    #[error("node_id={} started a new incarnation on an intact disk", .0.0)]
+    NeedlessIncarnation(NodeId),
+
+    /// The cluster did not reach a state that it must reach by itself.
+    #[error("timeout={timeout:?} expired before {condition}")]
+    Timeout {
+        /// The state.
+        condition: &'static str,
+        /// How long the run waited.
+        timeout: Duration,
+    },
+}
