@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use sorrel_relay::control::planner::Survey;
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::{Node, NodeStatus};
 use sorrel_store::TieredStore;
@@ -225,10 +226,25 @@ impl Cluster {
 
     fn handle_tick(&mut self) {
         self.world.queue.schedule(TICK_INTERVAL, Event::Tick);
-        self.map_service.handle_tick(&mut self.world);
+        let survey = self.survey_nodes();
+        self.map_service.handle_tick(&mut self.world, &survey);
         (self.gateway).handle_tick(&mut self.world, self.hosts.keys().copied());
         if self.count_damaged_disks() > 0 && self.is_healthy() {
             self.record_health();
+        }
+    }
+
+    fn survey_nodes(&self) -> Survey {
+        let network = &self.world.network;
+        let reachable_ids = self.hosts.keys().filter(|node_id| {
+            !network.is_blocked(Address::MapService, Address::Node(**node_id))
+                && !network.is_blocked(Address::Node(**node_id), Address::MapService)
+        });
+        let statuses =
+            reachable_ids.filter_map(|id| Some((*id, self.find_node(*id)?.get_status())));
+        Survey {
+            statuses: statuses.collect(),
+            ..Survey::default()
         }
     }
 

@@ -1,14 +1,15 @@
 //! A model of the control plane: one linearizable map that may be unavailable for a long time.
 //!
-//! It commits changes with the real [`ClusterMap::apply_change`] and tells only some nodes, so the
-//! others act on stale maps until gossip reaches them.
+//! It commits changes with the real [`ClusterMap::apply_change`], runs the real planner, and tells
+//! only some nodes, so the others act on stale maps until gossip reaches them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
+use sorrel_relay::control::planner::{Survey, plan_moves, schedule_changes};
 use sorrel_relay::map::{ClusterMap, MapChange, NodeState};
 use sorrel_wire::frame::NodeId;
 
@@ -36,7 +37,9 @@ impl MapService {
 
     /// Returns whether the service has nothing left to do.
     pub fn is_idle(&self) -> bool {
-        self.operator_changes.is_empty() && self.plan_changes().is_empty()
+        self.operator_changes.is_empty()
+            && self.list_removals().is_empty()
+            && plan_moves(&self.map, &BTreeSet::new(), &BTreeSet::new()).is_empty()
     }
 
     /// Drops `change` if the service is unavailable or the map rejects it.
@@ -49,44 +52,24 @@ impl MapService {
         }
     }
 
-    pub fn handle_tick(&mut self, world: &mut World) {
+    pub fn handle_tick(&mut self, world: &mut World, survey: &Survey) {
         if self.is_available {
-            for change in std::mem::take(&mut self.operator_changes) {
-                self.commit_change(world, &change);
-            }
-            for change in self.plan_changes() {
+            let mut changes = schedule_changes(&self.map, survey, &world.options.control);
+            changes.extend(self.operator_changes.drain(..));
+            changes.extend(self.list_removals());
+            for change in changes {
                 self.commit_change(world, &change);
             }
             self.publish_map(world);
         }
     }
 
-    /// Moves the shards of draining nodes to active nodes, and then removes those nodes.
-    fn plan_changes(&self) -> Vec<MapChange> {
-        let list_nodes = |state| {
-            let nodes = self.map.list_nodes();
-            nodes.filter_map(move |(node_id, node)| (node.state == state).then_some(node_id))
-        };
-        let mut changes = Vec::new();
-        for from in list_nodes(NodeState::Draining) {
-            let shards = self.map.list_shards();
-            for (shard, entry) in shards.filter(|(_, entry)| entry.is_holder(from)) {
-                if entry.shard_move.is_some_and(|other| other.to == from) {
-                    changes.push(MapChange::CancelMove { shard, to: from });
-                }
-                let targets = list_nodes(NodeState::Active).filter(|to| !entry.is_holder(*to));
-                changes.extend(
-                    targets
-                        .last()
-                        .map(|to| MapChange::StartMove { shard, from, to }),
-                );
-            }
-            changes.push(MapChange::SetNodeState {
-                node_id: from,
-                state: NodeState::Removed,
-            });
-        }
-        changes
+    /// The map rejects the removal of a draining node until it holds no shard.
+    fn list_removals(&self) -> Vec<MapChange> {
+        let nodes = self.map.list_nodes();
+        let draining = nodes.filter(|(_, node)| node.state == NodeState::Draining);
+        let state = NodeState::Removed;
+        (draining.map(|(node_id, _)| MapChange::SetNodeState { node_id, state })).collect()
     }
 
     fn publish_map(&self, world: &mut World) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_relay::message::PeerMessage;
-use sorrel_relay::{ClusterConfig, MemberConfig, NodeOptions};
+use sorrel_relay::{ClusterConfig, ControlConfig, MemberConfig, NodeOptions};
 use sorrel_store::{DigestKey, ShardLayout, StoreConfig, StoreOptions};
 use sorrel_wire::frame::NodeId;
 
@@ -34,6 +34,8 @@ pub struct ClusterOptions {
     pub repair_cells_per_s: u64,
     /// Least lifetime of a tombstone.
     pub tombstone_retention: Duration,
+    /// The parameters of the planner.
+    pub control: ControlConfig,
     /// The limits of each store.
     pub store_options: StoreOptions,
     /// The filter that is installed at the start.
@@ -56,6 +58,7 @@ impl Default for ClusterOptions {
             capacity_cells: None,
             repair_cells_per_s: 1 << 15,
             tombstone_retention: Duration::from_secs(5),
+            control: ControlConfig::default(),
             store_options: StoreOptions {
                 memory_tier_bytes: 512 << 10,
                 log_bytes: 512 << 10,

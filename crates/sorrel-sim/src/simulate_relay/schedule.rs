@@ -1,6 +1,7 @@
 //! Seeded random schedules: a cluster shape, a set of fault kinds, and rounds of faults under load.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use clap::ValueEnum;
 use enum_map::Enum;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use sorrel_relay::ControlConfig;
 use sorrel_relay::map::MapChange;
 use sorrel_wire::frame::NodeId;
 
@@ -140,6 +142,10 @@ impl Schedule {
             mailbox_quota_cells: if rng.random_ratio(1, 4) { 150 } else { 1 << 16 },
             repair_cells_per_s: if rng.random() { 500 } else { 1 << 15 },
             tombstone_retention: SECOND * rng.random_range(2..20),
+            control: ControlConfig {
+                replace_after_s: NonZeroU32::MIN.saturating_add(rng.random_range(2..40)),
+                ..ControlConfig::default()
+            },
             message_filter: options.message_filter,
             is_tracing: options.is_tracing,
             ..ClusterOptions::default()
