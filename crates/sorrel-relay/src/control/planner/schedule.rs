@@ -135,15 +135,21 @@ impl Survey {
 }
 
 fn list_cancellations(map: &ClusterMap, survey: &Survey, config: &ControlConfig) -> Vec<MapChange> {
+    let is_gone = |node_id| {
+        (map.find_node(node_id)).is_none_or(|node| node.incarnation == Incarnation::LOST)
+            || survey.is_silent_for(map, node_id, config.get_reassign_timeout())
+    };
+    let is_active =
+        |node_id| (map.find_node(node_id)).is_some_and(|node| node.state == NodeState::Active);
     let shards = map.list_shards();
     let moves = shards.filter_map(|(shard, entry)| Some((shard, entry.shard_move?)));
-    let obsolete = moves.filter(|(_, shard_move)| {
-        let Some(target) = map.find_node(shard_move.to) else {
-            return true;
-        };
-        target.incarnation == Incarnation::LOST
-            || (target.state != NodeState::Active && shard_move.phase == MovePhase::Copying)
-            || survey.is_silent_for(map, shard_move.to, config.get_reassign_timeout())
+    let obsolete = moves.filter(|(shard, shard_move)| {
+        // A copy cannot finish while a replica is joining. If that replica is gone, the copy would
+        // keep the capacity, and the target, that its replacement needs.
+        let is_blocked = || map.get_shard(*shard).joining.iter().copied().any(is_gone);
+        is_gone(shard_move.to)
+            || (shard_move.phase == MovePhase::Copying
+                && (!is_active(shard_move.to) || is_blocked()))
     });
     let cancel = |(shard, shard_move): (_, ShardMove)| MapChange::CancelMove {
         shard,
