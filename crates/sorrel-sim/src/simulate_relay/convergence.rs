@@ -31,7 +31,7 @@ impl Cluster {
         let mut tags = Vec::new();
         for mailbox in self.list_mailboxes() {
             let node_id = self.list_replicas(mailbox)[0];
-            self.download_mailbox(node_id, mailbox, ReadMode::Consume)?;
+            self.drain_mailbox(node_id, mailbox)?;
             // A write that was in flight, or a lost ack, may still produce a cell.
             tags.push((
                 self.open_subscription(node_id, mailbox, ReadMode::Consume),

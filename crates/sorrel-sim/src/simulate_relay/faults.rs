@@ -110,11 +110,12 @@ impl Cluster {
         });
     }
 
-    /// Flips a bit of a random file. Unused log space is zero, so nonzero bytes are chosen.
-    pub fn flip_bit(&mut self, node_id: NodeId) {
+    /// Flips a bit before the zero padding of a random file whose name ends with `suffix`.
+    pub fn flip_bit(&mut self, node_id: NodeId, suffix: &str) {
         self.run_on_host(node_id, |host, world| {
-            let Some((name, bytes)) = host.disk.read_files().into_iter().choose(&mut world.rng)
-            else {
+            let files = host.disk.read_files().into_iter();
+            let files = files.filter(|(name, _)| name.ends_with(suffix));
+            let Some((name, bytes)) = files.choose(&mut world.rng) else {
                 return;
             };
             if let Some(last_offset) = bytes.iter().rposition(|byte| *byte != 0) {

@@ -50,6 +50,8 @@ pub enum ReadMode {
 pub struct SubscriptionState {
     /// It has not failed, been redirected or been closed.
     pub is_open: bool,
+    /// The first node that its redirect names.
+    pub redirected_to: Option<NodeId>,
     /// It has reported `caught_up`.
     pub is_caught_up: bool,
     /// The cells that it has pushed.
@@ -234,7 +236,9 @@ impl Gateway {
                     DownstreamBody::Push(sealed) => self.handle_push(world, tag, sealed),
                     DownstreamBody::Failure(failure) => self.fail_exchange(world, tag, failure),
                 },
-                NodeLinkFrame::Redirect { tag, .. } => {
+                NodeLinkFrame::Redirect { tag, node_ids } => {
+                    self.subscriptions.entry(tag).or_default().redirected_to =
+                        node_ids.first().copied();
                     self.fail_exchange(world, tag, Failure::Unavailable);
                 }
                 NodeLinkFrame::Pong => {}

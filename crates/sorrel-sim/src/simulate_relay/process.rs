@@ -50,7 +50,7 @@ pub(super) fn open_store(
         file_system: Arc::new(disk),
         executor: Box::new(executor),
         seed: world.rng.random(),
-        start_time: Duration::ZERO,
+        start_time: world.get_now(),
     };
     let config = world.options.build_store_config();
     TieredStore::open_in(

@@ -72,28 +72,41 @@ impl Cluster {
         &self.gateway.subscriptions[&tag]
     }
 
-    /// Returns the cells that `node_id` pushes before `caught_up`, and acks none.
+    /// Returns the cells that `node_id` itself pushes before `caught_up`, and acks none.
     pub fn read_mailbox(
         &mut self,
         node_id: NodeId,
         mailbox: MailboxIndex,
     ) -> Result<Vec<CellIndex>, Violation> {
-        self.download_mailbox(node_id, mailbox, ReadMode::Observe)
+        self.catch_up(node_id, mailbox, ReadMode::Observe, |_| None)
     }
 
-    /// Subscribes at `node_id`, again after each failure, until a subscription catches up. Returns
-    /// its cells in ascending order.
-    pub fn download_mailbox(
+    /// Acks and returns the cells up to `caught_up`. It starts at `node_id` and follows redirects.
+    pub fn drain_mailbox(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<Vec<CellIndex>, Violation> {
+        self.catch_up(node_id, mailbox, ReadMode::Consume, |state| {
+            state.redirected_to
+        })
+    }
+
+    /// Subscribes, again after each failure, until a subscription catches up. Returns its cells in
+    /// ascending order.
+    fn catch_up(
         &mut self,
         node_id: NodeId,
         mailbox: MailboxIndex,
         mode: ReadMode,
+        find_next_node: fn(&SubscriptionState) -> Option<NodeId>,
     ) -> Result<Vec<CellIndex>, Violation> {
         let mut tag = self.open_subscription(node_id, mailbox, mode);
         self.wait_until("a subscription catches up", |cluster| {
             let state = cluster.get_subscription(tag);
             let is_caught_up = state.is_caught_up;
             if !is_caught_up && !state.is_open {
+                let node_id = find_next_node(state).unwrap_or(node_id);
                 tag = cluster.open_subscription(node_id, mailbox, mode);
             }
             is_caught_up

@@ -270,7 +270,7 @@ impl Schedule {
                 cluster.fill_disk(node_id, free_bytes);
                 self.schedule_end(move |cluster| cluster.restore_disk(node_id));
             }
-            FaultKind::BitFlip if has_loss_budget => cluster.flip_bit(node_id),
+            FaultKind::BitFlip if has_loss_budget => cluster.flip_bit(node_id, ""),
             FaultKind::Wipe if has_loss_budget => self.interrupt_node(node_id, Cluster::wipe_disk),
             FaultKind::Rollback if has_loss_budget => {
                 let snapshot = self.snapshots.get(&node_id)?.choose(rng)?;

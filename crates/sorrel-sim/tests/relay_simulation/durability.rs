@@ -196,3 +196,29 @@ fn survives_power_loss_on_one_replica_on_all_and_during_a_partitioned_move() -> 
     }
     Ok(())
 }
+
+#[test]
+fn replica_with_a_corrupt_cell_does_not_complete_a_majority_read() -> TestResult {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(ClusterOptions {
+            seed,
+            ..ClusterOptions::default()
+        })?;
+        cluster.kill_node(C);
+        let expected = cluster.store_cells(A, MAILBOX, 200)?;
+        cluster.shut_down_node(A);
+        cluster.flip_bit(A, ".run");
+        cluster.isolate_node(B);
+        cluster.start_node(A);
+        cluster.start_node(C);
+        for node_id in [A, C].repeat(10) {
+            let tag = cluster.open_subscription(node_id, MAILBOX, ReadMode::Observe);
+            cluster.run_for(SECOND)?;
+            assert!(!cluster.get_subscription(tag).is_caught_up);
+        }
+
+        cluster.stop_faults();
+        assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
+    }
+    Ok(())
+}

@@ -2,9 +2,7 @@
 
 use sorrel_relay::message::SpaceLevel;
 use sorrel_sim::simulate::SECOND;
-use sorrel_sim::simulate_relay::{
-    CellIndex, Cluster, ClusterOptions, MailboxIndex, ReadMode, Violation,
-};
+use sorrel_sim::simulate_relay::{CellIndex, Cluster, ClusterOptions, MailboxIndex, Violation};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::{RefusalReason, WriteResponse};
 
@@ -66,7 +64,7 @@ fn full_cluster_accepts_the_cells_that_lead_to_a_release() -> TestResult {
     // The devices that are online exchange custody shares through their nearly empty mailboxes.
     for _ in 0..100 {
         let expected = cluster.store_cells(B, OTHER_MAILBOX, 4)?;
-        let shares = cluster.download_mailbox(B, OTHER_MAILBOX, ReadMode::Consume)?;
+        let shares = cluster.drain_mailbox(B, OTHER_MAILBOX)?;
         assert_eq!(shares, expected);
     }
     assert_space_returns(&mut cluster, &cells)
@@ -118,7 +116,35 @@ fn one_full_replica_makes_its_shard_refuse() -> TestResult {
     let cells = fill_relay(&mut cluster, B)?;
     cluster.wait_until_converged()?;
 
-    assert!(cluster.get_status(A).available_bytes > 0);
+    let status = cluster.get_status(A);
+    assert!(
+        status.cell_count >= cells.len() as u64 && status.disk_bytes < DISK_BYTES / 10 * 9,
+        "{status:?}"
+    );
     assert_readable(&mut cluster, A, &cells)?;
     assert_space_returns(&mut cluster, &cells)
+}
+
+#[test]
+fn repair_does_not_fill_the_disk_of_a_returning_replica() -> TestResult {
+    let mut cluster = start_cluster()?;
+    cluster.fill_disk(A, DISK_BYTES);
+    cluster.kill_node(A);
+    let mut cells = Vec::new();
+    while cells.len() as u64 * 1024 < 2 * DISK_BYTES {
+        cells.extend(cluster.store_cells(B, MAILBOX, 256)?);
+        cluster.run_for(SECOND)?;
+    }
+    cluster.start_node(A);
+    cluster.run_for(60 * SECOND)?;
+
+    let status = cluster.get_status(A);
+    assert!(
+        status.cell_count > 0 && status.disk_bytes < DISK_BYTES,
+        "{status:?}"
+    );
+    assert_eq!(fill_relay(&mut cluster, B)?, []);
+    assert_readable(&mut cluster, B, &cells)?;
+    assert_eq!(cluster.drain_mailbox(A, MAILBOX)?, cells);
+    cluster.verify_recovery()
 }

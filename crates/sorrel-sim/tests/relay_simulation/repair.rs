@@ -1,7 +1,9 @@
-//! Tombstone expiry and subscription leases.
+//! Tombstone expiry, subscription leases and the replacement of replicas.
 
+use sorrel_relay::map::MapChange;
 use sorrel_sim::simulate::{MINUTE, SECOND};
 use sorrel_sim::simulate_relay::{Address, Cluster, ReadMode};
+use sorrel_store::ShardId;
 
 use crate::{A, B, C, MAILBOX, TestResult, start_cluster};
 
@@ -80,4 +82,15 @@ fn replica_that_loses_its_peers_ends_its_subscriptions() -> TestResult {
         assert_eq!(cluster.read_mailbox(B, MAILBOX)?, expected);
     }
     Ok(())
+}
+
+#[test]
+fn copy_in_progress_does_not_block_the_replacement_of_a_lost_replica() -> TestResult {
+    let mut cluster = start_cluster()?;
+    cluster.store_cells(A, MAILBOX, 10)?;
+    let (shard, to) = (ShardId(0), cluster.add_node());
+    cluster.submit_change(MapChange::StartMove { shard, from: C, to });
+    cluster.destroy_node(B);
+    cluster.declare_node_lost(B);
+    cluster.verify_recovery()
 }
