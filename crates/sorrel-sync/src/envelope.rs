@@ -62,6 +62,8 @@ pub(crate) struct CellKey {
 pub(crate) struct CellSealer {
     key: CellKey,
     cipher: AeadKey,
+    /// Differs from [`FORMAT_VERSION`] only in a simulated forgery.
+    pub version: u8,
 }
 
 impl CellKey {
@@ -96,7 +98,11 @@ impl CellKey {
 impl CellSealer {
     pub fn new(key: CellKey) -> Self {
         let cipher = AeadKey::new(&key.cipher_key.0);
-        Self { key, cipher }
+        Self {
+            key,
+            cipher,
+            version: FORMAT_VERSION,
+        }
     }
 
     /// Builds a cell. The slices of `data` and `report` together have at most [`FRAGMENT_BYTES`].
@@ -114,7 +120,7 @@ impl CellSealer {
         let mut buffer = Vec::with_capacity(CELL_BYTES);
         buffer.put_slice(&nonce);
         buffer.put_slice(&self.key.compute_hint(&nonce));
-        buffer.put_slice(&[FORMAT_VERSION, header.kind as u8]);
+        buffer.put_slice(&[self.version, header.kind as u8]);
         buffer.put_u64(header.message_id);
         for field in [
             header.index,

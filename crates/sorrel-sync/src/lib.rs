@@ -28,7 +28,7 @@ mod timing;
 mod upload;
 
 #[cfg(feature = "simulation")]
-pub use device::simulation::{CellTrace, SeededBug};
+pub use device::simulation::{CellTrace, Forgery, SeededBug};
 pub use device::{
     BlobState, Counters, Device, DeviceConfig, Event, MAX_KEY_BYTES, MemberStatus, RuntimeConfig,
     SendReceipt, Status,

@@ -83,7 +83,7 @@ pub(crate) enum Obligation {
     Sent(u64),
 }
 
-/// Own records wait until a status with the latest removal is in the peer's mailbox. A peer that had
+/// Records wait until a status with the latest removal is in the peer's mailbox. A peer that had
 /// such a record and not the removal would forward it to the removed device.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RemovalNotice {

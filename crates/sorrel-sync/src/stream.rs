@@ -30,7 +30,8 @@ pub(crate) struct Stream {
     pub highest_orphan_seq: u64,
     /// Orphans were stored without checking whether they can be applied.
     pub has_unchecked_orphans: bool,
-    /// Heads that peers hold and this device does not.
+    /// Heads that peers have named and this device lacks. A later status withdraws none: its sender
+    /// may have been restored, while another holder still has the records.
     pub claims: Vec<Claim>,
     /// Set unless the author is a member: only these heads and their predecessors are valid.
     pub cutoffs: Option<Vec<CutoffChain>>,

@@ -58,6 +58,7 @@ impl Simulation {
 
     pub(super) fn build_runtime_config(&mut self) -> RuntimeConfig {
         let mut config = RuntimeConfig::new(self.relay.get_verifying_key(), self.rng.random());
+        config.channel_lifetime = self.config.channel_lifetime;
         config.seeded_bug = self.config.seeded_bug;
         config
     }

@@ -16,6 +16,9 @@ const WAIT_TIMEOUT: Duration = DAY.saturating_mul(7);
 /// of the largest group.
 const SESSION_LENGTH: Duration = MINUTE.saturating_mul(10);
 
+/// Custody timers run one after another, and each step needs a session.
+const MAX_SETTLING_PERIODS: usize = 4;
+
 impl Simulation {
     /// Runs until `condition` holds. It is evaluated after every event.
     #[track_caller]
@@ -91,28 +94,33 @@ impl Simulation {
         }
     }
 
-    /// Requires that a converged group stops writing: after a period for its last timers, it makes
-    /// no write request for four times `release_after`, across reconnects, and across a restart
-    /// unless it is configured to poll its peers then.
+    /// Requires that a converged group stops writing. One of a few periods of four times
+    /// `release_after` must pass without a write request, across reconnects, and across a restart
+    /// unless a device is configured to poll its peers then.
     #[track_caller]
     pub fn assert_silence(&mut self) {
+        if !(0..MAX_SETTLING_PERIODS).any(|_| self.run_silence_period()) {
+            self.fail(format_args!("no silence in {MAX_SETTLING_PERIODS} periods"));
+        }
+    }
+
+    /// Returns whether the group was silent.
+    pub(super) fn run_silence_period(&mut self) -> bool {
         let period = (4 * self.config.release_after).max(4 * DAY);
-        self.run_sessions(period, 4);
-        self.log(format_args!("silence is expected from here"));
+        self.log(format_args!("a period of the silence check starts"));
         let initial_traffic = self.get_relay_traffic();
-        self.run_sessions(period / 2, 1);
+        self.run_sessions(period / 2, 2);
         for device in self.list_live_devices() {
             if !self.hosts[device.0].may_be_restored {
                 self.restart(device);
             }
         }
-        self.run_sessions(period / 2, 1);
+        self.run_sessions(period / 2, 2);
         let traffic = self.get_relay_traffic();
-        let write_requests = traffic.write_requests - initial_traffic.write_requests;
         // Members cannot tell a destroyed peer from a sleeper, so they may probe its mailbox.
-        let may_probe = self.oracle.has_destroyed_member();
-        if traffic.appended != initial_traffic.appended || (write_requests > 0 && !may_probe) {
-            self.fail(format_args!("no silence: write_requests={write_requests}"));
+        match self.oracle.has_destroyed_member() {
+            true => traffic.appended == initial_traffic.appended,
+            false => traffic.write_requests == initial_traffic.write_requests,
         }
     }
 }

@@ -4,7 +4,9 @@
 //! stops the faults and requires convergence. The last is followed by the silence check.
 //!
 //! A round loses at most one of these: a device's disk, a member, or the relay's contents. The
-//! promises cover one such loss; two can take every copy of a blob.
+//! promises cover one such loss; two can take every copy of a blob. A churn round instead has
+//! any number of concurrent roster changes, also by removed devices. It is too short for a release,
+//! and one member stays, so every blob keeps a copy.
 
 use std::time::Duration;
 
@@ -84,7 +86,10 @@ enum Operation {
     Remove,
     TakeBackup,
     Restore,
+    Clone,
     SetProcessCount,
+    /// An add or a removal by any device, whether or not it is still a member.
+    Churn,
 }
 
 const DELIVERY_WEIGHTS: &[(Operation, u32)] = &[
@@ -109,7 +114,18 @@ const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::Remove, 4),
     (Operation::TakeBackup, 6),
     (Operation::Restore, 4),
+    (Operation::Clone, 2),
     (Operation::SetProcessCount, 4),
+];
+
+const CHURN_WEIGHTS: &[(Operation, u32)] = &[
+    (Operation::Send, 30),
+    (Operation::Wait, 30),
+    (Operation::SetPresence, 20),
+    (Operation::Prune, 4),
+    (Operation::Restart, 4),
+    (Operation::SetLink, 3),
+    (Operation::Churn, 20),
 ];
 
 struct Schedule {
@@ -120,6 +136,10 @@ struct Schedule {
     /// Removed devices that keep running and sending.
     removed_devices: Vec<DeviceHandle>,
     backup: Option<(DeviceHandle, Backup)>,
+    /// An installation that runs beside its clone until the end of the round.
+    cloned_device: Option<DeviceHandle>,
+    /// The member that no operation of a churn round removes.
+    permanent_member: Option<DeviceHandle>,
     has_loss_in_round: bool,
     blob_count: u64,
 }
@@ -133,6 +153,10 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
     let mut rng = derive_rng(options.seed, "schedule", 0);
     let mut simulation = Simulation::new(SimulationConfig {
         release_after: choose(&mut rng, &[10 * MINUTE, 2 * HOUR, 7 * DAY]),
+        channel_lifetime: choose(
+            &mut rng,
+            &[Duration::ZERO, HOUR, 365 * DAY, 365 * DAY, 365 * DAY],
+        ),
         may_be_restored: rng.random_ratio(1, 4),
         seeded_bug: options.seeded_bug,
         is_tracing: options.is_tracing,
@@ -146,6 +170,8 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         members,
         removed_devices: Vec::new(),
         backup: None,
+        cloned_device: None,
+        permanent_member: None,
         has_loss_in_round: false,
         blob_count: 0,
     };
@@ -156,7 +182,18 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
 }
 
 impl Schedule {
-    fn run_round(&mut self, profile: Profile) {
+    fn choose_weights(&mut self, profile: Profile) -> Vec<(Operation, u32)> {
+        let oracle = &self.simulation.oracle;
+        let mut members = self.members.iter().copied();
+        self.permanent_member =
+            members.find(|&member| !oracle.has_removal(oracle.get_device_id(member)));
+        if profile == Profile::Lifecycle
+            && self.simulation.config.release_after > DAY
+            && self.permanent_member.is_some()
+            && self.rng.random()
+        {
+            return CHURN_WEIGHTS.to_vec();
+        }
         let mut weights = DELIVERY_WEIGHTS.to_vec();
         // Each fault operation is absent from a third of the rounds.
         weights.retain(|(_, weight)| *weight >= 20 || self.rng.random_ratio(2, 3));
@@ -167,6 +204,11 @@ impl Schedule {
                     .filter(|_| self.rng.random_ratio(2, 3)),
             );
         }
+        weights
+    }
+
+    fn run_round(&mut self, profile: Profile) {
+        let weights = self.choose_weights(profile);
         self.has_loss_in_round = false;
         self.simulation
             .set_fault_rates(FaultRates::sample(&mut self.rng));
@@ -184,6 +226,10 @@ impl Schedule {
                 | Err(DeviceError::Removed | DeviceError::UnknownDevice { .. }) => {}
                 Err(error) => self.simulation.fail(format_args!("{operation:?}: {error}")),
             }
+        }
+        if let Some(device) = self.cloned_device.take() {
+            self.simulation.destroy(device);
+            self.members.retain(|member| *member != device);
         }
         self.simulation.stop_faults();
         // A device that was restored from before it joined knows no member, so it can only wait
@@ -210,6 +256,8 @@ impl Schedule {
         for &device in &self.removed_devices {
             self.simulation.destroy(device);
         }
+        // A delayed write may still add a member.
+        self.simulation.run_silence_period();
         // The holders of an absent member's blobs keep checking that another holder is alive.
         if !self.simulation.oracle.has_destroyed_member() {
             self.simulation.assert_silence();
@@ -267,7 +315,12 @@ impl Schedule {
                 self.members.push(simulation.try_add_device(device)?);
             }
             Operation::Add => {}
-            Operation::WipeRelay | Operation::Destroy | Operation::Remove | Operation::Restore => {
+            Operation::Churn => return self.change_roster(),
+            Operation::WipeRelay
+            | Operation::Destroy
+            | Operation::Remove
+            | Operation::Restore
+            | Operation::Clone => {
                 if !self.has_loss_in_round {
                     self.has_loss_in_round = self.apply_loss(operation, device)?;
                 }
@@ -312,9 +365,29 @@ impl Schedule {
                 self.members.retain(|member| *member != original);
                 self.members.push(simulation.restore_backup(&backup));
             }
+            Operation::Clone => {
+                let backup = simulation.take_backup(device);
+                let clone = simulation.restore_backup(&backup);
+                self.members.push(clone);
+                self.cloned_device = Some(choose(&mut self.rng, &[device, clone]));
+            }
             _ => return Ok(false),
         }
         Ok(true)
+    }
+
+    fn change_roster(&mut self) -> Result<(), DeviceError> {
+        let devices = [self.members.as_slice(), &self.removed_devices].concat();
+        let author = choose(&mut self.rng, &devices);
+        let target = choose(&mut self.rng, &self.members);
+        if self.members.len() < MAX_GROUP_SIZE && self.rng.random() {
+            self.members.push(self.simulation.try_add_device(author)?);
+        } else if target != author && Some(target) != self.permanent_member {
+            self.simulation.try_remove_device(author, target)?;
+            self.members.retain(|member| *member != target);
+            self.removed_devices.push(target);
+        }
+        Ok(())
     }
 
     fn send_burst(&mut self) -> Result<(), DeviceError> {

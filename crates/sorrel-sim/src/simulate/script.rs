@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{Device, DeviceConfig, DeviceError, MemoryStorage};
+use sorrel_sync::{Device, DeviceConfig, DeviceError, Forgery, MemoryStorage};
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 use super::disk::Disk;
@@ -409,6 +409,18 @@ impl Simulation {
         };
         let cells: Vec<Cell> = (0..cell_count).map(generate_cell).collect();
         self.store_cells(self.oracle.list_mailbox_ids(owner)[0], &cells);
+    }
+
+    /// Stores a defective record from `sender` in the mailbox of `recipient`.
+    pub fn inject_forgery(
+        &mut self,
+        sender: DeviceHandle,
+        recipient: DeviceHandle,
+        forgery: Forgery,
+    ) {
+        let recipient_id = self.oracle.get_device_id(recipient);
+        let cell = (self.hosts[sender.0].processes[0].device).forge_cell(recipient_id, forgery);
+        self.store_cells(self.get_mailbox_id(recipient), &[cell]);
     }
 
     /// Flips one bit in a stored cell of the copy of `blob` for `owner`.

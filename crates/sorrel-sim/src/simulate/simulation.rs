@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{Device, Event, RuntimeConfig, SeededBug, Timestamp};
+use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, SeededBug, Timestamp};
 use sorrel_wire::frame::MessageQueue;
 
 use super::disk::{Disk, ProcessStorage};
@@ -29,6 +29,9 @@ pub struct SimulationConfig {
     pub seed: u64,
     /// The `release_after` of every device.
     pub release_after: Duration,
+    /// The `channel_lifetime` of every device. The default is a year instead of the product's hour,
+    /// because new channels would take half the time of a long run.
+    pub channel_lifetime: Duration,
     /// The initial limits of the relay.
     pub relay_limits: RelayLimits,
     /// Whether every device polls its peers when it is opened. A restored one always does. The
@@ -41,11 +44,12 @@ pub struct SimulationConfig {
 }
 
 impl SimulationConfig {
-    /// Returns the product's defaults.
+    /// Returns the defaults.
     pub fn from_seed(seed: u64) -> Self {
         Self {
             seed,
-            release_after: 7 * DAY,
+            release_after: DEFAULT_RELEASE_AFTER,
+            channel_lifetime: 365 * DAY,
             relay_limits: RelayLimits::default(),
             may_be_restored: false,
             seeded_bug: None,
@@ -153,7 +157,7 @@ pub(super) enum ScheduledEvent {
 }
 
 impl Simulation {
-    /// Creates a simulation with the product's defaults and no faults.
+    /// Creates a simulation with the default configuration and no faults.
     pub fn from_seed(seed: u64) -> Self {
         Self::new(SimulationConfig::from_seed(seed))
     }

@@ -1,7 +1,7 @@
 //! Restores, clones, full disks, wrong clocks, shared storage and poison cells.
 
 use sorrel_sim::simulate::{DAY, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation};
-use sorrel_sync::{BlobState, DeviceError, Event, StorageError};
+use sorrel_sync::{BlobState, DeviceError, Event, Forgery, StorageError};
 
 use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent};
 
@@ -190,11 +190,15 @@ fn two_crashing_processes_on_one_storage_act_as_one_device() {
 }
 
 #[test]
-fn repairs_a_damaged_blob_and_ignores_random_cells_without_delaying_other_senders() {
+fn repairs_a_damaged_blob_and_counts_poison_cells_without_delaying_other_senders() {
     let mut simulation = Simulation::from_seed(8);
     let [author, other_author, recipient] = simulation.create_group();
     simulation.set_presence(recipient, Presence::Asleep);
-    let blobs = send_until_sent(&mut simulation, author, 50);
+    let mut blobs = send_until_sent(&mut simulation, author, 5);
+    for forgery in [Forgery::UnknownVersion, Forgery::BadSignature] {
+        simulation.inject_forgery(author, recipient, forgery);
+    }
+    blobs.extend(send_until_sent(&mut simulation, author, 45));
     let other_blobs = send_until_sent(&mut simulation, other_author, 50);
     simulation.damage_cell(recipient, blobs[10]);
     simulation.inject_poison_cells(recipient, 20);
@@ -207,7 +211,8 @@ fn repairs_a_damaged_blob_and_ignores_random_cells_without_delaying_other_sender
         [&blobs[..10], &other_blobs].concat()
     );
     assert_eq!(simulation.count_stored_cells(recipient), Default::default());
-    assert_eq!(simulation.get_counters(recipient).invalid_cells, 21);
+    let counters = simulation.get_counters(recipient);
+    assert_eq!((counters.invalid_cells, counters.invalid_records), (21, 2));
 
     simulation.set_presence(other_author, Presence::Online);
     simulation.run_for(HOUR);

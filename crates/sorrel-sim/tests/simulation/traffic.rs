@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use sorrel_sim::simulate::{
-    DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, UpdateFault,
+    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, UpdateFault,
 };
 use sorrel_sim::workload::derive_rng;
 use sorrel_sync::BlobState;
@@ -47,8 +48,7 @@ fn steady_traffic_costs_at_most_15_control_cells_per_100_copies() {
 
         let control_cells = count_control_cells(&simulation) - initial_cells;
         let cells_per_copy = control_cells as f64 / (BLOB_COUNT * 49) as f64;
-        let get_delay = |(blob, send_time)| simulation.get_delivery_time(blob).unwrap() - send_time;
-        let max_delay = sends.into_iter().map(get_delay).max().unwrap();
+        let max_delay = find_max_delivery_delay(&simulation, &sends);
         println!("sender_skew={sender_skew} cells_per_copy={cells_per_copy:.3} {max_delay:?}");
         assert!(cells_per_copy <= 0.15, "cells_per_copy={cells_per_copy}");
         assert!(max_delay <= 5 * MINUTE, "max_delay={max_delay:?}");
@@ -129,6 +129,29 @@ fn reports_delivered_within_ten_seconds_in_small_groups_and_five_minutes_in_the_
 }
 
 #[test]
+fn reports_delivered_within_ten_seconds_when_acknowledgments_ride_in_data_cells() {
+    for seed in 0..40 {
+        let (mut simulation, members) = create_silent_group(seed, 2 + seed as usize % 4);
+        let mut rng = derive_rng(seed, "sends", 0);
+        let mut sends = Vec::new();
+        for _ in 0..100 {
+            let sender = members[rng.random_range(0..members.len())];
+            // These sizes leave every amount of room for an acknowledgment in the last cell.
+            let blobs =
+                simulation.send_blobs(sender, rng.random_range(1..4), rng.random_range(500..2000));
+            sends.extend(blobs.into_iter().map(|blob| (blob, simulation.get_now())));
+            simulation.run_for((20 * SECOND).mul_f64(rng.random::<f64>().powi(4)));
+        }
+        simulation.run_until_converged();
+        let max_delay = find_max_delivery_delay(&simulation, &sends);
+        assert!(
+            max_delay <= 10 * SECOND,
+            "seed={seed} max_delay={max_delay:?}"
+        );
+    }
+}
+
+#[test]
 fn the_mailbox_of_a_sleeper_holds_at_most_one_status_record_per_peer() {
     let mut simulation = Simulation::from_seed(5);
     let [sleeper, peers @ ..]: [_; 5] = simulation.create_group();
@@ -194,6 +217,14 @@ fn create_silent_group(seed: u64, group_size: usize) -> (Simulation, Vec<DeviceH
     let members = simulation.create_sized_group(group_size);
     simulation.run_sessions(DAY, 2);
     (simulation, members)
+}
+
+/// `sends` has each blob with its send time.
+fn find_max_delivery_delay(simulation: &Simulation, sends: &[(BlobId, Duration)]) -> Duration {
+    let get_delay = |&(blob, send_time): &(BlobId, Duration)| {
+        simulation.get_delivery_time(blob).unwrap() - send_time
+    };
+    sends.iter().map(get_delay).max().unwrap()
 }
 
 fn count_control_cells(simulation: &Simulation) -> u64 {

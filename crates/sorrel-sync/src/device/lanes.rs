@@ -206,14 +206,15 @@ impl<S: Storage> Device<S> {
         }
         self.fill_outbox(peer_id, lane, cache)?;
         self.fill_transfer(peer_id, lane)?;
-        let has_sent_copies = !self.wait_for_removal_notice(peer_id, lane)
-            && self.send_data(peer_id, &mut lane.outbox);
-        Ok(has_sent_copies | self.send_data(peer_id, &mut lane.transfer))
+        if self.wait_for_removal_notice(peer_id, lane) {
+            return Ok(false);
+        }
+        Ok(self.send_data(peer_id, &mut lane.outbox) | self.send_data(peer_id, &mut lane.transfer))
     }
 
-    /// Returns whether the lane's own records wait for a [`RemovalNotice`], and makes that due.
+    /// Returns whether the lane's records wait for a [`RemovalNotice`], and makes that due.
     fn wait_for_removal_notice(&mut self, peer_id: DeviceId, lane: &mut Lane) -> bool {
-        if lane.outbox.is_empty() {
+        if lane.outbox.is_empty() && lane.transfer.is_empty() {
             return false;
         }
         match self.state.peers[&peer_id].exchange.removal_notice {
@@ -222,7 +223,10 @@ impl<S: Storage> Device<S> {
             RemovalNotice::Uploading(_) => {}
         }
         // A refusal of the notice holds up the blobs, so the app must see it.
-        if lane.control.refusal.is_some() && lane.outbox.refusal != lane.control.refusal {
+        if lane.control.refusal.is_some()
+            && !lane.outbox.is_empty()
+            && lane.outbox.refusal != lane.control.refusal
+        {
             lane.outbox.refusal = lane.control.refusal;
             self.record_outbox_progress(peer_id, lane);
         }

@@ -332,7 +332,7 @@ impl<S: Storage> Device<S> {
 }
 
 /// Encodes the start of an original copy. Its length is the same for every recipient.
-fn encode_original(header: RecordHeader, share_value: Secret) -> Vec<u8> {
+pub(super) fn encode_original(header: RecordHeader, share_value: Secret) -> Vec<u8> {
     let share = Some(ShareCopy::Own(share_value));
     let records = vec![RecordCopy {
         header,

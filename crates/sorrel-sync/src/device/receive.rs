@@ -232,6 +232,18 @@ impl<S: Storage> Device<S> {
         for (sender, status) in statuses {
             if self.is_exchanging_with(sender) {
                 self.apply_status(sender, status)?;
+            } else if self.state.peers[&sender].standing
+                == (Standing::Removed {
+                    since: self.timers.now,
+                })
+            {
+                // It may have released cells as a member, and only this status names them.
+                self.apply_report(sender, &status.report)?;
+            } else if !self.is_member() && self.state.roster.is_member(sender) {
+                // A member that still writes to this device may lack the entry that removed it.
+                let has_other_roster =
+                    status.report.roster_digest != self.state.roster.get_digest();
+                self.state.get_peer_mut(sender).exchange.owes_notice |= has_other_roster;
             }
         }
         for (sender, report) in reports {

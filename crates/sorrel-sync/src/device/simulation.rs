@@ -1,13 +1,17 @@
 //! Introspection and seeded bugs, with which the deterministic simulator checks the protocol.
 
-use sorrel_wire::{CellId, MailboxId, WriteKey};
+use rand::RngExt;
+use sorrel_wire::{Cell, CellId, MailboxId};
 
+use super::outbox::encode_original;
 use super::{Device, RuntimeConfig};
 use crate::database::{Key, Table};
+use crate::envelope::{CellKey, CellSealer, MessageKind};
 use crate::error::DeviceError;
 use crate::history::StoredRecord;
-use crate::parcel::ParcelKeys;
-use crate::record::RecordId;
+use crate::identity::{DeviceId, Secret};
+use crate::parcel::{Parcel, ParcelKeys};
+use crate::record::{RecordHeader, RecordId, compute_payload_hash};
 use crate::storage::Storage;
 
 /// A deliberate fault that the simulator's checks must catch.
@@ -17,6 +21,15 @@ pub enum SeededBug {
     ReleaseOnOneHolder,
     /// Prunes records that a member has not acknowledged.
     PruneEarly,
+}
+
+/// The defect of a record that decrypts under its recipient's link key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Forgery {
+    /// Its cell has a later format version.
+    UnknownVersion,
+    /// Its blob differs from the one that was signed.
+    BadSignature,
 }
 
 /// Says what a cell that the device is about to append carries.
@@ -104,14 +117,26 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    /// Returns the write keys of the own mailboxes that the device reads, the current one first.
-    pub fn list_write_keys(&self) -> Vec<WriteKey> {
-        let mailboxes = &self.state.core.mailboxes;
-        let previous = (0..mailboxes.generation)
-            .filter(|generation| *generation == 0 || mailboxes.previous.contains_key(generation));
-        let generations = [mailboxes.generation].into_iter().chain(previous);
-        generations
-            .map(|generation| self.identity.derive_read_key(generation).derive_write_key())
-            .collect()
+    /// Builds a cell for the member `recipient` with a defective record at the position of the next
+    /// own blob.
+    pub fn forge_cell(&mut self, recipient: DeviceId, forgery: Forgery) -> Cell {
+        const PAYLOAD: &[u8] = b"forged";
+        let link_secret = self.state.peers[&recipient].link.get_sending_secret();
+        let mut sealer = CellSealer::new(CellKey::new(link_secret, recipient));
+        let mut payload_hash = compute_payload_hash(PAYLOAD);
+        match forgery {
+            Forgery::UnknownVersion => sealer.version += 1,
+            Forgery::BadSignature => payload_hash[0] ^= 1,
+        }
+        let parent = self.state.get_branch(self.get_own_branch_id()).head;
+        let header =
+            RecordHeader::sign(&self.identity, parent, PAYLOAD.len() as u32, &payload_hash);
+        let segments = vec![
+            encode_original(header, Secret([0; 32])).into(),
+            PAYLOAD.into(),
+        ];
+        let parcel = Parcel::new(MessageKind::Records, Secret(self.rng.random()), segments);
+        let (_, mailbox_id) = self.get_mailbox_of(recipient);
+        parcel.seal_cell(0, &mailbox_id, &sealer, &mut self.rng)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Device;
 use crate::identity::DeviceId;
 use crate::message::{RepairOutcome, Status};
-use crate::peer::{HomeCopy, Obligation};
+use crate::peer::{HomeCopy, Obligation, RemovalNotice};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
 
@@ -30,9 +30,7 @@ impl<S: Storage> Device<S> {
         if status.mailbox.generation < peer.mailbox.generation && (is_newest || status.is_poll) {
             peer.exchange.home_copy = HomeCopy::Due;
         }
-        if is_newest {
-            self.replace_claims(sender, &status);
-        }
+
         let has_unknown_head = self.apply_report(sender, &status.report)?;
         let is_roster_known = self
             .state
@@ -89,33 +87,22 @@ impl<S: Storage> Device<S> {
         }
     }
 
-    /// Forgets the sender's earlier claims on the streams that `status` covers.
-    fn replace_claims(&mut self, sender: DeviceId, status: &Status) {
-        for stream in self.state.streams.values_mut() {
-            let is_listed = || {
-                status
-                    .report
-                    .summaries
-                    .iter()
-                    .any(|summary| summary.author == stream.author)
-            };
-            if stream.claims.iter().any(|claim| claim.holder == sender)
-                && (status.is_full || is_listed())
-            {
-                stream.claims.retain(|claim| claim.holder != sender);
-                self.gaps.invalidate_ranges();
-            }
-        }
-    }
-
     fn apply_exchange_state(&mut self, sender: DeviceId, status: &Status) {
         let known_length = self
             .state
             .roster
             .find_prefix_length(status.report.roster_digest);
         let generation = self.state.core.mailboxes.generation;
+        // A restored peer may have forgotten a removal, and would pass records on.
+        let previous_length = self.state.peers[&sender].exchange.known_roster_length;
+        let entries = self.state.roster.get_entries()[..previous_length].iter();
+        let has_forgotten_removal =
+            (entries.skip(known_length.unwrap_or(0))).any(|entry| entry.get_removed_id().is_some());
         let peer = self.state.get_peer_mut(sender);
         let exchange = &mut peer.exchange;
+        if has_forgotten_removal {
+            exchange.removal_notice = RemovalNotice::Unsent;
+        }
         let echoed_counter = status.report.seen_counter;
         let is_restored =
             echoed_counter > exchange.sent_counter || status.known_generation > generation;

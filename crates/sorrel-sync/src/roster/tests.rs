@@ -110,6 +110,18 @@ fn resolves_ring_of_removals_identically_in_every_order() {
 }
 
 #[test]
+fn applies_removal_by_device_that_survivor_of_ring_added() {
+    let (devices, base) = create_group();
+    let mut changes = vec![sign_remove(&devices[4], &devices[0], &base)];
+    for (author, target) in [(1, 2), (2, 3), (3, 1)] {
+        changes.push(sign_remove(&devices[author], &devices[target], &[]));
+        changes.push(sign_add(&devices[author], &devices[4]));
+    }
+    let members = list_members(&devices, &base, changes);
+    assert!(matches!(members[..], [1..=3, 4]), "members={members:?}");
+}
+
+#[test]
 fn ignores_entry_with_another_devices_signature() {
     let (devices, base) = create_group();
     let mut forged = sign_remove(&devices[4], &devices[1], &[]);

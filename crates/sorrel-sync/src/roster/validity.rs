@@ -4,7 +4,7 @@
 //! it. Entries can depend on each other in a cycle, so verdicts propagate until none changes, and
 //! [`Evaluation::break_cycle`] then decides against the party with the weakest standing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::entry::{Change, Entry, EntryId};
 use crate::identity::DeviceId;
@@ -88,6 +88,14 @@ impl<'roster> Evaluation<'roster> {
 
     /// Decides at least one entry that propagation cannot.
     fn break_cycle(&mut self) {
+        let cycle = self.find_cycle();
+        let list_undecided = |predicate: &dyn Fn(usize) -> bool| -> Vec<usize> {
+            cycle
+                .iter()
+                .copied()
+                .filter(|&index| predicate(index))
+                .collect()
+        };
         let has_unadmitted_author = |index: usize| {
             let entry = &self.entries[index];
             entry.get_cutoff().is_some() && self.is_admitted(entry.author) != Some(true)
@@ -97,14 +105,13 @@ impl<'roster> Evaluation<'roster> {
             self.has_valid_entry(self.entries[index].author, is_removal) == Some(true)
         };
         // First a device that a removed one added, then removed devices that keep each other.
-        let mut void_indexes = self.list_undecided(has_unadmitted_author);
+        let mut void_indexes = list_undecided(&has_unadmitted_author);
         if void_indexes.is_empty() {
-            void_indexes = self.list_undecided(has_removed_author);
+            void_indexes = list_undecided(&has_removed_author);
         }
         if void_indexes.is_empty() {
             // Three or more members removed each other in a ring. The lowest entry ID wins.
-            let removals =
-                self.list_undecided(|index| self.entries[index].get_removed_id().is_some());
+            let removals = list_undecided(&|index| self.entries[index].get_removed_id().is_some());
             if let Some(index) = removals
                 .into_iter()
                 .min_by_key(|&index| self.entry_ids[index])
@@ -112,16 +119,41 @@ impl<'roster> Evaluation<'roster> {
                 self.verdicts[index] = Some(true);
                 return;
             }
-            void_indexes = self.list_undecided(|_| true);
+            void_indexes = cycle;
         }
         for index in void_indexes {
             self.verdicts[index] = Some(false);
         }
     }
 
-    fn list_undecided(&self, predicate: impl Fn(usize) -> bool) -> Vec<usize> {
-        (0..self.entries.len())
-            .filter(|&index| self.verdicts[index].is_none() && predicate(index))
+    /// Returns the undecided entries among a set of devices that depend only on each other.
+    ///
+    /// An entry that merely waits for a cycle is left to propagation. Voiding it too would void
+    /// every removal by a member whose own admission the cycle decides.
+    fn find_cycle(&self) -> Vec<usize> {
+        let list_undecided = |subject: &DeviceId| {
+            let indexes = self.indexes_by_subject.get(subject).into_iter().flatten();
+            indexes
+                .copied()
+                .filter(|&index| self.verdicts[index].is_none())
+        };
+        let list_dependencies = |&device_id: &DeviceId| {
+            let (mut reached_ids, mut pending_ids) = (BTreeSet::from([device_id]), vec![device_id]);
+            while let Some(subject) = pending_ids.pop() {
+                let authors = list_undecided(&subject).map(|index| self.entries[index].author);
+                pending_ids.extend(authors.filter(|&author| reached_ids.insert(author)));
+            }
+            reached_ids
+        };
+        // The smallest set of transitive dependencies is a strongly connected component.
+        let device_ids = (self.indexes_by_subject.keys())
+            .filter(|subject| list_undecided(subject).next().is_some())
+            .map(list_dependencies)
+            .min_by_key(BTreeSet::len);
+        device_ids
+            .iter()
+            .flatten()
+            .flat_map(list_undecided)
             .collect()
     }
 

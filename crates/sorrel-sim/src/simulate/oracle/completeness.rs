@@ -35,6 +35,9 @@ impl Oracle {
                 return Err(Violation::Unsettled { device, status });
             }
         }
+        for device in members {
+            self.get_identity_mut(device).is_established = true;
+        }
         Ok(())
     }
 
@@ -53,8 +56,8 @@ impl Oracle {
         })
     }
 
-    /// Returns the live device that has applied the most removals, and its roster. A removed device,
-    /// or one whose add record is void, may never learn of that.
+    /// Returns the live device that is most surely a member, and its roster. A removed device, or one
+    /// whose add record is void, may never learn of that.
     fn find_reference_roster(&mut self) -> (DeviceHandle, BTreeSet<DeviceId>) {
         let mut candidates = Vec::new();
         for device in (0..self.installations.len()).map(DeviceHandle) {
@@ -62,7 +65,8 @@ impl Oracle {
                 let roster: BTreeSet<DeviceId> = self.list_roster(device).into_iter().collect();
                 let is_outsider = !roster.contains(&self.get_device_id(device));
                 let removal_count = roster.iter().filter(|id| self.has_removal(**id)).count();
-                candidates.push((is_outsider, removal_count, device, roster));
+                let is_uncertain = !self.is_certain_member(self.get_device_id(device));
+                candidates.push((is_outsider, is_uncertain, removal_count, device, roster));
             }
         }
         let (.., device, roster) = candidates.into_iter().min().expect("a live device remains");
@@ -109,7 +113,7 @@ impl Oracle {
         for (index, installation) in self.installations.iter().enumerate() {
             let device = DeviceHandle(index);
             // The blobs of a device whose add record is void are owed to nobody.
-            if roster.contains(&installation.device_id) || self.has_removal(installation.device_id)
+            if roster.contains(&installation.device_id) || self.was_admitted(installation.device_id)
             {
                 let (sender, seq) = (device, installation.owed_count);
                 history.record(Observation::Sent { sender, seq });
@@ -155,10 +159,12 @@ impl Oracle {
     }
 
     fn is_certain_member(&self, device_id: DeviceId) -> bool {
+        !self.has_removal(device_id) && self.was_admitted(device_id)
+    }
+
+    fn was_admitted(&self, device_id: DeviceId) -> bool {
         let identity = &self.identities[&device_id];
-        let is_founder = identity.installations[0] == DeviceHandle(0);
-        identity.removers.is_empty()
-            && (is_founder || identity.adder.is_some_and(|adder| self.is_reliable(adder)))
+        identity.is_established || identity.adder.is_some_and(|adder| self.is_reliable(adder))
     }
 
     fn build_roster_violation(

@@ -144,7 +144,7 @@ struct Installation {
     owed_count: u64,
     last_recipients: Rc<[DeviceId]>,
     is_destroyed: bool,
-    /// It was restored from a backup, and its client has not told it so.
+    /// It was restored from a backup or has a clone, and its client has not told it so.
     is_unnoticed_copy: bool,
 }
 
@@ -156,6 +156,8 @@ struct Identity {
     adder: Option<DeviceHandle>,
     /// By its clock, `release_after` may have passed since it was added.
     may_give_up_on_adder: bool,
+    /// It was a member when the group last converged.
+    is_established: bool,
     removers: Vec<DeviceHandle>,
     mailbox_ids: Vec<MailboxId>,
     appended: CellCounts,
@@ -220,11 +222,16 @@ impl Oracle {
             installations: Vec::new(),
             adder: None,
             may_give_up_on_adder: false,
+            is_established: device.0 == 0,
             removers: Vec::new(),
             mailbox_ids: Vec::new(),
             appended: CellCounts::default(),
             acked: CellCounts::default(),
         });
+        for original in &identity.installations {
+            let original = &mut self.installations[original.0];
+            original.is_unnoticed_copy |= !original.is_destroyed;
+        }
         identity.installations.push(device);
         self.history.record(Observation::Joined {
             device,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use sorrel_wire::aead::Nonce;
+use sorrel_wire::aead::{Nonce, TAG_BYTES};
 use sorrel_wire::channel::{Channel, ChannelHeader};
 use sorrel_wire::frame::{
     DeviceFrame, DownstreamBody, DownstreamFrame, Failure, GatewayFrame, MAX_MESSAGE_BYTES, Tag,
@@ -107,6 +107,8 @@ pub(super) struct ModelRelay {
     pub blocked_routes: HashSet<(ConnectionId, MailboxId)>,
     /// The contract leaves open whether the release of an absent cell leaves a tombstone.
     has_tombstones_for_absent_cells: bool,
+    /// The nonce and the tag of every appended cell.
+    cell_tags: HashMap<Nonce, [u8; TAG_BYTES]>,
     verifying_key: VerifyingKey,
     private_key: RelayPrivateKey,
     signed_key: SignedRelayKey,
@@ -129,6 +131,7 @@ impl ModelRelay {
             probed_cell_count: 0,
             scripted_faults: HashMap::new(),
             blocked_routes: HashSet::new(),
+            cell_tags: HashMap::new(),
             has_tombstones_for_absent_cells: rng.random(),
             verifying_key: signing_key.get_verifying_key(),
             signed_key: private_key.get_public_key().sign(&signing_key),

@@ -7,7 +7,7 @@ use rand::RngExt;
 use sorrel_wire::channel::{ChannelHeader, Context, Sealed};
 use sorrel_wire::frame::{DownstreamBody, Failure, Tag};
 use sorrel_wire::mailbox::{WriteOperation, WriteRequest, WriteResponse};
-use sorrel_wire::{CellId, MailboxId};
+use sorrel_wire::{Cell, CellId, MailboxId};
 
 use super::{ModelRelay, PendingWrite, RelayAction, RelayTask, Update, UpdateFault};
 use crate::simulate::mailboxes::Replication;
@@ -28,6 +28,9 @@ impl ModelRelay {
             .open(Context::Write, sealed)
             .expect("a device sent a write request that does not open");
         assert!(request.operation.is_within_limits(), "oversize batch");
+        if let WriteOperation::Update { append, .. } = &request.operation {
+            append.iter().for_each(|cell| self.check_nonce(cell));
+        }
         let write = PendingWrite {
             connection_id,
             tag,
@@ -43,6 +46,14 @@ impl ModelRelay {
         } else {
             self.defer_task(self.faults.max_request_delay, RelayTask::Write(write));
         }
+    }
+
+    /// A cell starts with its nonce. Only a retransmission of the same ciphertext may repeat one.
+    fn check_nonce(&mut self, cell: &Cell) {
+        let body = cell.body.as_ref();
+        let (nonce, tag) = (body.first_chunk().zip(body.last_chunk())).expect("a cell has 1 KiB");
+        let first_tag = self.cell_tags.entry(*nonce).or_insert(*tag);
+        assert_eq!(first_tag, tag, "a device reused a nonce");
     }
 
     pub(super) fn execute_write(&mut self, now: Duration, write: PendingWrite) {
