@@ -7,6 +7,7 @@
 
 mod admission;
 mod config;
+mod discovery;
 mod failure_detector;
 mod listener;
 mod metrics;

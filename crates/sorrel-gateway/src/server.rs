@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 
 use crate::admission::Admission;
 use crate::config::{GatewayConfig, NodeAddress};
+use crate::discovery::Discovery;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
 use crate::worker::{Admitted, WorkerContext, run_worker};
@@ -43,6 +44,7 @@ pub struct Gateway {
     listen_address: SocketAddr,
     metrics_address: SocketAddr,
     config: watch::Sender<Arc<GatewayConfig>>,
+    connector: LinkConnector,
     /// The listener and the metrics endpoint.
     services: JoinSet<()>,
     /// Each task ends with one worker thread.
@@ -88,6 +90,7 @@ pub enum GatewayError {
 
 /// Runs the gateway that `config_file` describes until `shutdown` completes, then drains it.
 ///
+/// The configured nodes are a starting point: the gateway follows the list that they report.
 /// SIGHUP reloads the file. An invalid file is logged and changes nothing.
 pub async fn run_gateway(
     config_file: &Path,
@@ -97,12 +100,26 @@ pub async fn run_gateway(
     let mut gateway = Gateway::start(load_config(config_file)?)?;
     tracing::info!(listen_address = %gateway.listen_address, "gateway is listening");
     let mut shutdown = pin!(shutdown);
+    let mut discovery = Discovery::new(gateway.connector.clone(), gateway.config.subscribe());
     loop {
         tokio::select! {
             () = &mut shutdown => return gateway.shut_down().await,
             error = gateway.wait_for_failure() => return Err(error),
+            nodes = discovery.wait_for_change() => {
+                let node_count = nodes.len();
+                match gateway.set_nodes(nodes) {
+                    Ok(()) => tracing::info!(node_count, "the node list changed"),
+                    Err(error) => tracing::error!(%error, "ignored a node list"),
+                }
+            }
             _ = hangup.recv() => {
-                match load_config(config_file).and_then(|config| gateway.reload(config)) {
+                let result = load_config(config_file).and_then(|mut config| {
+                    if discovery.has_list() {
+                        keep_nodes(&mut config, &gateway.config.borrow().nodes);
+                    }
+                    gateway.reload(config)
+                });
+                match result {
                     Ok(()) => tracing::info!("reloaded access_tokens, relay_key and nodes"),
                     Err(error) => tracing::error!(%error, "kept the previous configuration"),
                 }
@@ -132,13 +149,14 @@ impl Gateway {
             listen_address: socket.local_addr()?,
             metrics_address: metrics_socket.local_addr()?,
             config: watch::Sender::new(Arc::clone(&config)),
+            connector: LinkConnector::new(&credentials)?,
             services: JoinSet::new(),
             workers: JoinSet::new(),
         };
         let context = WorkerContext {
             config: gateway.config.subscribe(),
             acceptor: DeviceAcceptor::new(&credentials)?,
-            connector: LinkConnector::new(&credentials)?,
+            connector: gateway.connector.clone(),
             metrics: Arc::clone(&metrics),
         };
         let workers = (0..worker_count).map(|_| gateway.spawn_worker(context.clone()));
@@ -229,6 +247,13 @@ fn load_config(config_file: &Path) -> Result<GatewayConfig, GatewayError> {
     let mut config: GatewayConfig = load_toml(config_file)?;
     config.credentials_file = config_file.with_file_name(&config.credentials_file);
     Ok(config)
+}
+
+/// Adds the nodes in use to `config`, so that a reload of an older list closes no link.
+fn keep_nodes(config: &mut GatewayConfig, nodes: &[NodeAddress]) {
+    let listed_ids: BTreeSet<_> = config.nodes.iter().map(|node| node.id).collect();
+    let unlisted = nodes.iter().filter(|node| !listed_ids.contains(&node.id));
+    config.nodes.extend(unlisted.cloned());
 }
 
 fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError> {

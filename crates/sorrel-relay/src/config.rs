@@ -23,7 +23,7 @@ pub struct NodeConfig {
     pub listen_address: SocketAddr,
     /// Serves `/metrics` and `/health`.
     pub metrics_address: SocketAddr,
-    /// Holds the store and nothing else. Created if it is missing.
+    /// Holds the store and the control group's state. Created if it is missing.
     pub data_directory: PathBuf,
     /// Holds the node's TLS credentials and secrets. Keep it outside `data_directory`.
     pub credentials_directory: PathBuf,

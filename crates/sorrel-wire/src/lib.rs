@@ -8,6 +8,7 @@ pub mod aead;
 pub mod cell;
 pub mod channel;
 pub mod codec;
+pub mod discovery;
 pub mod frame;
 pub mod keys;
 pub mod mailbox;

@@ -187,13 +187,11 @@ fn find_initiator(map: &ClusterMap) -> Option<NodeId> {
 
 /// Returns the nodes that may vote, or may have acted on a map that no other node has.
 fn list_required_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
-    let holders = map
-        .list_shards()
-        .flat_map(|(_, entry)| entry.list_holders());
-    let is_lost =
-        |id| (map.find_node(id)).is_some_and(|node| node.incarnation == Incarnation::LOST);
-    let node_ids = holders.chain(map.list_group_voters());
-    node_ids.filter(|node_id| !is_lost(*node_id)).collect()
+    let node_ids = map
+        .list_holders()
+        .into_iter()
+        .chain(map.list_group_voters());
+    node_ids.filter(|node_id| !map.is_lost(*node_id)).collect()
 }
 
 /// Returns whether the newest group has a quorum if all silent nodes return with their disks.

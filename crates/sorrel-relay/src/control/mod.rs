@@ -24,6 +24,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use sorrel_net::link::LinkConnector;
+use sorrel_net::secrets::NodeSecrets;
 use sorrel_wire::frame::NodeId;
 use tokio::time::sleep;
 
@@ -52,6 +53,7 @@ pub(crate) struct ControlPlane {
     node_id: NodeId,
     config: ControlConfig,
     registration: Option<MemberConfig>,
+    key_epochs: Vec<u32>,
     state_file: PathBuf,
     core: CoreHandle,
     client: Arc<Client>,
@@ -67,6 +69,7 @@ impl ControlPlane {
     /// Loads this node's state in the control group, if it has any.
     pub async fn open(
         config: &NodeConfig,
+        secrets: &NodeSecrets,
         connector: LinkConnector,
         core: CoreHandle,
     ) -> Result<Arc<Self>, StateFileError> {
@@ -76,6 +79,7 @@ impl ControlPlane {
             node_id: config.node_id,
             config: config.control,
             registration: config.member.clone(),
+            key_epochs: secrets.relay_keys.iter().map(|key| key.key_epoch).collect(),
             state_file,
             core,
             client: Arc::new(Client::new(connector)),

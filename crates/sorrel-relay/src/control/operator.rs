@@ -13,7 +13,7 @@ use super::formation::declare_lost;
 use super::protocol::{Outcomes, Recovery, Request, Response};
 use super::{ClusterStatus, Refusal};
 use crate::MemberConfig;
-use crate::map::{ChangeError, ClusterMap, Incarnation, MapChange, NodeState};
+use crate::map::{ChangeError, ClusterMap, MapChange, NodeState};
 
 /// Covers several elections.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -98,11 +98,9 @@ impl Operator {
         let map = self.fetch_map().await?;
         check_nodes_exist(&map, node_ids)?;
         let node_count = (map.list_nodes())
-            .filter(|(id, node)| node.state == NodeState::Active && !node_ids.contains(id))
-            .filter(|(_, node)| node.incarnation != Incarnation::LOST)
+            .filter(|(id, node)| node.is_active() && !node_ids.contains(id))
             .count();
-        let replica_counts = map.list_shards().map(|(_, entry)| entry.replicas.len());
-        let replication_factor = replica_counts.max().unwrap_or(1);
+        let replication_factor = map.get_replication_factor();
         if state == NodeState::Draining && node_count < replication_factor {
             return Err(OperatorError::TooFewNodes {
                 node_count,

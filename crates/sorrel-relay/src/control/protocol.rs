@@ -85,6 +85,8 @@ pub struct Recovery {
 pub struct Report {
     pub status: NodeStatus,
     pub member: Option<MemberReport>,
+    /// The generations of the relay key that it has loaded.
+    pub key_epochs: Vec<u32>,
     pub map: Option<Arc<ClusterMap>>,
 }
 

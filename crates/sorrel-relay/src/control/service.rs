@@ -1,15 +1,16 @@
 //! Answers the requests on accepted control links.
 
 use sorrel_net::Role;
-use sorrel_net::link::Link;
+use sorrel_net::link::{Link, LinkSender};
 use sorrel_wire::codec;
+use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
 use tokio::time::timeout;
 
 use super::ControlPlane;
-use super::client::{IDLE_TIMEOUT, SEND_QUEUE_BYTES};
+use super::client::{IDLE_TIMEOUT, SEND_QUEUE_BYTES, list_targets};
 use super::protocol::{Refusal, Report, Request, Response};
 use super::raft::{MemberId, RaftRequest, WriteCounts, handle_raft_request};
-use crate::map::{MapChange, MapVersion};
+use crate::map::{ClusterMap, MapChange, MapVersion};
 
 impl ControlPlane {
     /// Returns when the link ends, stays idle or carries a malformed request.
@@ -17,17 +18,24 @@ impl ControlPlane {
         let role = link.get_peer_role();
         let (mut reader, sender) = link.split(SEND_QUEUE_BYTES);
         // Longer than the client's timeout, so that a request never races with the close.
-        while let Ok(Ok(message)) = timeout(IDLE_TIMEOUT * 2, reader.read_message()).await
-            && let Ok(request) = codec::decode(&message)
-        {
-            let response = match is_allowed(role, &request) {
-                true => self.handle_request(request).await,
-                false => Err(Refusal::Forbidden),
-            };
-            if sender.send_frame(&response).await.is_err() {
+        while let Ok(Ok(message)) = timeout(IDLE_TIMEOUT * 2, reader.read_message()).await {
+            if self.answer_message(role, &message, &sender).await.is_none() {
                 break;
             }
         }
+    }
+
+    async fn answer_message(&self, role: Role, message: &[u8], sender: &LinkSender) -> Option<()> {
+        if role == Role::Gateway {
+            let answer = build_node_list(&self.core.get_map(), codec::decode(message).ok()?);
+            return sender.send_frame(&answer).await.ok();
+        }
+        let request = codec::decode(message).ok()?;
+        let response = match is_allowed(role, &request) {
+            true => self.handle_request(request).await,
+            false => Err(Refusal::Forbidden),
+        };
+        sender.send_frame(&response).await.ok()
     }
 
     async fn handle_request(&self, request: Request) -> Result<Response, Refusal> {
@@ -69,6 +77,7 @@ impl ControlPlane {
         Ok(Response::Report(Box::new(Report {
             status,
             member,
+            key_epochs: self.key_epochs.clone(),
             map: (map.get_version() > known_version).then_some(map),
         })))
     }
@@ -89,6 +98,15 @@ impl ControlPlane {
         let response = handle_raft_request(raft.ok_or(Refusal::Unavailable)?, request).await;
         let response = Box::new(response.ok_or(Refusal::Unavailable)?);
         Ok(Response::Raft(store.get_write_counts(), response))
+    }
+}
+
+/// A node without shards is left out. It has not been started yet, or is about to be stopped.
+fn build_node_list(map: &ClusterMap, query: NodeListQuery) -> NodeListAnswer {
+    let nodes = list_targets(map, map.list_holders());
+    NodeListAnswer {
+        map_version: map.find_group().map(|_| map.get_version().0),
+        nodes: (NodeListQuery::from_nodes(&nodes) != query).then_some(nodes),
     }
 }
 

@@ -11,7 +11,7 @@ use super::client::Reports;
 use super::planner::plan_moves;
 use super::voters::get_voter_count;
 use super::{ControlRole, Operator};
-use crate::map::{ClusterMap, Incarnation, NodeState};
+use crate::map::{ClusterMap, NodeState};
 use crate::{MemberConfig, NodeStatus};
 
 /// The state of a cluster.
@@ -45,6 +45,8 @@ pub struct MemberStatus {
     pub is_lost: bool,
     /// Its role in the control group, if it answered and has one.
     pub control_role: Option<ControlRole>,
+    /// The generations of the relay key that it has loaded, if it answered.
+    pub key_epochs: Vec<u32>,
     /// `None` if it did not answer.
     pub status: Option<NodeStatus>,
 }
@@ -83,7 +85,7 @@ impl ClusterStatus {
                 zone: node.zone.clone(),
             };
             MemberStatus {
-                is_lost: node.incarnation == Incarnation::LOST,
+                is_lost: map.is_lost(node_id),
                 ..MemberStatus::new(member, node.state, reports)
             }
         });
@@ -97,9 +99,7 @@ impl ClusterStatus {
             .map(|status| status.synced_shard_count)
             .sum();
         // A silent node without shards has been replaced, or has not been started yet.
-        let holders: BTreeSet<_> = list_entries()
-            .flat_map(|entry| entry.list_holders())
-            .collect();
+        let holders = map.list_holders();
         let absent_ids = (map.list_nodes().map(|(node_id, _)| node_id))
             .filter(|node_id| !holders.contains(node_id) && !reports.contains_key(node_id));
         Self {
@@ -114,9 +114,12 @@ impl ClusterStatus {
         }
     }
 
-    /// Returns whether the cluster is healthy and no move remains.
+    /// Returns whether the cluster is healthy, no move remains and every active node answers.
     pub fn is_settled(&self) -> bool {
-        self.healthy && self.planned_moves == 0
+        let is_absent = |node: &MemberStatus| {
+            node.status.is_none() && node.state == NodeState::Active && !node.is_lost
+        };
+        self.healthy && self.planned_moves == 0 && !self.nodes.iter().any(is_absent)
     }
 
     /// Returns the leader of the control group.
@@ -134,6 +137,7 @@ impl MemberStatus {
             state,
             is_lost: false,
             control_role: report.and_then(|report| Some(report.member.as_ref()?.role)),
+            key_epochs: report.map_or_else(Vec::new, |report| report.key_epochs.clone()),
             status: report.map(|report| report.status.clone()),
         }
     }

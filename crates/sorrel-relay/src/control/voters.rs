@@ -14,7 +14,7 @@ use super::member::Member;
 use super::protocol::Request;
 use super::raft::{Admission, MemberId, Membership};
 use super::{ControlPlane, TICK_INTERVAL};
-use crate::map::{ClusterMap, Incarnation, MapChange, NodeEntry, NodeState};
+use crate::map::{ClusterMap, MapChange};
 
 /// How often the leader checks a complete group.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -150,13 +150,13 @@ impl ControlPlane {
 
 /// Returns the size that the control group should have: 5, 3, or 1 below 3 nodes.
 pub fn get_voter_count(map: &ClusterMap) -> usize {
-    let node_count = map.list_nodes().filter(|(_, node)| is_active(node)).count();
-    let has_five_replicas = map
-        .list_shards()
-        .any(|(_, entry)| entry.replicas.len() >= 5);
+    let node_count = map
+        .list_nodes()
+        .filter(|(_, node)| node.is_active())
+        .count();
     match node_count {
         LARGE_CLUSTER_NODE_COUNT.. => 5,
-        5.. if has_five_replicas => 5,
+        5.. if map.get_replication_factor() == 5 => 5,
         3.. => 3,
         _ => 1,
     }
@@ -172,13 +172,12 @@ pub fn select_voters(
     let mut selected: BTreeMap<NodeId, &str> = BTreeMap::new();
     let mut common_shard_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
     for _ in 0..get_voter_count(map) {
-        let candidates = (map.list_nodes()).filter(|(id, node)| {
-            !selected.contains_key(id) && node.incarnation != Incarnation::LOST
-        });
+        let candidates =
+            (map.list_nodes()).filter(|(id, _)| !selected.contains_key(id) && !map.is_lost(*id));
         let best = candidates.min_by_key(|(node_id, node)| {
             (
                 !is_available(*node_id),
-                !is_active(node),
+                !node.is_active(),
                 !current_ids.contains(node_id),
                 selected.values().filter(|zone| **zone == node.zone).count(),
                 common_shard_counts.get(node_id).copied(),
@@ -195,10 +194,6 @@ pub fn select_voters(
         }
     }
     selected.into_keys().collect()
-}
-
-fn is_active(node: &NodeEntry) -> bool {
-    node.state == NodeState::Active && node.incarnation != Incarnation::LOST
 }
 
 /// Returns the next step toward one voter on each of `selected_nodes`.

@@ -7,7 +7,7 @@ mod change;
 mod group;
 mod placement;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sorrel_store::{ShardId, ShardLayout};
@@ -161,6 +161,22 @@ impl ClusterMap {
         self.layout.list_shards().zip(&self.shards)
     }
 
+    /// Returns the nodes that keep data of any shard.
+    pub fn list_holders(&self) -> BTreeSet<NodeId> {
+        let entries = self.shards.iter();
+        entries.flat_map(ShardEntry::list_holders).collect()
+    }
+
+    /// Returns the number of replicas of each shard.
+    pub fn get_replication_factor(&self) -> usize {
+        self.shards[0].replicas.len()
+    }
+
+    /// Returns whether an operator has declared that the disk of `node_id` is gone for good.
+    pub fn is_lost(&self, node_id: NodeId) -> bool {
+        (self.find_node(node_id)).is_some_and(|node| node.incarnation == Incarnation::LOST)
+    }
+
     /// Returns what a holder of `base_version` or later needs to reach this version.
     pub fn compute_delta(&self, base_version: MapVersion) -> MapDelta {
         let nodes = self.nodes.iter();
@@ -198,6 +214,13 @@ impl ClusterMap {
             *slot = entry;
         }
         Some(map)
+    }
+}
+
+impl NodeEntry {
+    /// Returns whether the node should hold shards: it is neither leaving nor lost.
+    pub fn is_active(&self) -> bool {
+        self.state == NodeState::Active && self.incarnation != Incarnation::LOST
     }
 }
 

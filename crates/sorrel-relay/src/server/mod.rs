@@ -145,7 +145,7 @@ async fn serve_store(
     let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = control::connect_core(node.get_map());
-    let control = ControlPlane::open(config, connector.clone(), core).await?;
+    let control = ControlPlane::open(config, &credentials.secrets, connector.clone(), core).await?;
     let (driver, handle) = Driver::new(node, config.node_id, connector, store_signal, port);
 
     let relay_keys = credentials.secrets.relay_keys.iter();

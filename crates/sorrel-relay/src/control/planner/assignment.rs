@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
 
-use crate::map::{ClusterMap, Incarnation, MovePhase, NodeState};
+use crate::map::{ClusterMap, MovePhase};
 
 /// The replacement of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,9 +67,7 @@ impl Assignment {
         let mut indexes = BTreeMap::new();
         let mut nodes = Vec::new();
         for (index, (node_id, node)) in map.list_nodes().enumerate() {
-            let may_keep = node.state == NodeState::Active
-                && node.incarnation != Incarnation::LOST
-                && !dead_ids.contains(&node_id);
+            let may_keep = node.is_active() && !dead_ids.contains(&node_id);
             indexes.insert(node_id, index);
             nodes.push(Node {
                 node_id,

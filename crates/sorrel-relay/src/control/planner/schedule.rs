@@ -73,13 +73,8 @@ pub fn schedule_changes(
 impl Survey {
     /// Returns the nodes whose shards should move away because they stay silent.
     pub fn list_dead_nodes(&self, map: &ClusterMap, timeout: Duration) -> BTreeSet<NodeId> {
-        let is_lost =
-            |id| (map.find_node(id)).is_none_or(|node| node.incarnation == Incarnation::LOST);
-        let holders = map
-            .list_shards()
-            .flat_map(|(_, entry)| entry.list_holders());
-        let silent_holders: BTreeSet<_> =
-            (holders.filter(|id| !self.is_reachable(*id) && !is_lost(*id))).collect();
+        let mut silent_holders = map.list_holders();
+        silent_holders.retain(|id| !self.is_reachable(*id) && !map.is_lost(*id));
         let is_outage =
             silent_holders.len() > (map.list_nodes().count() / NODES_PER_REPLACEMENT).max(1);
         let node_ids = map.list_nodes().map(|(node_id, _)| node_id);

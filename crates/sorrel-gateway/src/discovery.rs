@@ -1,0 +1,104 @@
+//! Follows the cluster's node list by asking one node at a time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::IndexedRandom;
+use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
+use sorrel_wire::codec;
+use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::config::{GatewayConfig, NodeAddress};
+
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The gateway then asks another node, because this one may be cut off from its peers.
+const QUERIES_PER_LINK: u32 = 5;
+
+/// An older map counts once no node has had the known one for this long: the disks were erased.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+const SEND_QUEUE_BYTES: usize = 1 << 10;
+
+pub(crate) struct Discovery {
+    connector: LinkConnector,
+    config: watch::Receiver<Arc<GatewayConfig>>,
+    /// An idle link, and the number of queries that it has left.
+    link: Option<(LinkReader, LinkSender, u32)>,
+    /// The newest map version, and when a node last had it.
+    newest: Option<(u64, Instant)>,
+}
+
+impl Discovery {
+    pub fn new(connector: LinkConnector, config: watch::Receiver<Arc<GatewayConfig>>) -> Self {
+        Self {
+            connector,
+            config,
+            link: None,
+            newest: None,
+        }
+    }
+
+    /// Returns whether any node has answered with a list.
+    pub fn has_list(&self) -> bool {
+        self.newest.is_some()
+    }
+
+    /// Returns the cluster's nodes once they differ from the gateway's. Cancel safe.
+    pub async fn wait_for_change(&mut self) -> Vec<NodeAddress> {
+        loop {
+            sleep(QUERY_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
+            let answer = timeout(QUERY_TIMEOUT, self.query_node()).await;
+            match answer
+                .ok()
+                .flatten()
+                .filter(|answer| self.accept_version(answer))
+            {
+                None => self.link = None,
+                Some(NodeListAnswer { nodes: None, .. }) => {}
+                Some(NodeListAnswer {
+                    nodes: Some(nodes), ..
+                }) => {
+                    let nodes = nodes.into_iter();
+                    return (nodes.map(|(id, address)| NodeAddress { id, address })).collect();
+                }
+            }
+        }
+    }
+
+    async fn query_node(&mut self) -> Option<NodeListAnswer> {
+        let config = Arc::clone(&self.config.borrow());
+        let nodes = config.nodes.iter();
+        let mut nodes: Vec<_> = nodes.map(|node| (node.id, node.address.clone())).collect();
+        nodes.sort();
+        let (mut reader, sender, query_count) = match self.link.take() {
+            Some(link) => link,
+            None => {
+                let (node_id, address) = nodes.choose(&mut rand::rng())?;
+                let link = self.connector.connect_control(address, *node_id).await;
+                let (reader, sender) = link.ok()?.split(SEND_QUEUE_BYTES);
+                (reader, sender, QUERIES_PER_LINK)
+            }
+        };
+        let query = NodeListQuery::from_nodes(&nodes);
+        sender.send_frame(&query).await.ok()?;
+        let answer = codec::decode(&reader.read_message().await.ok()?).ok()?;
+        self.link = (query_count > 1).then_some((reader, sender, query_count - 1));
+        Some(answer)
+    }
+
+    fn accept_version(&mut self, answer: &NodeListAnswer) -> bool {
+        let version = answer.map_version.filter(|version| {
+            (self.newest).is_none_or(|(newest_version, seen_at)| {
+                *version >= newest_version || seen_at.elapsed() > VERSION_TIMEOUT
+            })
+        });
+        self.newest = version
+            .map(|version| (version, Instant::now()))
+            .or(self.newest);
+        version.is_some()
+    }
+}

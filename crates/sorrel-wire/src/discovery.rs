@@ -1,0 +1,33 @@
+//! How a gateway learns the relay nodes: one query and one answer at a time, on a control link.
+//!
+//! The answer says nothing about shards, so a gateway still cannot tell where a write goes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+use crate::frame::NodeId;
+use crate::keys::derive_bytes;
+
+/// From a gateway to a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeListQuery {
+    /// The digest of the list that the gateway has.
+    known_digest: [u8; 16],
+}
+
+/// Answers a [`NodeListQuery`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeListAnswer {
+    /// The version of the node's cluster map, or `None` if it has only its configuration.
+    pub map_version: Option<u64>,
+    /// The nodes that hold shards with their addresses, in ID order, unless the gateway has them.
+    pub nodes: Option<Vec<(NodeId, String)>>,
+}
+
+impl NodeListQuery {
+    /// Returns the query of a gateway that has `nodes`, in ID order.
+    pub fn from_nodes(nodes: &[(NodeId, String)]) -> Self {
+        let known_digest = derive_bytes("node list", &[&codec::encode(nodes)]);
+        Self { known_digest }
+    }
+}
