@@ -4,6 +4,7 @@ mod cluster;
 mod malformed;
 mod map;
 mod membership;
+mod planner;
 mod quota;
 mod repair;
 mod subscriptions;

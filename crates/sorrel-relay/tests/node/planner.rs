@@ -1,0 +1,300 @@
+//! The planner against a model cluster in which moves finish in random order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use sorrel_relay::control::planner::{Survey, plan_moves, schedule_changes};
+use sorrel_relay::map::{ClusterMap, Incarnation, MapChange, MovePhase, NodeState};
+use sorrel_relay::message::SpaceLevel;
+use sorrel_relay::{ClusterConfig, ControlConfig, MemberConfig, NodeStatus};
+use sorrel_wire::frame::NodeId;
+
+const LONG_SILENCE: Duration = Duration::from_secs(100_000);
+
+struct Model {
+    map: ClusterMap,
+    zone_count: u32,
+    silences: BTreeMap<NodeId, Duration>,
+    rng: ChaCha8Rng,
+}
+
+fn build_member(index: u32, zone_count: u32) -> MemberConfig {
+    MemberConfig {
+        node_id: NodeId(index),
+        address: format!("node-{index}:1"),
+        zone: (index % zone_count).to_string(),
+    }
+}
+
+impl Model {
+    fn new(node_count: u32, zone_count: u32, replication_factor: usize) -> Self {
+        let members = (0..node_count).map(|index| build_member(index, zone_count));
+        let config = ClusterConfig {
+            replication_factor,
+            ..ClusterConfig::new(members.collect())
+        };
+        Self {
+            map: ClusterMap::from_config(&config).unwrap(),
+            zone_count,
+            silences: BTreeMap::new(),
+            rng: ChaCha8Rng::seed_from_u64(node_count.into()),
+        }
+    }
+
+    fn add_nodes(&mut self, indexes: std::ops::Range<u32>) {
+        for member in indexes.map(|index| build_member(index, self.zone_count)) {
+            self.map.apply_change(&MapChange::AddNode(member)).unwrap();
+        }
+    }
+
+    fn drain_nodes(&mut self, indexes: std::ops::Range<u32>) {
+        for node_id in indexes.map(NodeId) {
+            let state = NodeState::Draining;
+            let change = MapChange::SetNodeState { node_id, state };
+            self.map.apply_change(&change).unwrap();
+        }
+    }
+
+    fn build_survey(&self) -> Survey {
+        let status = NodeStatus {
+            map_version: self.map.get_version(),
+            incarnation: Incarnation::INITIAL,
+            shard_count: 0,
+            voting_shard_count: 0,
+            synced_shard_count: 0,
+            incoming_shard_count: 0,
+            silent_peers: self.silences.clone().into_iter().collect(),
+            space_level: SpaceLevel::Normal,
+            cell_count: 0,
+            mailbox_count: 0,
+            tombstone_count: 0,
+            disk_bytes: 0,
+            available_bytes: 0,
+            subscription_count: 0,
+            counters: Default::default(),
+        };
+        let node_ids = self.map.list_nodes().map(|(node_id, _)| node_id);
+        let node_ids = node_ids.filter(|node_id| !self.silences.contains_key(node_id));
+        Survey {
+            statuses: node_ids.map(|node_id| (node_id, status.clone())).collect(),
+            full_ids: BTreeSet::new(),
+        }
+    }
+
+    fn apply_schedule(&mut self, survey: &Survey) -> Vec<MapChange> {
+        let changes = schedule_changes(&self.map, survey, &ControlConfig::default());
+        for change in &changes {
+            self.map.apply_change(change).unwrap();
+        }
+        changes
+    }
+
+    /// Runs the planner until it is done, and returns the number of moves.
+    fn run_moves(&mut self) -> usize {
+        let survey = self.build_survey();
+        let mut move_count = 0;
+        loop {
+            move_count += self.apply_schedule(&survey).len();
+            let mut steps = Vec::new();
+            let mut incoming_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
+            for (shard, entry) in self.map.list_shards() {
+                let Some(to) = entry.shard_move.map(|shard_move| shard_move.to) else {
+                    continue;
+                };
+                *incoming_counts.entry(to).or_default() += 1;
+                steps.push(match entry.find_move(MovePhase::Copying) {
+                    Some(_) => MapChange::FinishCopy { shard, to },
+                    None => MapChange::FinishJoin {
+                        shard,
+                        epoch: entry.epoch,
+                        node_id: to,
+                    },
+                });
+            }
+            if steps.is_empty() {
+                return move_count;
+            }
+            assert!(incoming_counts.values().all(|count| *count <= 2));
+            assert!(steps.len() <= self.map.get_layout().get_shard_count() / 4);
+            for step in steps.iter().filter(|_| self.rng.random_bool(0.6)) {
+                self.map.apply_change(step).unwrap();
+            }
+        }
+    }
+
+    fn count_shards(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts: BTreeMap<_, _> = self.map.list_nodes().map(|(id, _)| (id, 0)).collect();
+        for (_, entry) in self.map.list_shards() {
+            for node_id in &entry.replicas {
+                *counts.get_mut(node_id).unwrap() += 1;
+            }
+        }
+        counts
+    }
+
+    /// Runs the moves, and checks balance, zones and the number of moves against its lower bound.
+    fn assert_minimal_rebalance(&mut self, description: &str) {
+        let counts_before = self.count_shards();
+        let move_count = self.run_moves();
+        let mut counts = self.count_shards();
+        counts.retain(|id, _| {
+            self.map.find_node(*id).unwrap().is_active() && !self.silences.contains_key(id)
+        });
+        let replication_factor = self.map.get_replication_factor();
+        let replica_count = self.map.get_layout().get_shard_count() * replication_factor;
+        assert_eq!(
+            counts.values().sum::<usize>(),
+            replica_count,
+            "{description}"
+        );
+        let mean = replica_count as f64 / counts.len() as f64;
+        let max_ratio = *counts.values().max().unwrap() as f64 / mean;
+
+        // In a balanced assignment, the fullest nodes keep one shard above the rounded-down mean.
+        let mut kept: Vec<_> = counts.keys().map(|id| counts_before[id]).collect();
+        kept.sort_by_key(|count| std::cmp::Reverse(*count));
+        let (quota, remainder) = (replica_count / kept.len(), replica_count % kept.len());
+        let kept = kept.iter().enumerate();
+        let kept = kept.map(|(index, count)| (*count).min(quota + usize::from(index < remainder)));
+        let min_move_count = replica_count - kept.sum::<usize>();
+        println!(
+            "{description}: moves={move_count} minimum={min_move_count} max/mean={max_ratio:.3}"
+        );
+        assert!(max_ratio <= 1.15, "{description}");
+        assert!(move_count * 10 <= min_move_count * 12, "{description}");
+        for (_, entry) in self.map.list_shards() {
+            let zones: BTreeSet<_> =
+                (entry.replicas.iter().map(|id| id.0 % self.zone_count)).collect();
+            assert_eq!(
+                zones.len(),
+                replication_factor.min(self.zone_count as usize)
+            );
+        }
+    }
+}
+
+#[test]
+fn grows_and_shrinks_with_few_moves() {
+    for (zone_count, replication_factor, [first, second, third]) in [
+        (1, 3, [3, 10, 5]),
+        (1, 5, [5, 12, 7]),
+        (1, 3, [30, 31, 30]),
+        (2, 3, [4, 10, 6]),
+        (3, 3, [3, 12, 6]),
+        (3, 5, [6, 18, 9]),
+        (4, 3, [8, 20, 12]),
+        (5, 5, [10, 30, 15]),
+        (1, 3, [900, 1000, 950]),
+        (10, 3, [900, 1000, 950]),
+    ] {
+        let mut model = Model::new(first, zone_count, replication_factor);
+        let description = format!("zones={zone_count} replicas={replication_factor}");
+        model.add_nodes(first..second);
+        model.assert_minimal_rebalance(&format!("{description} nodes={first}->{second}"));
+        model.drain_nodes(0..second - third);
+        model.assert_minimal_rebalance(&format!("{description} nodes={second}->{third}"));
+    }
+}
+
+#[test]
+fn plans_no_move_for_a_new_cluster() {
+    for (node_count, zone_count) in (3..40).flat_map(|count| [(count, 1), (count, 3)]) {
+        let map = Model::new(node_count, zone_count, 3).map;
+        let moves = plan_moves(&map, &BTreeSet::new(), &BTreeSet::new());
+        assert_eq!(moves, [], "node_count={node_count} zone_count={zone_count}");
+    }
+}
+
+#[test]
+fn spreads_shards_over_a_new_zone() {
+    let mut model = Model::new(4, 2, 3);
+    let member = MemberConfig {
+        zone: "new".to_owned(),
+        ..build_member(4, 2)
+    };
+    model.map.apply_change(&MapChange::AddNode(member)).unwrap();
+    model.run_moves();
+    assert_eq!(
+        Vec::from_iter(model.count_shards().into_values()),
+        [32, 32, 32, 32, 64]
+    );
+}
+
+#[test]
+fn replaces_a_node_only_after_the_timeout() {
+    let mut model = Model::new(8, 1, 3);
+    let timeout = ControlConfig::default().get_replace_timeout();
+    model
+        .silences
+        .insert(NodeId(2), timeout - Duration::from_secs(1));
+    assert_eq!(model.run_moves(), 0);
+    model.silences.insert(NodeId(2), timeout);
+    model.assert_minimal_rebalance("one dead node of 8");
+}
+
+#[test]
+fn replaces_no_node_that_any_neighbor_still_hears() {
+    let mut model = Model::new(8, 1, 3);
+    model.silences.insert(NodeId(2), LONG_SILENCE);
+    let mut survey = model.build_survey();
+    let holders = model.map.list_shards().map(|(_, entry)| &entry.replicas);
+    let holders: Vec<_> = holders
+        .filter(|replicas| replicas.contains(&NodeId(2)))
+        .collect();
+    let neighbor = *holders[0].iter().find(|id| **id != NodeId(2)).unwrap();
+    survey
+        .statuses
+        .get_mut(&neighbor)
+        .unwrap()
+        .silent_peers
+        .clear();
+    assert_eq!(model.apply_schedule(&survey), []);
+}
+
+#[test]
+fn replaces_no_node_while_a_whole_zone_is_silent() {
+    let mut model = Model::new(9, 3, 3);
+    (model.silences).extend([0, 3, 6].map(|index| (NodeId(index), LONG_SILENCE)));
+    assert_eq!(model.run_moves(), 0);
+}
+
+#[test]
+fn moves_no_live_replica_of_a_shard_that_needs_it_for_its_quorum() {
+    let mut model = Model::new(3, 1, 3);
+    model.add_nodes(3..4);
+    model.silences.insert(NodeId(0), Duration::from_secs(10));
+    model.run_moves();
+    let counts = model.count_shards();
+    assert_eq!([counts[&NodeId(1)], counts[&NodeId(2)]], [64, 64]);
+}
+
+#[test]
+fn moves_nothing_to_a_full_node() {
+    let mut model = Model::new(3, 1, 3);
+    model.add_nodes(3..6);
+    let mut survey = model.build_survey();
+    for (node_id, status) in &mut survey.statuses {
+        (status.cell_count, status.shard_count) = (64_000, 64);
+        status.available_bytes = if node_id.0 == 3 { 1 << 20 } else { 1 << 30 };
+    }
+    survey.statuses.get_mut(&NodeId(4)).unwrap().space_level = SpaceLevel::AboveWatermark;
+    let changes = model.apply_schedule(&survey);
+    assert_eq!(changes.len(), 2);
+    for change in changes {
+        assert!(matches!(change, MapChange::StartMove { to: NodeId(5), .. }));
+    }
+}
+
+#[test]
+fn cancels_the_moves_to_a_node_that_dies() {
+    let mut model = Model::new(3, 1, 3);
+    model.add_nodes(3..4);
+    assert_eq!(model.apply_schedule(&model.build_survey()).len(), 2);
+    let timeout = ControlConfig::default().get_reassign_timeout();
+    model.silences.insert(NodeId(3), timeout);
+    model.apply_schedule(&model.build_survey());
+    assert!(model.map.list_shards().all(|(_, entry)| entry.is_stable()));
+    assert_eq!(model.run_moves(), 0);
+}
