@@ -25,7 +25,7 @@ pub enum Command {
     #[command(subcommand)]
     Device(DeviceCommand),
 
-    /// Run and inspect a cluster
+    /// Create, run, inspect and change a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
 

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use sorrel_net::config::load_toml;
 use sorrel_net::process::listen_for_shutdown;
+use sorrel_relay::NodeConfig;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
@@ -64,10 +66,12 @@ impl ServerCommand {
     }
 }
 
+/// Relative directories are relative to the file, so a node's directory can be copied anywhere.
 fn run_node(config_file: &Path) -> Result<()> {
-    Ok(sorrel_relay::run_node(&sorrel_net::config::load_toml(
-        config_file,
-    )?)?)
+    let mut config: NodeConfig = load_toml(config_file)?;
+    config.data_directory = config_file.with_file_name(&config.data_directory);
+    config.credentials_directory = config_file.with_file_name(&config.credentials_directory);
+    Ok(sorrel_relay::run_node(&config)?)
 }
 
 fn run_gateway(config_file: &Path) -> Result<()> {

@@ -1,72 +1,31 @@
-//! `sorrel cluster up` and `sorrel cluster status`.
+//! Runs the subcommands of `sorrel cluster`. Results go to standard output, and what to do next to
+//! standard error.
 
+use std::fmt::Display;
 use std::io::Write;
-use std::path::PathBuf;
+use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use bytesize::ByteSize;
-use clap::{Args, Subcommand};
+use anyhow::{Context, Result, ensure};
 use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
+use sorrel_relay::ControlConfig;
+use sorrel_relay::map::NodeState;
+use sorrel_wire::CELL_BYTES;
 
-use super::layout::Layout;
-use super::{ClusterOptions, LocalCluster};
+use super::arguments::*;
+use super::endpoint::{Endpoint, Location};
+use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
+use super::progress::wait_for_status;
+use super::provisioning::Shape;
+use super::{ClusterOptions, ClusterStatus, LocalCluster, membership, rotation};
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The subcommands of `sorrel cluster`.
-#[derive(Debug, Subcommand)]
-pub enum ClusterCommand {
-    /// Create or reopen a cluster on this machine, and run it until SIGINT or SIGTERM
-    ///
-    /// Once it is ready, DIR/cluster.json lists the relay URL and the processes, and the URL is
-    /// printed. A process that dies is not restarted: run its `command` from that file.
-    Up(UpArguments),
-
-    /// Show whether every shard has all its replicas, and how many cells they store
-    Status(StatusArguments),
-}
-
-/// The arguments of `sorrel cluster up`.
-#[derive(Debug, Args)]
-pub struct UpArguments {
-    /// Directory for configuration, credentials, logs and data
-    #[arg(long = "dir", value_name = "DIR")]
-    directory: PathBuf,
-
-    /// Number of relay nodes [default: 3, or as created]
-    #[arg(long)]
-    nodes: Option<usize>,
-
-    /// Number of gateways [default: 1, or as created]
-    #[arg(long)]
-    gateways: Option<usize>,
-
-    /// Replicas per shard: 1, 3 or 5 [default: 3, or 1 with fewer than 3 nodes]
-    #[arg(long)]
-    replicas: Option<usize>,
-
-    /// Most that one mailbox holds [default: 64MiB, or as last given]
-    #[arg(long, value_name = "SIZE")]
-    mailbox_quota: Option<ByteSize>,
-
-    /// Most that one node holds [default: its free disk space, or as last given]
-    #[arg(long, value_name = "SIZE")]
-    node_capacity: Option<ByteSize>,
-}
-
-/// The arguments of `sorrel cluster status`.
-#[derive(Debug, Args)]
-pub struct StatusArguments {
-    /// The directory given to `cluster up`
-    #[arg(long = "dir", value_name = "DIR")]
-    directory: PathBuf,
-
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
-}
+const START_NODES: &str =
+    "copy each node-N to its machine and run `sorrel node --config node-N/config.toml` there";
+const START_GATEWAYS: &str = "copy each gateway-N to its machine and run `sorrel gateway --config \
+                              gateway-N/config.toml` there";
 
 impl ClusterCommand {
     /// Runs the command to completion.
@@ -75,10 +34,20 @@ impl ClusterCommand {
             .enable_all()
             .build()?;
         raise_open_file_limit()?;
-        match self {
-            Self::Up(arguments) => runtime.block_on(run_cluster(arguments)),
-            Self::Status(arguments) => runtime.block_on(print_status(arguments)),
-        }
+        runtime.block_on(async {
+            match self {
+                Self::Up(arguments) => run_cluster(arguments).await,
+                Self::Create(arguments) => create_cluster(arguments),
+                Self::Status(arguments) => print_status(arguments).await,
+                Self::AddNode(arguments) => add_nodes(arguments).await,
+                Self::AddGateway(arguments) => add_gateways(arguments).await,
+                Self::Drain(arguments) => drain_nodes(arguments).await,
+                Self::Remove(arguments) => remove_nodes(arguments).await,
+                Self::Recover(arguments) => recover_cluster(arguments).await,
+                Self::RotateToken(arguments) => rotate_token(arguments).await,
+                Self::RotateKey(arguments) => rotate_key(arguments).await,
+            }
+        })
     }
 }
 
@@ -102,7 +71,7 @@ async fn run_cluster(arguments: UpArguments) -> Result<()> {
         result = LocalCluster::start(&arguments.directory, options) => result?,
         () = &mut shutdown => return Ok(()),
     };
-    writeln!(std::io::stdout(), "{}", cluster.get_url())?;
+    print_line(cluster.get_url())?;
     eprintln!("ready: pass that URL as --relay, and press Ctrl-C to stop");
     while tokio::time::timeout(REAP_INTERVAL, &mut shutdown)
         .await
@@ -115,16 +84,149 @@ async fn run_cluster(arguments: UpArguments) -> Result<()> {
     cluster.stop().await
 }
 
-async fn print_status(arguments: StatusArguments) -> Result<()> {
+fn create_cluster(arguments: CreateArguments) -> Result<()> {
     let directory = &arguments.directory;
-    let layout = Layout::open(directory)?.with_context(|| {
-        format!("{directory:?} holds no cluster; `sorrel cluster up` creates one")
-    })?;
-    let status = layout.query_status().await?;
-    let text = if arguments.json {
-        serde_json::to_string(&status)?
-    } else {
-        status.to_string()
+    ensure!(
+        Layout::open(directory)?.is_none(),
+        "{directory:?} already holds a cluster"
+    );
+    let nodes = build_endpoints(&arguments.nodes, &arguments.metrics);
+    let gateways = build_endpoints(&arguments.gateways, &arguments.metrics);
+    let shape = Shape {
+        replica_count: arguments.replicas,
+        shard_count: arguments.shards,
     };
-    Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+    let settings = build_node_settings(&arguments)?;
+    let layout = Layout::create(directory, &nodes, &gateways, &shape, settings)?;
+    eprintln!("{START_NODES}\n{START_GATEWAYS}");
+    print_line(layout.get_url())
+}
+
+fn build_node_settings(arguments: &CreateArguments) -> Result<toml::Table> {
+    let mut settings = toml::Table::new();
+    if let Some(path) = &arguments.data_directory {
+        // A node erases a corrupt data directory, so it must not hold the node's other files.
+        ensure!(
+            std::path::Path::new(path)
+                .file_name()
+                .is_some_and(|name| name != CREDENTIALS_DIRECTORY_NAME),
+            "data_directory={path:?} must name a directory that holds nothing else"
+        );
+        settings.insert("data_directory".to_owned(), path.as_str().into());
+    }
+    let sizes = [
+        ("mailbox_quota", arguments.mailbox_quota),
+        ("capacity", arguments.node_capacity),
+    ];
+    for (key, size) in sizes
+        .into_iter()
+        .filter_map(|(key, size)| Some((key, size?.0)))
+    {
+        ensure!(
+            size >= CELL_BYTES as u64,
+            "{key}={size} is below cell_bytes={CELL_BYTES}"
+        );
+        settings.insert(key.to_owned(), toml::Value::try_from(size)?);
+    }
+    if let Some(timeout) = arguments.replace_after {
+        let seconds = u32::try_from(timeout.as_secs())
+            .ok()
+            .and_then(NonZeroU32::new);
+        let control = ControlConfig {
+            replace_after_s: seconds.context("--replace-after must be between 1s and 100 years")?,
+            ..ControlConfig::default()
+        };
+        settings.insert("control".to_owned(), toml::Value::try_from(control)?);
+    }
+    Ok(settings)
+}
+
+async fn print_status(arguments: StatusArguments) -> Result<()> {
+    let operator = Layout::load(&arguments.directory.path)?.build_operator()?;
+    let status = match arguments.wait {
+        true => wait_for_status(&operator, arguments.timeout, ClusterStatus::is_settled).await?,
+        false => operator.query_status().await,
+    };
+    match arguments.json {
+        true => print_line(serde_json::to_string(&status)?),
+        false => print_line(status),
+    }
+}
+
+async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
+    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    let endpoints = build_endpoints(&arguments.nodes, &arguments.metrics);
+    for member in membership::add_nodes(&mut layout, &endpoints).await? {
+        print_line(
+            layout
+                .get_process_directory(member.node_id.into())
+                .display(),
+        )?;
+    }
+    eprintln!("{START_NODES}; `sorrel cluster status --wait` follows the shard moves");
+    Ok(())
+}
+
+async fn add_gateways(arguments: AddGatewayArguments) -> Result<()> {
+    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    let endpoints = build_endpoints(&arguments.gateways, &arguments.metrics);
+    for id in layout.create_gateways(&endpoints)? {
+        eprintln!("wrote {:?}", layout.get_process_directory(id));
+    }
+    eprintln!("{START_GATEWAYS}; devices use a gateway once their URL lists it");
+    print_line(layout.get_url())
+}
+
+async fn drain_nodes(DrainArguments { nodes, cancel }: DrainArguments) -> Result<()> {
+    let operator = Layout::load(&nodes.directory.path)?.build_operator()?;
+    let node_ids = nodes.get_node_ids();
+    if cancel {
+        let result = operator.set_node_states(&node_ids, NodeState::Active).await;
+        return result.map_err(membership::explain_error);
+    }
+    membership::drain_nodes(&operator, &node_ids, nodes.timeout).await?;
+    eprintln!("drained: the nodes hold no shard");
+    Ok(())
+}
+
+async fn remove_nodes(arguments: RemoveArguments) -> Result<()> {
+    let layout = Layout::load(&arguments.directory.path)?;
+    membership::remove_nodes(&layout, &arguments.get_node_ids(), arguments.timeout).await?;
+    eprintln!("removed: stop the nodes, and delete their directories here and on their machines");
+    Ok(())
+}
+
+async fn recover_cluster(arguments: RecoverArguments) -> Result<()> {
+    let layout = Layout::load(&arguments.directory.path)?;
+    membership::recover_cluster(&layout, arguments.lost_ids.into_iter().collect()).await?;
+    eprintln!(
+        "recovered: the lost nodes' shards move to other nodes. If too few remain, run \
+         `sorrel cluster add-node`. Then run `sorrel cluster remove` for the lost nodes"
+    );
+    Ok(())
+}
+
+async fn rotate_token(arguments: RotateTokenArguments) -> Result<()> {
+    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    eprintln!(
+        "{}",
+        rotation::rotate_token(&mut layout, arguments.step).await?
+    );
+    print_line(layout.get_url())
+}
+
+async fn rotate_key(arguments: RotateKeyArguments) -> Result<()> {
+    let (layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    eprintln!("{}", rotation::rotate_key(&layout, arguments.step).await?);
+    Ok(())
+}
+
+fn build_endpoints(locations: &[Location], metrics: &MetricsArgument) -> Vec<Endpoint> {
+    let locations = locations.iter();
+    (locations.map(|location| location.to_endpoint(metrics.ip))).collect()
+}
+
+/// Unlike `println!`, it returns an error if standard output is closed.
+fn print_line(value: impl Display) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{value}")?)
 }

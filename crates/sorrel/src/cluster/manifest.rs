@@ -14,7 +14,7 @@ const FILE_NAME: &str = "cluster.json";
 pub struct Manifest {
     /// The value for `--relay`.
     pub url: RelayUrl,
-    /// The relay nodes, by node ID.
+    /// The relay nodes, in ID order.
     pub nodes: Vec<ProcessEntry>,
     /// The gateways.
     pub gateways: Vec<ProcessEntry>,
@@ -48,6 +48,15 @@ impl Manifest {
     pub(super) fn save(&self, directory: &Path) -> Result<()> {
         let text = serde_json::to_string_pretty(self)? + "\n";
         Ok(write_file_atomically(&directory.join(FILE_NAME), text)?)
+    }
+
+    /// Replaces the URL if `directory` has a manifest.
+    pub(super) fn update_url(directory: &Path, url: &RelayUrl) -> Result<()> {
+        if !directory.join(FILE_NAME).exists() {
+            return Ok(());
+        }
+        let (url, manifest) = (url.clone(), Self::load(directory)?);
+        Self { url, ..manifest }.save(directory)
     }
 
     pub(super) fn remove(directory: &Path) -> Result<()> {

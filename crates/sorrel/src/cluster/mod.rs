@@ -1,12 +1,19 @@
-//! A cluster on the loopback interface, with one process per node and gateway.
+//! `sorrel cluster`, and a cluster on the loopback interface with one process per node and gateway.
 //!
-//! It backs `sorrel cluster up`, the demo, the load generator and tests that inject process faults.
+//! [`LocalCluster`] backs `sorrel cluster up`, the demo, the load generator and tests that inject process faults.
 
+mod arguments;
 mod command;
+mod endpoint;
 mod layout;
+mod local_layout;
 mod manifest;
+mod membership;
 mod ports;
 mod process;
+mod progress;
+mod provisioning;
+mod rotation;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,9 +31,10 @@ use sorrel_net::RelayUrl;
 use sorrel_net::config::create_private_directory;
 use sorrel_net::metrics::fetch_page;
 pub use sorrel_relay::ClusterStatus;
+use sorrel_wire::frame::NodeId;
 use tokio::time::sleep;
 
-pub use self::command::ClusterCommand;
+pub use self::arguments::ClusterCommand;
 use self::layout::Layout;
 pub use self::manifest::{Manifest, ProcessEntry};
 use self::ports::PortReservations;
@@ -68,7 +76,8 @@ pub struct ClusterOptions {
     pub gateway_cpus: Vec<usize>,
 }
 
-/// Names a process by its index in the [`Manifest`]. A node's index is also its node ID.
+/// Names a process by its node ID or gateway number. Until a node is removed, that is also its
+/// index in the [`Manifest`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ProcessId {
     /// A relay node.
@@ -80,8 +89,9 @@ pub enum ProcessId {
 /// A running cluster. Its processes end when it is dropped or this process dies; its files stay.
 pub struct LocalCluster {
     layout: Layout,
+    options: ClusterOptions,
     processes: BTreeMap<ProcessId, Process>,
-    _ports: PortReservations,
+    ports: PortReservations,
     _directory_lock: File,
 }
 
@@ -109,11 +119,12 @@ impl LocalCluster {
     pub async fn start(directory: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
         create_private_directory(directory.as_ref())?;
         let directory = directory.as_ref().canonicalize()?;
-        let directory_lock = lock_directory(&directory).await?;
+        let directory_lock = (lock_directory(&directory).await?)
+            .with_context(|| format!("a cluster is already running in {directory:?}"))?;
         // Whoever waits for the file must not find the previous run's.
         Manifest::remove(&directory)?;
         let mut ports = PortReservations::default();
-        let layout = Layout::create_or_reopen(&directory, &options, &mut ports)?;
+        let layout = local_layout::create_or_reopen(&directory, &options, &mut ports)?;
         let mut processes = BTreeMap::new();
         for id in layout.list_process_ids() {
             let addresses = layout.load_addresses(id)?;
@@ -123,8 +134,9 @@ impl LocalCluster {
         }
         let mut cluster = Self {
             layout,
+            options,
             processes,
-            _ports: ports,
+            ports,
             _directory_lock: directory_lock,
         };
         // Gateways start last, so that their first connection attempts succeed.
@@ -171,7 +183,7 @@ impl LocalCluster {
 
     /// Asks the nodes for their state.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        self.layout.query_status().await
+        Ok(self.layout.build_operator()?.query_status().await)
     }
 
     /// Waits until every shard has all its replicas, caught up, and the running gateways have links.
@@ -198,6 +210,21 @@ impl LocalCluster {
             }
         }
         Ok(())
+    }
+
+    /// Adds `node_count` nodes and starts them. Shards then move to them in the background.
+    pub async fn add_nodes(&mut self, node_count: usize) -> Result<Vec<ProcessId>> {
+        let endpoints = local_layout::reserve_endpoints("nodes", node_count, &mut self.ports)?;
+        self.layout = Layout::load(self.layout.get_directory())?;
+        let members = membership::add_nodes(&mut self.layout, &endpoints).await?;
+        let ids: Vec<_> = (members.iter().map(|member| member.node_id.into())).collect();
+        for id in &ids {
+            let addresses = self.layout.load_addresses(*id)?;
+            let process = Process::new(*id, &self.layout, addresses, &self.options)?;
+            self.processes.insert(*id, process);
+            self.restart(*id).await?;
+        }
+        Ok(ids)
     }
 
     /// Ends a process with SIGKILL and waits for it.
@@ -318,6 +345,12 @@ impl LocalCluster {
     }
 }
 
+impl From<NodeId> for ProcessId {
+    fn from(node_id: NodeId) -> Self {
+        Self::Node(node_id.0 as usize)
+    }
+}
+
 impl fmt::Display for ProcessId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -327,16 +360,17 @@ impl fmt::Display for ProcessId {
     }
 }
 
-async fn lock_directory(directory: &Path) -> Result<File> {
+/// Returns `None` if another process holds the lock.
+async fn lock_directory(directory: &Path) -> Result<Option<File>> {
     let file = File::open(directory).with_context(|| format!("cannot open {directory:?}"))?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match file.try_lock() {
-            Ok(()) => return Ok(file),
+            Ok(()) => return Ok(Some(file)),
             Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                 sleep(POLL_INTERVAL).await
             }
-            Err(TryLockError::WouldBlock) => bail!("a cluster is already running in {directory:?}"),
+            Err(TryLockError::WouldBlock) => return Ok(None),
             Err(error) => bail!("cannot lock {directory:?}: {error}"),
         }
     }

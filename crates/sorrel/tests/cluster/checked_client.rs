@@ -8,7 +8,7 @@ use sorrel::cluster::LocalCluster;
 use sorrel_net::device::{GatewayConnector, MessageSocket};
 use sorrel_wire::frame::{DownstreamBody, Failure, Tag};
 use sorrel_wire::mailbox::WriteResponse;
-use sorrel_wire::{Cell, CellId, ReadKey};
+use sorrel_wire::{Cell, CellId, MailboxId, ReadKey};
 
 use crate::mailbox_client::*;
 use crate::{wait_until, with_timeout};
@@ -27,12 +27,24 @@ pub struct Client {
 
 impl Client {
     pub async fn connect(cluster: &LocalCluster) -> Self {
+        Self::connect_with_keys(cluster, |_| true).await
+    }
+
+    /// Uses only mailboxes whose IDs satisfy `is_allowed`.
+    pub async fn connect_with_keys(
+        cluster: &LocalCluster,
+        is_allowed: impl Fn(&MailboxId) -> bool,
+    ) -> Self {
         let (socket, relay_key) = connect(&GatewayConnector::new(cluster.get_url().clone())).await;
         let mut rng = ChaCha20Rng::seed_from_u64(1);
-        let create_mailbox = |_| Mailbox::new(ReadKey(rng.random()), &relay_key, &mut rng);
+        let read_keys: Vec<_> = std::iter::repeat_with(|| ReadKey(rng.random()))
+            .filter(|key| is_allowed(&key.derive_write_key().derive_mailbox_id()))
+            .take(MAILBOX_COUNT)
+            .collect();
+        let create_mailbox = |read_key| Mailbox::new(read_key, &relay_key, &mut rng);
         Self {
             socket,
-            mailboxes: (0..MAILBOX_COUNT).map(create_mailbox).collect(),
+            mailboxes: read_keys.into_iter().map(create_mailbox).collect(),
             expected_cells: vec![BTreeMap::new(); MAILBOX_COUNT],
             tag_count: 0,
             rng,

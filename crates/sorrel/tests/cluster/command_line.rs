@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 
 use crate::{EXECUTABLE, wait_until, with_timeout};
 
-fn create_command(subcommand: &str, directory: &Path, arguments: &[&str]) -> Command {
+pub fn create_command(subcommand: &str, directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command
         .args(["cluster", subcommand, "--dir"])
@@ -36,10 +36,18 @@ async fn start_cluster(directory: &Path, arguments: &[&str]) -> (Child, Manifest
     (child, manifest)
 }
 
-async fn get_failure_message(mut command: Command) -> String {
+pub async fn get_failure_message(mut command: Command) -> String {
     let output = with_timeout(command.output()).await.unwrap();
     assert!(!output.status.success());
     String::from_utf8(output.stderr).unwrap()
+}
+
+/// Returns the standard output of a command that must succeed.
+pub async fn run_command(subcommand: &str, directory: &Path, arguments: &[&str]) -> String {
+    let output = create_command(subcommand, directory, arguments).output();
+    let output = with_timeout(output).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
 }
 
 async fn is_healthy(directory: &Path) -> bool {
@@ -184,6 +192,32 @@ async fn names_the_cause_of_a_failure() {
     let directory = tempfile::tempdir().unwrap();
     for (subcommand, arguments, expected) in [
         ("status", [].as_slice(), "holds no cluster"),
+        ("drain", &["1"], "holds no cluster"),
+        (
+            "create",
+            &["--node", "a", "--gateway", "b:1"],
+            "expected HOST:PORT",
+        ),
+        (
+            "create",
+            &["--node", "0.0.0.0:1", "--gateway", "b:1"],
+            "wildcard",
+        ),
+        (
+            "create",
+            &["--node", "a:1", "--gateway", "A:2"],
+            "port=2 of host=a is used twice",
+        ),
+        (
+            "create",
+            &["--node", "a:1", "--gateway", "b:1", "--shards", "6"],
+            "shard_count=6",
+        ),
+        (
+            "create",
+            &["--node", "a:1", "--gateway", "b:1", "--data-dir", "."],
+            "nothing else",
+        ),
         ("up", &["--nodes", "0"], "nodes=0 is outside"),
         ("up", &["--replicas", "5"], "replicas=5 must be"),
         ("up", &["--mailbox-quota", "lots"], "--mailbox-quota"),

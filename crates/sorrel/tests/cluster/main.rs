@@ -4,7 +4,9 @@ mod checked_client;
 mod command_line;
 mod faults;
 mod mailbox_client;
+mod membership;
 mod rejoin;
+mod rotation;
 
 use std::time::Duration;
 

@@ -39,6 +39,11 @@ pub fn get_group_id(status: &ClusterStatus) -> GroupId {
     status.map.as_ref().unwrap().find_group().unwrap().group_id
 }
 
+pub fn list_voters(status: &ClusterStatus) -> Vec<usize> {
+    let voters = status.map.as_ref().unwrap().list_group_voters();
+    voters.map(|node_id| node_id.0 as usize).collect()
+}
+
 fn get_leader(status: &ClusterStatus) -> usize {
     status.find_leader().unwrap().member.node_id.0 as usize
 }
@@ -69,7 +74,7 @@ fn copy_directory(source: &Path, destination: &Path) {
     }
 }
 
-async fn wipe_nodes(cluster: &mut LocalCluster, indexes: &[usize]) {
+pub async fn wipe_nodes(cluster: &mut LocalCluster, indexes: &[usize]) {
     for index in indexes {
         cluster.kill(ProcessId::Node(*index)).await.unwrap();
         cluster.wipe_node(*index).unwrap();

@@ -1,0 +1,270 @@
+//! The arguments of `sorrel cluster`.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use sorrel_wire::frame::NodeId;
+
+use super::endpoint::Location;
+use super::rotation::{KeyStep, TokenStep};
+
+/// The subcommands of `sorrel cluster`.
+#[derive(Debug, Subcommand)]
+pub enum ClusterCommand {
+    /// Create or reopen a cluster on this machine, and run it until SIGINT or SIGTERM
+    ///
+    /// Once it is ready, DIR/cluster.json lists the relay URL and the processes, and the URL is
+    /// printed. A process that dies is not restarted: run its `command` from that file.
+    Up(UpArguments),
+
+    /// Write the credentials and configuration of a cluster on several machines, and print its URL
+    ///
+    /// Copy DIR/node-N or DIR/gateway-N to each machine, and run `sorrel node --config
+    /// node-N/config.toml` or `sorrel gateway --config gateway-N/config.toml` there. Keep DIR
+    /// private and backed up: it holds every key, and the other commands need it.
+    Create(CreateArguments),
+
+    /// Show whether every shard has all its replicas, and how many cells they store
+    Status(StatusArguments),
+
+    /// Add nodes to a running cluster, and print their directories
+    ///
+    /// Start them as after `create`. Shards then move to them, which `status --wait` follows. Add
+    /// all new nodes in one command, so that no shard moves twice.
+    AddNode(AddNodeArguments),
+
+    /// Write the files of further gateways, and print the relay URL that includes them
+    AddGateway(AddGatewayArguments),
+
+    /// Move all shards off nodes, which stay members
+    ///
+    /// The moves continue if this command is interrupted.
+    Drain(DrainArguments),
+
+    /// Drain nodes and remove them for good; then they may be stopped
+    ///
+    /// It also works for a node that is down, while its shards have a majority elsewhere.
+    Remove(RemoveArguments),
+
+    /// Continue without nodes that are gone for good, even if they were a majority
+    ///
+    /// Each shard continues from the replicas that survive. Cells that only the lost nodes held are
+    /// sent again by the devices. Every other node must be running. A single lost node needs only
+    /// `remove`.
+    Recover(RecoverArguments),
+
+    /// Replace the access token in the relay URL; devices keep their identities
+    RotateToken(RotateTokenArguments),
+
+    /// Replace the key that seals requests to the nodes; devices switch by themselves
+    RotateKey(RotateKeyArguments),
+}
+
+#[derive(Debug, Args)]
+pub struct DirectoryArgument {
+    /// The directory given to `cluster up` or `cluster create`
+    #[arg(long = "dir", value_name = "DIR")]
+    pub(super) path: PathBuf,
+}
+
+/// The arguments of `sorrel cluster up`.
+#[derive(Debug, Args)]
+pub struct UpArguments {
+    /// Directory for configuration, credentials, logs and data
+    #[arg(long = "dir", value_name = "DIR")]
+    pub(super) directory: PathBuf,
+
+    /// Number of relay nodes [default: 3, or as created]
+    #[arg(long)]
+    pub(super) nodes: Option<usize>,
+
+    /// Number of gateways [default: 1, or as created]
+    #[arg(long)]
+    pub(super) gateways: Option<usize>,
+
+    /// Replicas per shard: 1, 3 or 5 [default: 3, or 1 with fewer than 3 nodes]
+    #[arg(long)]
+    pub(super) replicas: Option<usize>,
+
+    /// Most that one mailbox holds [default: 64MiB, or as last given]
+    #[arg(long, value_name = "SIZE")]
+    pub(super) mailbox_quota: Option<ByteSize>,
+
+    /// Most that one node holds [default: its free disk space, or as last given]
+    #[arg(long, value_name = "SIZE")]
+    pub(super) node_capacity: Option<ByteSize>,
+}
+
+/// The arguments of `sorrel cluster create`.
+#[derive(Debug, Args)]
+pub struct CreateArguments {
+    /// Directory to create
+    #[arg(long = "dir", value_name = "DIR")]
+    pub(super) directory: PathBuf,
+
+    /// Where the other processes reach each node; replicas of a shard avoid sharing a zone
+    #[arg(long = "node", value_name = "HOST:PORT[@ZONE]", required = true, num_args = 1..)]
+    pub(super) nodes: Vec<Location>,
+
+    /// Where devices reach each gateway
+    #[arg(long = "gateway", value_name = "HOST:PORT", required = true, num_args = 1..)]
+    pub(super) gateways: Vec<Location>,
+
+    /// Replicas per shard: 1, 3 or 5 [default: 3, or 1 with fewer than 3 nodes]
+    #[arg(long)]
+    pub(super) replicas: Option<usize>,
+
+    /// A power of two that cannot change later; allow 4 per future node [default: 4 per node, at
+    /// least 64]
+    #[arg(long)]
+    pub(super) shards: Option<u32>,
+
+    /// Where each node stores its data, relative to its config.toml or absolute [default: data]
+    #[arg(long = "data-dir", value_name = "PATH")]
+    pub(super) data_directory: Option<String>,
+
+    /// Most that one mailbox holds [default: 64MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub(super) mailbox_quota: Option<ByteSize>,
+
+    /// Most that one node holds [default: its free disk space]
+    #[arg(long, value_name = "SIZE")]
+    pub(super) node_capacity: Option<ByteSize>,
+
+    /// Move a node's shards to other nodes after it has been silent for this long [default: 30m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub(super) replace_after: Option<Duration>,
+
+    #[command(flatten)]
+    pub(super) metrics: MetricsArgument,
+}
+
+#[derive(Debug, Args)]
+pub struct MetricsArgument {
+    /// The local IP address on which each process serves /metrics and /health, at PORT + 1
+    #[arg(long = "metrics-ip", value_name = "IP", default_value = "127.0.0.1")]
+    pub(super) ip: IpAddr,
+}
+
+/// The arguments of `sorrel cluster status`.
+#[derive(Debug, Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// Print one JSON object
+    #[arg(long)]
+    pub(super) json: bool,
+
+    /// First wait, with progress, until the cluster is healthy, every active node answers and no
+    /// shard move remains
+    #[arg(long)]
+    pub(super) wait: bool,
+
+    /// Fail after waiting this long [default: no limit]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, requires = "wait")]
+    pub(super) timeout: Option<Duration>,
+}
+
+/// The arguments of `sorrel cluster add-node`.
+#[derive(Debug, Args)]
+pub struct AddNodeArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// Where the other processes reach each new node
+    #[arg(value_name = "HOST:PORT[@ZONE]", required = true)]
+    pub(super) nodes: Vec<Location>,
+
+    #[command(flatten)]
+    pub(super) metrics: MetricsArgument,
+}
+
+/// The arguments of `sorrel cluster add-gateway`.
+#[derive(Debug, Args)]
+pub struct AddGatewayArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// Where devices reach each new gateway
+    #[arg(value_name = "HOST:PORT", required = true)]
+    pub(super) gateways: Vec<Location>,
+
+    #[command(flatten)]
+    pub(super) metrics: MetricsArgument,
+}
+
+/// The arguments of `sorrel cluster remove`.
+#[derive(Debug, Args)]
+pub struct RemoveArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// The nodes, by the numbers that `cluster status` shows
+    #[arg(value_name = "NODE_ID", required = true, value_parser = parse_node_id)]
+    node_ids: Vec<NodeId>,
+
+    /// Fail after waiting this long for the moves [default: no limit]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub(super) timeout: Option<Duration>,
+}
+
+/// The arguments of `sorrel cluster drain`.
+#[derive(Debug, Args)]
+pub struct DrainArguments {
+    #[command(flatten)]
+    pub(super) nodes: RemoveArguments,
+
+    /// Let the nodes hold shards again
+    #[arg(long, conflicts_with = "timeout")]
+    pub(super) cancel: bool,
+}
+
+/// The arguments of `sorrel cluster recover`.
+#[derive(Debug, Args)]
+pub struct RecoverArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// The nodes whose disks will not return
+    #[arg(long = "lost", value_name = "NODE_ID", num_args = 1.., value_parser = parse_node_id)]
+    pub(super) lost_ids: Vec<NodeId>,
+}
+
+/// The arguments of `sorrel cluster rotate-token`.
+#[derive(Debug, Args)]
+pub struct RotateTokenArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// The steps, in order
+    pub(super) step: TokenStep,
+}
+
+/// The arguments of `sorrel cluster rotate-key`.
+#[derive(Debug, Args)]
+pub struct RotateKeyArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// The steps, in order
+    pub(super) step: KeyStep,
+}
+
+impl RemoveArguments {
+    pub(super) fn get_node_ids(&self) -> BTreeSet<NodeId> {
+        self.node_ids.iter().copied().collect()
+    }
+}
+
+/// Accepts `3`, and the directory name `node-3`.
+fn parse_node_id(text: &str) -> Result<NodeId, std::num::ParseIntError> {
+    text.strip_prefix("node-")
+        .unwrap_or(text)
+        .parse()
+        .map(NodeId)
+}

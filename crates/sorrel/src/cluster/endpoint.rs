@@ -1,0 +1,97 @@
+//! Where a process is reached, and where it listens.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use sorrel_net::relay_url::GatewayAddress;
+
+use super::layout::Addresses;
+
+/// `HOST:PORT[@ZONE]`, as given on the command line.
+#[derive(Debug, Clone)]
+pub(super) struct Location {
+    address: GatewayAddress,
+    zone: String,
+}
+
+/// A process that is about to be configured.
+pub(super) struct Endpoint {
+    /// What others dial.
+    pub address: GatewayAddress,
+    pub zone: String,
+    pub bind: Addresses,
+}
+
+impl FromStr for Location {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (address, zone) = text.trim().split_once('@').unwrap_or((text.trim(), ""));
+        let address = address.to_ascii_lowercase().parse::<GatewayAddress>();
+        let address = address.ok().context("expected HOST:PORT")?;
+        ensure!(
+            (1..u16::MAX).contains(&address.port),
+            "port={} is outside 1..=65534; metrics use the next port",
+            address.port
+        );
+        ensure!(
+            !address
+                .host
+                .parse()
+                .is_ok_and(|ip: IpAddr| ip.is_unspecified()),
+            "expected the host that others dial, not a wildcard address"
+        );
+        let zone = zone.to_lowercase();
+        Ok(Self { address, zone })
+    }
+}
+
+impl Location {
+    /// The process listens on all interfaces unless its host is a loopback address, and serves
+    /// metrics on the next port of `metrics_ip`.
+    pub fn to_endpoint(&self, metrics_ip: IpAddr) -> Endpoint {
+        let GatewayAddress { host, port } = &self.address;
+        let listen_ip = match host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Endpoint {
+            address: self.address.clone(),
+            zone: self.zone.clone(),
+            bind: Addresses {
+                listen: SocketAddr::new(listen_ip, *port),
+                metrics: SocketAddr::new(metrics_ip, port + 1),
+            },
+        }
+    }
+}
+
+impl Endpoint {
+    /// Returns `HOST:PORT` as name resolution accepts it.
+    pub fn format_address(&self) -> String {
+        let GatewayAddress { host, port } = &self.address;
+        match host.contains(':') {
+            true => format!("[{host}]:{port}"),
+            false => format!("{host}:{port}"),
+        }
+    }
+}
+
+/// Fails if two of `endpoints` need the same port of one host.
+pub(super) fn check_ports<'list>(endpoints: impl Iterator<Item = &'list Endpoint>) -> Result<()> {
+    let mut used_ports = BTreeSet::new();
+    for Endpoint { address, bind, .. } in endpoints {
+        for port in [bind.listen.port(), bind.metrics.port()] {
+            ensure!(
+                used_ports.insert((&address.host, port)),
+                "port={port} of host={} is used twice; a process also needs the next port, for metrics",
+                address.host
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! Creates or reopens the files of a cluster whose processes all run on this machine.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use super::ClusterOptions;
+use super::endpoint::Endpoint;
+use super::layout::{Addresses, Layout};
+use super::ports::PortReservations;
+use super::provisioning::Shape;
+
+const MAX_PROCESS_COUNT: usize = 2_000;
+
+pub(super) fn create_or_reopen(
+    directory: &Path,
+    options: &ClusterOptions,
+    ports: &mut PortReservations,
+) -> Result<Layout> {
+    let layout = match Layout::open(directory)? {
+        Some(layout) => layout,
+        None => {
+            let nodes = reserve_endpoints("nodes", options.node_count, ports)?;
+            let gateways = reserve_endpoints("gateways", options.gateway_count, ports)?;
+            let shape = Shape {
+                replica_count: options.replica_count,
+                shard_count: None,
+            };
+            Layout::create(directory, &nodes, &gateways, &shape, toml::Table::new())?
+        }
+    };
+    check_layout(&layout, options)?;
+    let (node_ids, gateway_ids) = (layout.list_node_ids(), layout.list_gateway_ids());
+    let [node_threads, gateway_threads] = [options.node_threads, options.gateway_threads]
+        .map(|thread_count| thread_count.map(|count| count.get() as u64));
+    // Sizes are written as integers, because their text form is rounded.
+    for (ids, key, value) in [
+        (
+            &node_ids,
+            "mailbox_quota",
+            options.mailbox_quota.map(|size| size.0),
+        ),
+        (
+            &node_ids,
+            "capacity",
+            options.node_capacity.map(|size| size.0),
+        ),
+        (&node_ids, "worker_threads", node_threads),
+        (&gateway_ids, "worker_threads", gateway_threads),
+    ] {
+        if let Some(value) = value {
+            layout.set_config_key(ids, key, value)?;
+        }
+    }
+    Ok(layout)
+}
+
+pub(super) fn reserve_endpoints(
+    name: &str,
+    process_count: usize,
+    ports: &mut PortReservations,
+) -> Result<Vec<Endpoint>> {
+    ensure!(
+        (1..=MAX_PROCESS_COUNT).contains(&process_count),
+        "{name}={process_count} is outside 1..={MAX_PROCESS_COUNT}"
+    );
+    let reserve = |_| {
+        let (listen, metrics) = (ports.reserve_new()?, ports.reserve_new()?);
+        Ok(Endpoint {
+            address: listen.into(),
+            zone: String::new(),
+            bind: Addresses { listen, metrics },
+        })
+    };
+    (0..process_count).map(reserve).collect()
+}
+
+fn check_layout(layout: &Layout, options: &ClusterOptions) -> Result<()> {
+    let directory = layout.get_directory();
+    let replica_count = layout.summary.replica_count;
+    for (name, existing, requested) in [
+        ("nodes", layout.get_node_count(), options.node_count),
+        (
+            "gateways",
+            layout.get_gateway_count(),
+            options.gateway_count,
+        ),
+        (
+            "replicas",
+            replica_count,
+            options.replica_count.unwrap_or(replica_count),
+        ),
+    ] {
+        ensure!(
+            existing == requested,
+            "the cluster in {directory:?} has {name}={existing}, not {name}={requested}"
+        );
+    }
+    for id in layout.list_process_ids() {
+        ensure!(
+            layout.load_addresses(id)?.listen.ip().is_loopback(),
+            "{id} of the cluster in {directory:?} is not on a loopback address; start each process on its own machine"
+        );
+    }
+    Ok(())
+}

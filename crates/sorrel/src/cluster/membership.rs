@@ -1,0 +1,100 @@
+//! Adds, drains, removes and recovers nodes of a running cluster.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sorrel_relay::MemberConfig;
+use sorrel_relay::control::{Operator, OperatorError, Refusal};
+use sorrel_relay::map::NodeState;
+use sorrel_wire::frame::NodeId;
+
+use super::ClusterStatus;
+use super::endpoint::Endpoint;
+use super::layout::Layout;
+use super::progress::wait_for_status;
+
+/// Writes the files of new nodes and adds them to the cluster map.
+pub(super) async fn add_nodes(
+    layout: &mut Layout,
+    endpoints: &[Endpoint],
+) -> Result<Vec<MemberConfig>> {
+    let operator = layout.build_operator()?;
+    // An empty change fails here, before any file is written, if the map cannot change.
+    operator.add_nodes(&[]).await.map_err(explain_error)?;
+    let members = layout.create_nodes(endpoints)?;
+    let result = operator.add_nodes(&members).await;
+    result.context("the new nodes' files are written; they add themselves when they start")?;
+    Ok(members)
+}
+
+/// Sets the nodes' state to draining, and waits until they hold no shard and do not vote.
+pub(super) async fn drain_nodes(
+    operator: &Operator,
+    node_ids: &BTreeSet<NodeId>,
+    timeout: Option<Duration>,
+) -> Result<()> {
+    let result = operator
+        .set_node_states(node_ids, NodeState::Draining)
+        .await;
+    result.map_err(explain_error)?;
+    let is_drained = |status: &ClusterStatus| {
+        status.map.as_ref().is_some_and(|map| {
+            map.list_holders().is_disjoint(node_ids)
+                && map.list_group_voters().all(|id| !node_ids.contains(&id))
+        })
+    };
+    wait_for_status(operator, timeout, is_drained)
+        .await
+        .map(drop)
+}
+
+/// Drains the nodes and removes them. Repeating it after an interruption finishes the work.
+pub(super) async fn remove_nodes(
+    layout: &Layout,
+    node_ids: &BTreeSet<NodeId>,
+    timeout: Option<Duration>,
+) -> Result<()> {
+    let operator = layout.build_operator()?;
+    let map = operator.fetch_map().await.map_err(explain_error)?;
+    let mut member_ids = node_ids.clone();
+    member_ids
+        .retain(|id| (map.find_node(*id)).is_none_or(|node| node.state != NodeState::Removed));
+    drain_nodes(&operator, &member_ids, timeout).await?;
+    let result = operator.set_node_states(&member_ids, NodeState::Removed);
+    result.await.map_err(explain_error)?;
+
+    // A drain can take hours, during which other commands may change the files.
+    let (mut layout, _lock) = Layout::load_exclusively(layout.get_directory()).await?;
+    let summary = &mut layout.summary;
+    let removed = (summary.nodes).extract_if(.., |node| node_ids.contains(&node.node_id));
+    summary
+        .removed_node_ids
+        .extend(removed.map(|node| node.node_id));
+    layout.save_nodes()
+}
+
+/// Declares `lost_ids` lost, and with them the removed nodes that an erased map lists again.
+pub(super) async fn recover_cluster(layout: &Layout, mut lost_ids: BTreeSet<NodeId>) -> Result<()> {
+    let operator = layout.build_operator()?;
+    let map = operator.fetch_map().await.map_err(explain_error)?;
+    let listed_ids = map.list_nodes().map(|(node_id, _)| node_id);
+    lost_ids.extend(listed_ids.filter(|id| layout.summary.removed_node_ids.contains(id)));
+    (operator.recover_cluster(&lost_ids).await).map_err(explain_error)
+}
+
+/// Adds what the operator can do about `error`.
+pub(super) fn explain_error(error: OperatorError) -> anyhow::Error {
+    let advice = match error {
+        OperatorError::NoAnswer => "check that the nodes run and that this machine reaches them",
+        OperatorError::NoLeader => {
+            "start the nodes that `sorrel cluster status` shows as unreachable, or run \
+             `sorrel cluster recover` if they are gone for good"
+        }
+        OperatorError::TooFewNodes { .. } => "run `sorrel cluster add-node` first",
+        OperatorError::Refused(Refusal::Unreachable(_)) => "start them, or name them as lost too",
+        OperatorError::Refused(Refusal::NotLost(_)) => "stop it, or leave it out",
+        _ => return error.into(),
+    };
+    anyhow::anyhow!("{error}; {advice}")
+}

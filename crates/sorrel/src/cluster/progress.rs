@@ -1,0 +1,78 @@
+//! Waits for a state of the cluster, and shows the shard moves that remain.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use sorrel_relay::control::Operator;
+use tokio::time::sleep;
+
+use super::ClusterStatus;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Between two lines of progress when standard error is not a terminal.
+const LINE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns the first status that satisfies `is_done`, or fails after `timeout`.
+pub(super) async fn wait_for_status(
+    operator: &Operator,
+    timeout: Option<Duration>,
+    is_done: impl Fn(&ClusterStatus) -> bool,
+) -> Result<ClusterStatus> {
+    let style = ProgressStyle::with_template("{bar:30} {pos}/{len} moves, {elapsed}, {wide_msg}")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    let start_time = Instant::now();
+    let mut printed_at = start_time;
+    let mut total_count = 0;
+    loop {
+        let status = operator.query_status().await;
+        if is_done(&status) {
+            bar.finish_and_clear();
+            return Ok(status);
+        }
+        if let Some(timeout) = timeout.filter(|timeout| start_time.elapsed() >= *timeout) {
+            bar.finish_and_clear();
+            let timeout = humantime::format_duration(timeout);
+            bail!(
+                "still waiting after timeout={timeout}; the cluster continues by itself\n{status}"
+            );
+        }
+        let remaining_count = (status.planned_moves + status.changing_shards) as u64;
+        total_count = total_count.max(remaining_count);
+        let message = describe_obstacles(&status);
+        if bar.is_hidden() && printed_at.elapsed() >= LINE_INTERVAL {
+            printed_at = Instant::now();
+            eprintln!("{remaining_count} of {total_count} moves remain, {message}");
+        }
+        bar.set_length(total_count);
+        bar.set_position(total_count - remaining_count);
+        bar.set_message(message);
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe_obstacles(status: &ClusterStatus) -> String {
+    let list_statuses = || status.nodes.iter().filter_map(|node| node.status.as_ref());
+    let behind_count: usize = (list_statuses())
+        .map(|status| status.shard_count - status.synced_shard_count)
+        .sum();
+    let full_count = (list_statuses())
+        .filter(|status| status.space_level > Default::default())
+        .count();
+    let counts = [
+        (
+            status.nodes.len() - list_statuses().count(),
+            "nodes unreachable",
+        ),
+        (full_count, "nodes full"),
+        (behind_count, "replicas catching up"),
+    ];
+    let mut parts = vec![format!("{} in progress", status.changing_shards)];
+    let counts = counts.iter().filter(|(count, _)| *count > 0);
+    parts.extend(counts.map(|(count, text)| format!("{count} {text}")));
+    if status.find_leader().is_none() {
+        parts.push("no control leader".to_owned());
+    }
+    parts.join(", ")
+}

@@ -1,0 +1,264 @@
+//! Generates the credentials and configuration files of a cluster, and of processes added to it.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use sorrel_gateway::{GatewayConfig, NodeAddress};
+use sorrel_net::config::{create_private_directory, load_toml, save_toml, write_file_atomically};
+use sorrel_net::secrets::{NodeCredentials, NodeSecrets, RelayKeySeed, Secret};
+use sorrel_net::{AccessToken, CertificateAuthority, RelayUrl, Role};
+use sorrel_relay::map::ClusterMap;
+use sorrel_relay::{ClusterConfig, MemberConfig, NodeConfig};
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::relay_key::SignedRelayKey;
+use sorrel_wire::signature::SigningKey;
+
+use super::ProcessId;
+use super::endpoint::{Endpoint, check_ports};
+use super::layout::{Addresses, Layout, SUMMARY_FILE_NAME, TLS_FILE_NAME};
+
+const AUTHORITY_FILE_NAME: &str = "ca.pem";
+const SIGNING_KEY_FILE_NAME: &str = "signing-key.toml";
+
+/// What cannot be derived from the addresses.
+#[derive(Default)]
+pub(super) struct Shape {
+    pub replica_count: Option<usize>,
+    pub shard_count: Option<u32>,
+}
+
+/// Signs the relay key. No server process has it.
+#[derive(Serialize, Deserialize)]
+struct SigningKeyFile {
+    seed: Secret,
+}
+
+impl Layout {
+    /// Writes a new cluster. `settings` are further keys of every node's configuration.
+    pub fn create(
+        directory: &Path,
+        nodes: &[Endpoint],
+        gateways: &[Endpoint],
+        shape: &Shape,
+        settings: toml::Table,
+    ) -> Result<Self> {
+        check_ports(nodes.iter().chain(gateways))?;
+        let cluster = build_cluster_config(nodes, shape)?;
+        let authority = CertificateAuthority::generate()?;
+        let operator_credentials = authority.issue_credentials(Role::Operator)?;
+        let seed = Secret::generate();
+        let url = RelayUrl {
+            gateways: Vec::new(),
+            trust_anchor: operator_credentials.get_trust_anchor(),
+            verifying_key: SigningKey::from_seed(&seed.0).get_verifying_key(),
+            access_token: AccessToken::generate(),
+        };
+        let mut layout = Self::new(directory, url, cluster.replication_factor);
+        // New credentials would make existing data unreadable.
+        for member in &cluster.nodes {
+            let data_directory = layout.get_data_directory(member.node_id.into());
+            ensure!(
+                !data_directory.exists(),
+                "{data_directory:?} exists, but {SUMMARY_FILE_NAME} is missing from {directory:?}"
+            );
+        }
+        let Addresses { listen, metrics } = nodes[0].bind;
+        let node_config = NodeConfig::new(NodeId(0), listen, metrics, Path::new(""), cluster);
+        let mut node_config = toml::Table::try_from(node_config)?;
+        node_config.extend(settings);
+
+        let operator_directory = layout.get_operator_directory();
+        create_private_directory(&operator_directory)?;
+        write_file_atomically(
+            &operator_directory.join(AUTHORITY_FILE_NAME),
+            authority.to_pem(),
+        )?;
+        write_file_atomically(
+            &operator_directory.join(TLS_FILE_NAME),
+            operator_credentials.to_pem(),
+        )?;
+        save_toml(
+            &operator_directory.join(SIGNING_KEY_FILE_NAME),
+            &SigningKeyFile { seed },
+        )?;
+        let secrets = NodeSecrets {
+            cluster_secret: Secret::generate(),
+            storage_key: Secret::generate(),
+            relay_keys: vec![generate_relay_key(1)],
+        };
+        layout.write_nodes(nodes, node_config, &secrets, false)?;
+        let gateway_config = GatewayConfig {
+            listen_address: listen,
+            metrics_address: metrics,
+            credentials_file: TLS_FILE_NAME.into(),
+            access_tokens: vec![layout.get_url().access_token.clone()],
+            relay_key: layout.sign_relay_key(&secrets.relay_keys[0])?,
+            worker_threads: None,
+            proxy_protocol: false,
+            limits: Default::default(),
+            timeouts: Default::default(),
+            nodes: layout.list_node_addresses(),
+        };
+        layout.write_gateways(gateways, toml::Table::try_from(gateway_config)?)?;
+        layout.save_summary()?;
+        Ok(layout)
+    }
+
+    /// Writes nodes with the settings and shared secrets of the first node, and returns them.
+    pub fn create_nodes(&mut self, endpoints: &[Endpoint]) -> Result<Vec<MemberConfig>> {
+        self.check_new_ports(endpoints)?;
+        let first_id = self.list_node_ids()[0];
+        let config = load_toml(&self.get_config_file(first_id))?;
+        let secrets = NodeCredentials::load(&self.get_credentials_directory(first_id))?.secrets;
+        let members = self.write_nodes(endpoints, config, &secrets, true)?;
+        self.save_nodes()?;
+        Ok(members)
+    }
+
+    /// Writes gateways with the settings of the first gateway, and returns them.
+    pub fn create_gateways(&mut self, endpoints: &[Endpoint]) -> Result<Vec<ProcessId>> {
+        self.check_new_ports(endpoints)?;
+        let previous_count = self.get_gateway_count();
+        let config = load_toml(&self.get_config_file(ProcessId::Gateway(0)))?;
+        self.write_gateways(endpoints, config)?;
+        self.save_summary()?;
+        Ok(self.list_gateway_ids().split_off(previous_count))
+    }
+
+    /// Saves the node list, also as the one that gateways start from.
+    pub fn save_nodes(&self) -> Result<()> {
+        self.save_summary()?;
+        self.set_config_key(
+            &self.list_gateway_ids(),
+            "nodes",
+            self.list_node_addresses(),
+        )
+    }
+
+    pub fn sign_relay_key(&self, key: &RelayKeySeed) -> Result<SignedRelayKey> {
+        let path = self.get_operator_directory().join(SIGNING_KEY_FILE_NAME);
+        let SigningKeyFile { seed } = load_toml(&path)?;
+        let public_key = key.derive_private_key().get_public_key();
+        Ok(public_key.sign(&SigningKey::from_seed(&seed.0)))
+    }
+
+    fn write_nodes(
+        &mut self,
+        endpoints: &[Endpoint],
+        mut config: toml::Table,
+        secrets: &NodeSecrets,
+        is_added: bool,
+    ) -> Result<Vec<MemberConfig>> {
+        let authority = self.load_authority()?;
+        let used_ids = self.summary.nodes.iter().map(|node| &node.node_id);
+        let last_id = used_ids.chain(&self.summary.removed_node_ids).max();
+        let members = build_members(last_id.map_or(0, |id| id.0 + 1), endpoints);
+        for (member, endpoint) in members.iter().zip(endpoints) {
+            let id = member.node_id.into();
+            let credentials = NodeCredentials {
+                tls: authority.issue_credentials(Role::Node(member.node_id))?,
+                secrets: NodeSecrets {
+                    storage_key: Secret::generate(),
+                    ..secrets.clone()
+                },
+            };
+            credentials.save(&self.get_credentials_directory(id))?;
+            config.insert("node_id".to_owned(), member.node_id.0.into());
+            if is_added {
+                config.insert("member".to_owned(), toml::Value::try_from(member)?);
+            }
+            self.write_config(id, &mut config, endpoint.bind)?;
+        }
+        self.summary.nodes.extend(members.iter().cloned());
+        Ok(members)
+    }
+
+    fn write_gateways(&mut self, endpoints: &[Endpoint], mut config: toml::Table) -> Result<()> {
+        let authority = self.load_authority()?;
+        for endpoint in endpoints {
+            let id = ProcessId::Gateway(self.get_gateway_count());
+            let directory = self.get_process_directory(id);
+            create_private_directory(&directory)?;
+            let credentials = authority.issue_credentials(Role::Gateway)?;
+            write_file_atomically(&directory.join(TLS_FILE_NAME), credentials.to_pem())?;
+            self.write_config(id, &mut config, endpoint.bind)?;
+            self.summary.url.gateways.push(endpoint.address.clone());
+        }
+        Ok(())
+    }
+
+    fn write_config(&self, id: ProcessId, config: &mut toml::Table, bind: Addresses) -> Result<()> {
+        for (key, address) in [
+            ("listen_address", bind.listen),
+            ("metrics_address", bind.metrics),
+        ] {
+            config.insert(key.to_owned(), address.to_string().into());
+        }
+        Ok(save_toml(&self.get_config_file(id), config)?)
+    }
+
+    fn load_authority(&self) -> Result<CertificateAuthority> {
+        let path = self.get_operator_directory().join(AUTHORITY_FILE_NAME);
+        let load = || {
+            Ok(CertificateAuthority::from_pem(&std::fs::read_to_string(
+                &path,
+            )?)?)
+        };
+        load().map_err(|error: anyhow::Error| error.context(format!("cannot load {path:?}")))
+    }
+
+    fn list_node_addresses(&self) -> Vec<NodeAddress> {
+        let nodes = self.summary.nodes.iter().map(|node| NodeAddress {
+            id: node.node_id,
+            address: node.address.clone(),
+        });
+        nodes.collect()
+    }
+
+    fn check_new_ports(&self, endpoints: &[Endpoint]) -> Result<()> {
+        let mut existing = Vec::new();
+        let node_addresses = self.summary.nodes.iter().map(|node| node.address.parse());
+        let addresses = node_addresses.chain(self.get_url().gateways.iter().cloned().map(Ok));
+        for (id, address) in self.list_process_ids().into_iter().zip(addresses) {
+            existing.push(Endpoint {
+                address: address.with_context(|| format!("invalid address of {id}"))?,
+                zone: String::new(),
+                bind: self.load_addresses(id)?,
+            });
+        }
+        check_ports(existing.iter().chain(endpoints))
+    }
+}
+
+pub(super) fn generate_relay_key(key_epoch: u32) -> RelayKeySeed {
+    let seed = Secret::generate();
+    RelayKeySeed { key_epoch, seed }
+}
+
+fn build_members(first_id: u32, endpoints: &[Endpoint]) -> Vec<MemberConfig> {
+    let members = (first_id..)
+        .zip(endpoints)
+        .map(|(id, endpoint)| MemberConfig {
+            node_id: NodeId(id),
+            address: endpoint.format_address(),
+            zone: endpoint.zone.clone(),
+        });
+    members.collect()
+}
+
+fn build_cluster_config(nodes: &[Endpoint], shape: &Shape) -> Result<ClusterConfig> {
+    let mut cluster = ClusterConfig::new(build_members(0, nodes));
+    let replica_count = shape.replica_count.unwrap_or(cluster.replication_factor);
+    let node_count = nodes.len();
+    ensure!(
+        [1, 3, 5].contains(&replica_count) && replica_count <= node_count,
+        "replicas={replica_count} must be 1, 3 or 5, and at most nodes={node_count}"
+    );
+    cluster.replication_factor = replica_count;
+    if let Some(shard_count) = shape.shard_count {
+        cluster.shard_count = shard_count.try_into()?;
+    }
+    ClusterMap::from_config(&cluster)?;
+    Ok(cluster)
+}
