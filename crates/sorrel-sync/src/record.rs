@@ -50,7 +50,8 @@ pub(crate) struct RecordHeader {
     pub author: DeviceId,
     pub parent: Position,
     pub payload_bytes: u32,
-    /// The author's signature of the record hash, so any peer can forward the record.
+    /// The author's signature of the other fields and the payload hash, so any peer can forward the
+    /// record. The record hash covers it, so a valid successor authenticates it too.
     pub signature: Signature,
 }
 
@@ -63,19 +64,20 @@ impl RecordHeader {
         payload_hash: &PayloadHash,
     ) -> Self {
         let author = identity.device_id;
-        let hash = compute_record_hash(author, parent, payload_bytes, payload_hash);
+        let digest = compute_signed_digest(author, parent, payload_bytes, payload_hash);
         Self {
             author,
             parent,
             payload_bytes,
-            signature: identity.signing_key.sign(&hash.0),
+            signature: identity.signing_key.sign(&digest),
         }
     }
 
     pub fn compute_id(&self, payload_hash: &PayloadHash) -> RecordId {
+        let fields = codec::encode(&(self, payload_hash));
         let position = Position {
             seq: self.parent.seq + 1,
-            hash: compute_record_hash(self.author, self.parent, self.payload_bytes, payload_hash),
+            hash: RecordHash(derive_bytes("record", &[&fields])),
         };
         RecordId {
             author: self.author,
@@ -83,8 +85,10 @@ impl RecordHeader {
         }
     }
 
-    pub fn verify(&self, hash: RecordHash, author_key: &VerifyingKey) -> bool {
-        author_key.verify(&hash.0, &self.signature)
+    pub fn verify(&self, payload_hash: &PayloadHash, author_key: &VerifyingKey) -> bool {
+        let digest =
+            compute_signed_digest(self.author, self.parent, self.payload_bytes, payload_hash);
+        author_key.verify(&digest, &self.signature)
     }
 }
 
@@ -92,12 +96,12 @@ pub(crate) fn compute_payload_hash(payload: &[u8]) -> PayloadHash {
     derive_bytes("payload", &[payload])
 }
 
-fn compute_record_hash(
+fn compute_signed_digest(
     author: DeviceId,
     parent: Position,
     payload_bytes: u32,
     payload_hash: &PayloadHash,
-) -> RecordHash {
+) -> [u8; 32] {
     let fields = codec::encode(&(author, parent, payload_bytes, payload_hash));
-    RecordHash(derive_bytes("record", &[&fields]))
+    derive_bytes("signed record", &[&fields])
 }

@@ -5,6 +5,7 @@
 
 use bytes::{Buf, Bytes};
 use sorrel_wire::codec;
+use sorrel_wire::signature::VerifyingKey;
 
 use super::Device;
 use crate::database::{Key, PagedScan, Table};
@@ -92,6 +93,9 @@ impl<S: Storage> Device<S> {
         may_apply: bool,
     ) -> Result<(), StorageError> {
         arrived.sort_by_key(|arrival| arrival.record.id);
+        verify_chains(&mut arrived, |author| {
+            Some(&self.state.roster.get_card(author)?.verifying_key)
+        });
         for ArrivedRecord {
             mut record,
             payload,
@@ -278,7 +282,7 @@ impl<S: Storage> Device<S> {
         {
             if !record
                 .header
-                .verify(record.id.position.hash, &card.verifying_key)
+                .verify(&record.payload_hash, &card.verifying_key)
             {
                 self.reject_message();
                 return false;
@@ -314,5 +318,79 @@ impl<S: Storage> Device<S> {
         }
         self.schedule_review();
         Ok(record.branch_index)
+    }
+}
+
+/// Verifies each run of consecutive records in sorted `arrived` with one signature: the last one
+/// covers the hashes of the others. If it is wrong, they stay unverified and are checked one by one.
+fn verify_chains<'key>(
+    arrived: &mut [ArrivedRecord],
+    get_key: impl Fn(DeviceId) -> Option<&'key VerifyingKey>,
+) {
+    let is_linked = |parent: &ArrivedRecord, child: &ArrivedRecord| {
+        parent.record.id.author == child.record.id.author
+            && parent.record.id.position == child.record.header.parent
+    };
+    for chain in arrived.chunk_by_mut(is_linked) {
+        if let [_, .., ArrivedRecord { record, .. }] = &*chain
+            && let Some(key) = get_key(record.id.author)
+            && record.header.verify(&record.payload_hash, key)
+        {
+            for arrival in chain {
+                arrival.record.origin = Origin::Verified;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::identity::{Identity, Secret};
+    use crate::record::RecordHeader;
+
+    /// Signs five records, lets `tamper` change the one at `index`, and returns which are verified.
+    fn verify_tampered(index: usize, tamper: impl Fn(&mut StoredRecord)) -> [bool; 5] {
+        let identity = Identity::new(Secret([1; 32]), String::new());
+        let mut parent = Position::default();
+        let mut arrived = [0, 1, 2, 3, 4].map(|payload_byte| {
+            let payload_hash = compute_payload_hash(&[payload_byte]);
+            let header = RecordHeader::sign(&identity, parent, 1, &payload_hash);
+            let record = StoredRecord {
+                id: header.compute_id(&payload_hash),
+                header,
+                payload_hash,
+                has_payload: false,
+                share: None,
+                secret: None,
+                origin: Origin::Unverified,
+                branch_index: 0,
+            };
+            parent = record.id.position;
+            ArrivedRecord {
+                record,
+                payload: None,
+                is_original: false,
+            }
+        });
+        let record = &mut arrived[index].record;
+        tamper(record);
+        record.id = record.header.compute_id(&record.payload_hash);
+
+        verify_chains(&mut arrived, |_| Some(&identity.card.verifying_key));
+        arrived.map(|arrival| arrival.record.origin == Origin::Verified)
+    }
+
+    #[test]
+    fn verifies_no_tampered_record_through_its_chain() {
+        assert_eq!(verify_tampered(0, |_| {}), [true; 5]);
+        let other_identity = Identity::new(Secret([2; 32]), String::new());
+        let other_signature = other_identity.signing_key.sign(&[0; 32]);
+        for index in 0..5 {
+            assert!(!verify_tampered(index, |record| record.payload_hash[0] ^= 1)[index]);
+            assert!(
+                !verify_tampered(index, |record| record.header.signature = other_signature)[index]
+            );
+        }
     }
 }
