@@ -1,11 +1,13 @@
 //! The Rust API.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sorrel::cluster::ProcessId;
 use sorrel_client::*;
 use sorrel_net::AccessToken;
 
+use crate::support::proxy::Proxy;
 use crate::support::*;
 
 async fn open_offline(directory: &std::path::Path) -> Client {
@@ -178,6 +180,8 @@ async fn acknowledges_nothing_unsaved_when_storage_is_full() {
     let relay = TestRelay::start().await;
     let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
     let expected_id = recipient.get_device_id();
+    let proxy = Proxy::start(relay.get_url(), None).await;
+    proxy.route_client(&recipient).await;
     recipient.close().await;
     let mut options = ClientOptions::default();
     options.storage.max_database_bytes = Some(1 << 20);
@@ -194,16 +198,10 @@ async fn acknowledges_nothing_unsaved_when_storage_is_full() {
     })
     .await;
     // Reads keep working, and the cause stays visible, through the following reconnects.
-    let get_downloaded_bytes = || {
-        recipient
-            .watch_progress()
-            .borrow()
-            .counters
-            .downloaded_bytes
-    };
-    let downloaded_bytes = get_downloaded_bytes();
+    let count_connections = || proxy.traffic.connection_count.load(Ordering::Relaxed);
+    let connection_count = count_connections();
     run_with_timeout(async {
-        while get_downloaded_bytes() < downloaded_bytes + (2 << 20) {
+        while count_connections() < connection_count + 3 {
             assert!(recipient.get_status().await.unwrap().inbox_count < 30);
             assert!(recipient.watch_progress().borrow().storage_error.is_some());
         }
