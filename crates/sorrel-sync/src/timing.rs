@@ -44,6 +44,10 @@ pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time for an online peer to answer, before a second peer is asked too.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Time for a holder that has never answered a repair request, before one that has been heard from
+/// since the request is asked too.
+pub(crate) const FIRST_REPLY_TIMEOUT: Duration = Duration::from_millis(300);
+
 /// Age of a link key at which traffic on the link starts a new key exchange.
 pub(crate) const REKEY_INTERVAL: Duration = DAY.saturating_mul(30);
 

@@ -18,7 +18,7 @@ use crate::peer::{OpenRepair, Peer};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
 use crate::time::Instant;
-use crate::timing::{REORDER_TIMEOUT, REPLY_TIMEOUT};
+use crate::timing::{FIRST_REPLY_TIMEOUT, REORDER_TIMEOUT, REPLY_TIMEOUT};
 
 /// Records by which a request goes back below a fork.
 const FORK_STEP: u64 = 64;
@@ -155,7 +155,19 @@ impl<S: Storage> Device<S> {
         let (open_count, progressed_at) = requests.fold((0, None), |(count, latest), open| {
             (count + 1, Some(open.progressed_at).max(latest))
         });
-        if progressed_at.is_some_and(|time| !self.timers.is_due(time + REPLY_TIMEOUT)) {
+        // The first choice is a guess, and may be a device that no longer exists.
+        let is_unproven = open_count == 1
+            && self.state.iterate_recipients().any(|(_, peer)| {
+                let request = peer.repair.request.as_ref();
+                peer.repair.last_answer.is_none()
+                    && request.is_some_and(|open| open.received_indexes.is_empty())
+            });
+        let reply_timeout = if is_unproven {
+            FIRST_REPLY_TIMEOUT
+        } else {
+            REPLY_TIMEOUT
+        };
+        if progressed_at.is_some_and(|time| !self.timers.is_due(time + reply_timeout)) {
             return Ok(true);
         }
 
@@ -212,7 +224,7 @@ impl<S: Storage> Device<S> {
             last_part: None,
         });
         self.schedule_status(holder_id, Duration::ZERO);
-        self.timers.wake_at(now + REPLY_TIMEOUT);
+        self.timers.wake_at(now + FIRST_REPLY_TIMEOUT);
         Ok(true)
     }
 
