@@ -1,0 +1,55 @@
+# Client storage and threading
+
+The device protocol needs an ordered transactional map with values from 50 bytes to 16 MiB, shared by
+several processes, behind an async API that must not block the app's executor.
+
+## Table layout
+
+One run of a throwaway program on SQLite 3.55 (32 vCPUs of an AMD EPYC, ext4, load average 3): 999,000
+keys and 1 GiB in commits of 3,000 keys, with seven 16 MiB values among them; then 20,000 scattered
+reads and 500 one-key commits. WAL, `synchronous=FULL`, 16 MiB cache.
+
+| Layout | Write | Read | One-key commit |
+|---|---|---|---|
+| Rowid table with a unique index, 4 KiB pages, `secure_delete` (chosen) | 9.9 s | 11 µs | 213 µs |
+| The same without `secure_delete` | 9.5 s | 13 µs | 218 µs |
+| The same with 16 KiB pages | 6.9 s | 15 µs | 315 µs |
+| `WITHOUT ROWID` | 21.4 s | 55 µs | 257 µs |
+
+That program deletes nothing, so it shows only that `secure_delete` does not slow inserts. 16 KiB pages
+also save 8% of the CPU time of a large repair (`repair-throughput.md`), but most commits on a phone
+are small, and each dirty page would write four times as much to flash. The default size stays.
+
+## One thread per client
+
+Argued on paper, not built twice. `spawn_blocking` per call would move the device between threads and
+give no natural batch. A device thread with the socket on the app's runtime adds two queues, and needs
+a runtime in every binding. The chosen design runs the load generator's loop, `Driver`, on a thread
+with its own single-threaded runtime. Whatever arrives during one fsync is the next commit. Nothing is
+read during a commit, which the socket buffer absorbs: decryption is 2% of a repair's CPU time.
+
+## Several processes
+
+- SQLite's busy handler polls, so a process that drains a backlog in back-to-back transactions can
+  starve another. Waiters therefore hold a shared lock on `device.lock`, and a writer that sees it
+  yields for 2 ms. A blocking turnstile was rejected, because a suspended waiter would stop everyone.
+- Polling for foreign commits with a transaction would hold the write lock 50 times a second, and a
+  process suspended at that moment would block the others. `PRAGMA data_version` needs no write lock.
+- A process that is suspended inside a transaction still blocks the others, who get a retryable error
+  after 10 s. Optimistic transactions would only shorten that window, since the fsync needs the lock,
+  and every conflict would roll back received cells and drop the connection.
+
+## Events
+
+A bounded stream that stalls the device deadlocks an app that waits for `sent` without reading events.
+A broadcast ring loses events when one commit delivers more blobs than it holds. So each subscriber
+chooses a capacity, and its stream ends with an explicit overflow. Send receipts go through the same
+stream, because with a separate channel `sent` could be printed before `queued`.
+
+## What failed
+
+- On a real full disk (a 2 MiB tmpfs) `recv` said only "device storage failed": the empty commit after
+  the failed one cleared the cause. The error now stays until the client has caught up.
+- A read failed with the received cells whose commit it shared. It is now repeated once.
+- A test waited for 2 MiB of repeated downloads on a full disk, passed once, and then timed out 11
+  times: the reconnect backoff doubles after each failure. It counts connections now.
