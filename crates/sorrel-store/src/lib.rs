@@ -1,4 +1,7 @@
-//! One relay node's durable set of cells and tombstones. `docs/storage.md` describes the formats.
+//! One relay node's durable set of cells and tombstones.
+//!
+//! [`Store`] is the interface. [`TieredStore`] is the implementation for real disks, and
+//! [`MemoryStore`] is the reference model. `docs/storage.md` describes the formats.
 
 mod digest;
 mod directory;

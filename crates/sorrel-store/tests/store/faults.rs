@@ -125,7 +125,10 @@ fn keeps_a_prefix_with_every_confirmed_mutation_under_random_faults() {
             }
             let result = simulation.run_operations(operation_counts[1]);
             assert!(result.is_ok() || fault < 2, "{result:?}");
-            simulation.restart_node(fault < 2 || io_count % 2 == 0);
+            // A fault that has not occurred yet would fail the restart on the same disk.
+            let is_fault_pending = fault == 0 && result.is_ok();
+            disk.fail_after_operations(None);
+            simulation.restart_node(is_fault_pending || io_count % 2 == 0);
         }
     }
 }
