@@ -133,6 +133,21 @@ fn pairs_mailboxes_by_adjacency_in_an_append_only_file() {
 }
 
 #[test]
+fn pairs_mailboxes_by_adjacency_when_each_commit_is_sorted() {
+    let report = audit_leaky_store(|node_directory, arrivals| {
+        let commits = arrivals
+            .chunks(100)
+            .map(|commit| encode_sorted(commit, |arrival| arrival.body.clone()));
+        fs::write(
+            node_directory.join("data/journal"),
+            commits.collect::<Vec<_>>().concat(),
+        )
+        .unwrap();
+    });
+    assert!(report.disk_attacks["adjacency"] > 0.95, "{report}");
+}
+
+#[test]
 fn pairs_mailboxes_by_a_log_that_names_them() {
     let report = audit_leaky_store(|node_directory, arrivals| {
         let lines = arrivals.iter().map(|arrival| {

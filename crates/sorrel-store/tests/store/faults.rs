@@ -160,6 +160,28 @@ fn survives_power_loss_during_creation() {
 }
 
 #[test]
+fn survives_power_loss_after_each_operation_of_a_checkpoint() {
+    for operation_count in 0.. {
+        let mut node = Node::create(create_small_options());
+        for index in 0..4 {
+            node.append_cells(index, 0..3).unwrap();
+        }
+        node.run_seconds(1);
+        node.disk.fail_after_operations(Some(operation_count));
+        let result = node.store.write_checkpoint();
+        for seed in 1..=32 {
+            let disk = node.disk.recover_after_power_loss(seed);
+            let mut node = Node::open(disk, create_small_options(), seed).unwrap();
+            assert_eq!(node.store.get_usage().cell_count, 12);
+            assert_eq!(node.run_scrub().unwrap().corrupt_cells, []);
+        }
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
 fn failed_fsync_confirms_nothing_ever_again() {
     let mut node = Node::create(create_small_options());
     node.disk.fail_next_sync();

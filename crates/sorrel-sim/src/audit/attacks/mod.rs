@@ -9,11 +9,9 @@ mod sequence_numbers;
 
 use std::collections::BTreeMap;
 
+use self::adjacency::Neighborhood;
 use super::evidence::{EntryCounts, Evidence};
 use super::scoring::{Guesses, Scorer};
-
-/// How many following and preceding mailboxes count as adjacent.
-const WINDOW_SIZES: [usize; 3] = [1, 8, 64];
 
 /// Returns the precision of each attack. An attack with variants reports its best one.
 pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<String, f64> {
@@ -29,10 +27,10 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
         "repeated_ciphertext",
         ciphertext::guess_mates(&evidence.fingerprints, targets),
     );
-    for window_size in WINDOW_SIZES {
+    for neighborhood in Neighborhood::ALL {
         record_guesses(
             "adjacency",
-            adjacency::guess_mates(&evidence.streams, window_size, targets, mailbox_count),
+            adjacency::guess_mates(&evidence.streams, neighborhood, targets, mailbox_count),
         );
     }
     for stream in evidence
@@ -40,11 +38,11 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
         .iter()
         .flat_map(|contexts| sequence_numbers::recover_orders(contexts))
     {
-        for window_size in WINDOW_SIZES {
+        for neighborhood in Neighborhood::ALL {
             let streams = std::slice::from_ref(&stream);
             record_guesses(
                 "sequence_numbers",
-                adjacency::guess_mates(streams, window_size, targets, mailbox_count),
+                adjacency::guess_mates(streams, neighborhood, targets, mailbox_count),
             );
         }
     }
