@@ -154,7 +154,7 @@ impl Oracle {
 
     /// Returns whether every roster operation of `device` must take effect. One by a device that
     /// is removed or destroyed may or may not, as long as the members agree.
-    fn is_reliable(&self, device: DeviceHandle) -> bool {
+    pub(super) fn is_reliable(&self, device: DeviceHandle) -> bool {
         !self.is_destroyed(device) && self.is_certain_member(self.get_device_id(device))
     }
 

@@ -24,14 +24,14 @@ impl Oracle {
         let digest = PayloadDigest::compute(data);
         let installation = &mut self.installations[author.0];
         if *installation.last_recipients != *recipients {
-            let previous_recipients = installation.last_recipients.iter();
-            for device_id in previous_recipients.filter(|id| !recipients.contains(id)) {
-                for &device in &self.identities[device_id].installations {
-                    let observer = author;
-                    self.history
-                        .record(Observation::RemovalApplied { observer, device });
-                }
-            }
+            let known_ids = installation
+                .last_recipients
+                .iter()
+                .chain(&*installation.removed_ids);
+            installation.removed_ids = known_ids
+                .filter(|id| !recipients.contains(id))
+                .copied()
+                .collect();
             installation.last_recipients = recipients.into();
         }
         installation.authored_blobs.push(blob);
@@ -46,6 +46,7 @@ impl Oracle {
             blob_bytes: data.len(),
             record_id,
             recipients: installation.last_recipients.clone(),
+            removed_ids: installation.removed_ids.clone(),
             sent_at: None,
             delivered_at: None,
             is_pruned_anywhere: false,
@@ -79,6 +80,16 @@ impl Oracle {
                 sender: entry.sender,
                 seq: entry.seq,
             })?;
+        // A removal whose author is removed too may be void, and then its target stays a member.
+        let mut removers = self.get_identity(recipient).removers.iter();
+        if self.blobs[blob.0]
+            .removed_ids
+            .contains(&self.get_device_id(recipient))
+            && self.has_removal(self.get_device_id(recipient))
+            && removers.all(|remover| self.is_reliable(*remover))
+        {
+            return Err(Violation::Leak { recipient, blob });
+        }
         for skipped_blob in self.list_skipped_blobs(recipient, blob)? {
             let app = &mut self.installations[recipient.0].app;
             app.seen_blobs.insert(skipped_blob);
@@ -187,6 +198,7 @@ impl Oracle {
         };
         let is_adder_gone = self.get_identity(device).may_give_up_on_adder
             || self.is_destroyed(adder)
+            || self.has_copies(adder)
             || self.has_removal(self.get_device_id(adder));
         let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
         !blob.recipients.contains(&self.get_device_id(device))

@@ -65,6 +65,11 @@ pub(super) enum Violation {
         replicated_cells: usize,
         required_cells: usize,
     },
+    #[error("leak: {recipient:?} read {blob:?}, whose author had removed it")]
+    Leak {
+        recipient: DeviceHandle,
+        blob: BlobId,
+    },
     #[error("premature delivered: {recipient:?} has never held {blob:?}")]
     PrematureDelivered {
         recipient: DeviceHandle,
@@ -128,6 +133,8 @@ pub(super) struct Blob {
     record_id: RecordId,
     /// The author's roster at send time, without the author.
     recipients: Rc<[DeviceId]>,
+    /// Earlier recipients that had left that roster.
+    removed_ids: Rc<[DeviceId]>,
     pub sent_at: Option<Duration>,
     pub delivered_at: Option<Duration>,
     is_pruned_anywhere: bool,
@@ -143,6 +150,7 @@ struct Installation {
     /// How many of `authored_blobs` were reported sent before any removal of their author.
     owed_count: u64,
     last_recipients: Rc<[DeviceId]>,
+    removed_ids: Rc<[DeviceId]>,
     is_destroyed: bool,
     /// It was restored from a backup or has a clone, and its client has not told it so.
     is_unnoticed_copy: bool,
@@ -248,6 +256,7 @@ impl Oracle {
             authored_blobs: Vec::new(),
             owed_count: 0,
             last_recipients: Rc::default(),
+            removed_ids: Rc::default(),
             is_destroyed: false,
             is_unnoticed_copy: false,
         });
