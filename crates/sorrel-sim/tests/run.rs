@@ -286,6 +286,8 @@ fn leaves_backlog_and_ground_truth_without_drain() {
         .unwrap()
         .groups;
     assert_eq!(groups.iter().map(Vec::len).collect::<Vec<_>>(), [2; 6]);
+    let metrics = fs::read_to_string(harness.get_path("cluster/node-0.prom")).unwrap();
+    assert!(metrics.contains("sorrel_node_"));
     harness.expect_failure(arguments, "already holds a cluster");
     assert_eq!(harness.read_report("report.json"), report);
 }

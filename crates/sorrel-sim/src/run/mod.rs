@@ -148,7 +148,7 @@ pub fn run_workload(options: &RunOptions) -> anyhow::Result<Measurements> {
     measurements.verdict = verdict;
     fleet.disconnect_all();
     if let (Some(supervisor), Some(directory)) = (supervisor, &options.dir) {
-        measurements.errors = runtime.block_on(supervisor.stop_cluster());
+        measurements.errors = runtime.block_on(supervisor.stop_cluster(directory));
         fleet.build_ground_truth().save(directory)?;
     }
     measurements.errors.extend(truncate_errors(device_errors));

@@ -8,7 +8,11 @@ use std::{
 
 use bytesize::ByteSize;
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
-use tokio::{sync::mpsc::UnboundedReceiver, time::sleep_until};
+use sorrel_net::{config::write_file_atomically, metrics::fetch_page};
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{sleep_until, timeout},
+};
 
 use super::{
     RunOptions,
@@ -27,6 +31,8 @@ const UNREACHABLE_QUOTA: ByteSize = ByteSize::tib(1);
 
 /// The stored cells of a period are queried this long before it ends.
 const QUERY_LEAD_TIME: Duration = Duration::from_millis(100);
+
+const METRICS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node action and the time at which it is due.
 pub(super) type NodeOrder = (Instant, usize, NodeAction);
@@ -118,8 +124,27 @@ impl Supervisor {
         }
     }
 
+    /// Saves each running process's metrics in `directory`, where the audit searches them.
+    async fn save_metrics(&self, directory: &Path) -> anyhow::Result<()> {
+        let manifest = self.cluster.get_manifest();
+        for (id, entry) in self
+            .process_ids
+            .iter()
+            .zip(manifest.nodes.iter().chain(&manifest.gateways))
+        {
+            // A node that the workload leaves killed or paused does not answer.
+            if let Ok(Ok(page)) = timeout(METRICS_TIMEOUT, fetch_page(&entry.metrics_url)).await {
+                write_file_atomically(&directory.join(format!("{id}.prom")), page.body)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Stops the cluster and returns everything that went wrong with its processes.
-    pub async fn stop_cluster(mut self) -> Vec<String> {
+    pub async fn stop_cluster(mut self, directory: &Path) -> Vec<String> {
+        let result = self.save_metrics(directory).await;
+        self.errors
+            .extend(result.err().map(|error| format!("{error:#}")));
         self.detect_crashes();
         self.errors.extend(
             self.cluster
