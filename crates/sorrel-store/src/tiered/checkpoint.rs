@@ -1,6 +1,7 @@
 //! Checkpoints: move the memory tier into runs, commit a manifest, and free a log file.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::rngs::ChaCha20Rng;
@@ -270,6 +271,9 @@ fn remove_runs(context: &Context, runs: impl Iterator<Item = Arc<Run>>) -> Resul
         context
             .file_system
             .remove_file(&run.descriptor.id.to_file_name())?;
+        context
+            .run_file_bytes
+            .fetch_sub(run.descriptor.get_disk_bytes(), Ordering::Relaxed);
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! What the store and its background tasks share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::StorageKey;
 use super::run::filter::FilterBudget;
@@ -13,6 +13,8 @@ pub(super) struct Context {
     pub config: StoreConfig,
     pub storage_key: StorageKey,
     pub filter_budget: FilterBudget,
+    /// Bytes in all run files, including incomplete and obsolete ones.
+    pub run_file_bytes: AtomicU64,
     /// Set when the store is dropped, to abort a long flush or merge.
     pub is_closing: AtomicBool,
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::channel;
 use std::time::{Duration, SystemTime};
 
@@ -73,6 +73,7 @@ impl TieredStore {
             config,
             storage_key: storage_key.clone(),
             filter_budget: FilterBudget::new(options.filter_bytes),
+            run_file_bytes: AtomicU64::new(0),
             is_closing: AtomicBool::new(false),
         });
         let manifest = load_manifest(&context, &mut rng)?;

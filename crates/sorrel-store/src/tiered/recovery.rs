@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -109,6 +110,9 @@ fn load_shard(
             .iter()
             .map(|mailbox| (u128::from_be_bytes(mailbox.mailbox_id.0), mailbox.summary));
         shard.cold.summaries = shard.cold.summaries.apply_rows(rows.collect());
+        context
+            .run_file_bytes
+            .fetch_add(descriptor.get_disk_bytes(), Ordering::Relaxed);
         shard.cold.runs.push(Arc::new(run));
     }
     for (key, summary) in shard.cold.summaries.select_rows(MailboxRange::ALL) {

@@ -2,6 +2,7 @@
 //! appends stop while that much is still free.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use super::context::Context;
 use super::log::Log;
@@ -55,11 +56,17 @@ impl DiskSpace {
             .map(count_shard_bytes)
             .max()
             .unwrap_or(0);
+        let reserved_bytes = (memory_bytes + log.get_pending_bytes()) as u64 + largest_shard_bytes;
+        // A flush or merge in progress already occupies part of what is reserved for it.
+        let transient_bytes = context
+            .run_file_bytes
+            .load(Ordering::Relaxed)
+            .saturating_sub(run_bytes);
         Ok(Self {
             used_bytes,
             log_bytes,
             free_bytes,
-            working_bytes: (memory_bytes + log.get_pending_bytes()) as u64 + largest_shard_bytes,
+            working_bytes: reserved_bytes.saturating_sub(transient_bytes),
             margin_bytes: (used_bytes.saturating_add(free_bytes) / MARGIN_DIVISOR)
                 .min(MAX_MARGIN_BYTES),
         })

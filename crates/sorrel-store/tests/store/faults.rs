@@ -460,6 +460,32 @@ fn full_store_refuses_appends_and_frees_space_unaided() {
 }
 
 #[test]
+fn merge_in_progress_does_not_reduce_available_space() {
+    let mut node = Node::create(StoreOptions::default());
+    node.disk.set_capacity(Some(4 << 20));
+    for first_index in [0, 64] {
+        node.append_cells(0, first_index..first_index + 64).unwrap();
+        node.store.write_checkpoint().unwrap();
+    }
+    let expected_bytes = node.store.get_usage().available_bytes;
+    while !node.executor.has_task(Lane::Merge) {
+        node.now += Duration::from_secs(1);
+        node.store.run_maintenance(node.now).unwrap();
+    }
+    node.executor.run_task(Lane::Merge);
+    node.store.run_maintenance(node.now).unwrap();
+    assert_eq!(node.list_run_names().len(), 3);
+    // The margin is a fraction of the measured size, which may differ by a sixteenth of the output.
+    assert!(
+        node.store
+            .get_usage()
+            .available_bytes
+            .abs_diff(expected_bytes)
+            < 16 << 10
+    );
+}
+
+#[test]
 fn disk_filled_by_another_program_delays_confirmation_and_loses_nothing() {
     let mut node = Node::create(create_small_options());
     let applied = node.append_cells(0, 0..10).unwrap();

@@ -55,6 +55,7 @@ struct Output<'a> {
     file: Arc<dyn File>,
     /// `None` once the file is complete.
     incomplete_name: Option<String>,
+    written_bytes: u64,
     unsynced_bytes: usize,
 }
 
@@ -163,6 +164,7 @@ impl<'a> RunWriter<'a> {
                 context,
                 file,
                 incomplete_name: Some(name),
+                written_bytes: 0,
                 unsynced_bytes: 0,
             },
         })
@@ -290,7 +292,12 @@ impl Output<'_> {
             return Err(std::io::Error::other("store is closing").into());
         }
         self.file.write_all_at(&region.buffer, region.offset)?;
-        region.offset += region.buffer.len() as u64;
+        let byte_count = region.buffer.len() as u64;
+        region.offset += byte_count;
+        self.written_bytes += byte_count;
+        self.context
+            .run_file_bytes
+            .fetch_add(byte_count, Ordering::Relaxed);
         self.unsynced_bytes += region.buffer.len();
         region.buffer.clear();
         if self.unsynced_bytes >= SYNC_BYTES {
@@ -310,6 +317,9 @@ impl Drop for Output<'_> {
         if let Some(name) = &self.incomplete_name {
             // If this fails, the next start removes the file, because no manifest names it.
             self.context.file_system.remove_file(name).ok();
+            self.context
+                .run_file_bytes
+                .fetch_sub(self.written_bytes, Ordering::Relaxed);
         }
     }
 }
