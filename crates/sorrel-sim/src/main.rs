@@ -79,6 +79,8 @@ enum Command {
     Server(ServerCommand),
     /// Run real relay nodes on simulated disks in virtual time, under seeded random faults.
     SimulateRelay(simulate_relay::SimulateRelayArguments),
+    /// Measure, on simulated relay nodes, the cost of catching up and the growth of tombstones.
+    MeasureRepair(simulate_relay::MeasureRepairArguments),
 }
 
 fn main() -> ExitCode {
@@ -106,6 +108,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             build_stores(&options, &directory).map(|()| ExitCode::SUCCESS)
         }
         Command::AuditModel { report, options } => publish_audit(&audit_model(&options)?, &report),
+        Command::MeasureRepair(arguments) => simulate_relay::run_measure_repair_command(&arguments),
         Command::SimulateRelay(arguments) => simulate_relay::run_simulate_relay_command(&arguments),
         Command::Check { workload } => {
             let population = Population::generate(&Workload::load(&workload)?);

@@ -27,6 +27,7 @@ mod gateway;
 mod host;
 mod links;
 mod map_service;
+mod measurement;
 mod network;
 mod options;
 mod oracle;
@@ -41,6 +42,9 @@ pub use cluster::Cluster;
 pub use command::{SimulateRelayArguments, run_simulate_relay_command};
 pub use gateway::{ReadMode, SubscriptionState, WriteOutcome};
 pub use host::DiskSnapshot;
+pub use measurement::{
+    MeasureRepairArguments, measure_catch_up, measure_tombstones, run_measure_repair_command,
+};
 pub use network::Address;
 pub use options::{ClusterOptions, MessageFilter};
 pub use oracle::{CellIndex, MailboxIndex};

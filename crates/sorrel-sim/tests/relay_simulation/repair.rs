@@ -2,7 +2,9 @@
 
 use sorrel_relay::map::MapChange;
 use sorrel_sim::simulate::{MINUTE, SECOND};
-use sorrel_sim::simulate_relay::{Address, Cluster, ReadMode};
+use sorrel_sim::simulate_relay::{
+    Address, Cluster, ReadMode, measure_catch_up, measure_tombstones,
+};
 use sorrel_store::ShardId;
 
 use crate::{A, B, C, MAILBOX, TestResult, start_cluster};
@@ -93,4 +95,32 @@ fn copy_in_progress_does_not_block_the_replacement_of_a_lost_replica() -> TestRe
     cluster.destroy_node(B);
     cluster.declare_node_lost(B);
     cluster.verify_recovery()
+}
+
+#[test]
+fn catching_up_moves_what_was_missed_at_any_store_size() -> TestResult {
+    for stored_cells in [2_000, 20_000] {
+        let missed_counts = [0, 20, 200];
+        let byte_counts = measure_catch_up(stored_cells, &missed_counts)?;
+        for (missed_count, moved_bytes) in std::iter::zip(missed_counts, byte_counts) {
+            let missed_bytes = missed_count as u64 * 1024;
+            let expected = missed_bytes..2 * missed_bytes + 8192;
+            assert!(
+                expected.contains(&moved_bytes),
+                "stored_cells={stored_cells} {moved_bytes} {expected:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn tombstone_count_levels_off() -> TestResult {
+    let peaks = measure_tombstones(10 * SECOND, 2 * MINUTE, 5)?;
+    // 10 cells per second are acked, and a tombstone lasts 1 to 4 times the retention.
+    assert!(
+        peaks.iter().all(|peak| (100..=400).contains(peak)),
+        "{peaks:?}"
+    );
+    Ok(())
 }
