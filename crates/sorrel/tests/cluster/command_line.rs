@@ -22,7 +22,7 @@ pub fn create_command(subcommand: &str, directory: &Path, arguments: &[&str]) ->
     command
 }
 
-async fn start_cluster(directory: &Path, arguments: &[&str]) -> (Child, Manifest) {
+pub async fn start_cluster(directory: &Path, arguments: &[&str]) -> (Child, Manifest) {
     let mut command = create_command("up", directory, arguments);
     let mut child = command
         .stdout(Stdio::piped())

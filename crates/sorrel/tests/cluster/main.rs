@@ -5,6 +5,7 @@ mod command_line;
 mod faults;
 mod mailbox_client;
 mod membership;
+mod monitoring;
 mod rejoin;
 mod rotation;
 
