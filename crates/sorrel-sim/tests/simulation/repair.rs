@@ -97,9 +97,9 @@ fn the_last_of_fifty_devices_wakes_to_few_acknowledgments_and_can_send_meanwhile
         simulation.run_for(10 * MINUTE);
         simulation.set_presence(sleeper, Presence::Asleep);
         let mut blobs = Vec::new();
-        for sender in senders.into_iter().cycle().take(1000) {
-            blobs.extend(simulation.send_blobs(sender, 1, 2200));
-            simulation.run_for(5 * SECOND);
+        for sender in senders.into_iter().cycle().take(250) {
+            blobs.extend(simulation.send_blobs(sender, 4, 2200));
+            simulation.run_for(2 * SECOND);
         }
         if is_evicted {
             simulation.run_sessions(21 * DAY, 7);

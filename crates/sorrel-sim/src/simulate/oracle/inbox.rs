@@ -150,7 +150,7 @@ impl Oracle {
         for index in 0..self.installations.len() {
             let author = &self.installations[index];
             let author_id = author.device_id;
-            if author.is_unnoticed_copy {
+            if author.may_have_stale_keys {
                 // It may seal a blob under a link key that its recipient has erased. To the
                 // recipient that is a random cell, not a known gap.
                 continue;
@@ -203,7 +203,7 @@ impl Oracle {
         let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
         !blob.recipients.contains(&self.get_device_id(device))
             && (is_adder_gone && blob.is_pruned_anywhere
-                || !is_retained && self.is_excused(adder, blob_id))
+                || (!is_retained || self.has_copies(adder)) && self.is_excused(adder, blob_id))
     }
 
     /// Returns the predecessors of `blob` that `recipient` has not seen, oldest first.

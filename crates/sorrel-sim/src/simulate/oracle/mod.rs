@@ -6,6 +6,8 @@
 mod completeness;
 mod custody;
 mod inbox;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
@@ -152,8 +154,8 @@ struct Installation {
     last_recipients: Rc<[DeviceId]>,
     removed_ids: Rc<[DeviceId]>,
     is_destroyed: bool,
-    /// It was restored from a backup or has a clone, and its client has not told it so.
-    is_unnoticed_copy: bool,
+    /// It was restored from a backup without being told so, or it has run beside a clone.
+    may_have_stale_keys: bool,
 }
 
 /// The roster operations that name one device ID, and its traffic.
@@ -236,9 +238,11 @@ impl Oracle {
             appended: CellCounts::default(),
             acked: CellCounts::default(),
         });
+        let mut is_clone = false;
         for original in &identity.installations {
             let original = &mut self.installations[original.0];
-            original.is_unnoticed_copy |= !original.is_destroyed;
+            original.may_have_stale_keys |= !original.is_destroyed;
+            is_clone |= !original.is_destroyed;
         }
         identity.installations.push(device);
         self.history.record(Observation::Joined {
@@ -258,7 +262,7 @@ impl Oracle {
             last_recipients: Rc::default(),
             removed_ids: Rc::default(),
             is_destroyed: false,
-            is_unnoticed_copy: false,
+            may_have_stale_keys: is_clone,
         });
         device
     }
@@ -291,7 +295,7 @@ impl Oracle {
     }
 
     pub fn record_unnoticed_copy(&mut self, device: DeviceHandle) {
-        self.installations[device.0].is_unnoticed_copy = true;
+        self.installations[device.0].may_have_stale_keys = true;
     }
 
     /// Records that confirmed cells were lost or damaged, so that their absence is undetectable.
