@@ -142,6 +142,7 @@ impl Simulation {
 
     /// Like [`Self::prune`].
     pub fn try_prune(&mut self, device: DeviceHandle) -> Result<u64, DeviceError> {
+        self.oracle.record_recovered_blobs(device);
         let cursor = self.oracle.get_app(device).cursor;
         let check_pruning = |simulation: &mut Self, record_count| {
             simulation.log(format_args!(

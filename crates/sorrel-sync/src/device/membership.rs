@@ -407,9 +407,11 @@ impl<S: Storage> Device<S> {
         }
         let generation = self.state.core.mailboxes.generation;
         let peer = self.state.get_peer_mut(peer_id);
-        peer.standing = Standing::Member;
+        // A peer whose removal turned out void may still write to the mailbox that it last heard of.
+        if std::mem::replace(&mut peer.standing, Standing::Member) == Standing::New {
+            peer.exchange.announced_generation = generation;
+        }
         peer.outbox.owed_after_seq = sent_seq;
-        peer.exchange.announced_generation = generation;
         (peer.exchange.poll, peer.exchange.full) = (Obligation::Unsent, Obligation::Unsent);
     }
 

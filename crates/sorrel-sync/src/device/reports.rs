@@ -113,6 +113,8 @@ impl<S: Storage> Device<S> {
             let has_lost_records = (aggregate.iter())
                 .any(|&(device_id, marks)| device_id == own_id && marks.acknowledged > highest_seq);
             if has_lost_records || author == own_id && branch_index.is_none() {
+                // The acknowledgments of the lost records are lost too, and polls bring them back.
+                self.state.core.owes_announcement = true;
                 self.record_restore();
             }
 

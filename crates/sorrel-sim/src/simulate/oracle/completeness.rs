@@ -158,7 +158,7 @@ impl Oracle {
         !self.is_destroyed(device) && self.is_certain_member(self.get_device_id(device))
     }
 
-    fn is_certain_member(&self, device_id: DeviceId) -> bool {
+    pub(super) fn is_certain_member(&self, device_id: DeviceId) -> bool {
         !self.has_removal(device_id) && self.was_admitted(device_id)
     }
 

@@ -81,6 +81,21 @@ impl Oracle {
         Ok(())
     }
 
+    /// Finds the blobs that `device` holds and that another installation of it wrote. Its app never
+    /// sees them, but it can prune them.
+    pub fn record_recovered_blobs(&mut self, device: DeviceHandle) {
+        for author in self.get_identity(device).installations.clone() {
+            if author == device {
+                continue;
+            }
+            for blob in self.installations[author.0].authored_blobs.clone() {
+                if self.holds_blob(device, blob) {
+                    self.installations[device.0].app.retained_blobs.insert(blob);
+                }
+            }
+        }
+    }
+
     /// Every blob that `device` has seen and no longer holds has reached each member that it knows.
     pub fn check_pruning(&mut self, device: DeviceHandle) -> Result<(), Violation> {
         let mut roster = self.list_roster(device);

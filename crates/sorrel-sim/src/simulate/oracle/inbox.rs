@@ -203,7 +203,7 @@ impl Oracle {
         let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
         !blob.recipients.contains(&self.get_device_id(device))
             && (is_adder_gone && blob.is_pruned_anywhere
-                || (!is_retained || self.has_copies(adder)) && self.is_excused(adder, blob_id))
+                || !is_retained && self.is_excused(adder, blob_id))
     }
 
     /// Returns the predecessors of `blob` that `recipient` has not seen, oldest first.
@@ -238,10 +238,12 @@ impl Oracle {
         blobs.map(|(_, blob)| *blob).collect()
     }
 
-    /// Returns the recipients of `blob` that nobody has removed.
+    /// Returns the recipients of `blob` that nobody has removed, and whose add record cannot be void.
     fn list_remaining_recipients(&self, blob: BlobId) -> Vec<DeviceId> {
         let recipients = self.blobs[blob.0].recipients.iter().copied();
-        recipients.filter(|id| !self.has_removal(*id)).collect()
+        recipients
+            .filter(|id| self.is_certain_member(*id))
+            .collect()
     }
 
     fn check_sent(&mut self, now: Duration, blob_id: BlobId) -> Result<(), Violation> {

@@ -116,7 +116,7 @@ pub(super) struct AppState {
     pub delivered_through: u64,
     /// The union of `inbox` and `outbox`.
     seen_blobs: BTreeSet<BlobId>,
-    /// Seen blobs whose record has not been pruned.
+    /// Seen or recovered blobs whose record has not been pruned.
     retained_blobs: BTreeSet<BlobId>,
     /// Blobs that were pruned before this device was added, so that it is not owed them.
     unowed_blobs: BTreeSet<BlobId>,
