@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
 use sorrel_wire::codec;
 use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
@@ -17,6 +17,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The gateway then asks another node, because this one may be cut off from its peers.
 const QUERIES_PER_LINK: u32 = 5;
+
+const MAX_DIALS_PER_ROUND: usize = 16;
 
 /// An older map counts once no node has had the known one for this long: the disks were erased.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,41 +53,46 @@ impl Discovery {
     pub async fn wait_for_change(&mut self) -> Vec<NodeAddress> {
         loop {
             sleep(QUERY_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
-            let answer = timeout(QUERY_TIMEOUT, self.query_node()).await;
-            match answer
-                .ok()
-                .flatten()
-                .filter(|answer| self.accept_version(answer))
-            {
-                None => self.link = None,
-                Some(NodeListAnswer { nodes: None, .. }) => {}
-                Some(NodeListAnswer {
-                    nodes: Some(nodes), ..
-                }) => {
-                    let nodes = nodes.into_iter();
-                    return (nodes.map(|(id, address)| NodeAddress { id, address })).collect();
-                }
+            if let Some(nodes) = self.query_nodes().await.and_then(|answer| answer.nodes) {
+                let nodes = nodes.into_iter();
+                return (nodes.map(|(id, address)| NodeAddress { id, address })).collect();
             }
         }
     }
 
-    async fn query_node(&mut self) -> Option<NodeListAnswer> {
+    /// Asks the linked node, and then others until one answers. It does not pause between them,
+    /// because the list matters most when many of its nodes are gone.
+    async fn query_nodes(&mut self) -> Option<NodeListAnswer> {
         let config = Arc::clone(&self.config.borrow());
         let nodes = config.nodes.iter();
         let mut nodes: Vec<_> = nodes.map(|node| (node.id, node.address.clone())).collect();
         nodes.sort();
-        let (mut reader, sender, query_count) = match self.link.take() {
-            Some(link) => link,
-            None => {
-                let (node_id, address) = nodes.choose(&mut rand::rng())?;
-                let link = self.connector.connect_control(address, *node_id).await;
-                let (reader, sender) = link.ok()?.split(SEND_QUEUE_BYTES);
-                (reader, sender, QUERIES_PER_LINK)
-            }
-        };
         let query = NodeListQuery::from_nodes(&nodes);
+        if let Some(answer) = self.query_link(query).await {
+            return Some(answer);
+        }
+        nodes.shuffle(&mut rand::rng());
+        for (node_id, address) in nodes.iter().take(MAX_DIALS_PER_ROUND) {
+            let dial = self.connector.connect_control(address, *node_id);
+            let Ok(Ok(link)) = timeout(QUERY_TIMEOUT, dial).await else {
+                continue;
+            };
+            let (reader, sender) = link.split(SEND_QUEUE_BYTES);
+            self.link = Some((reader, sender, QUERIES_PER_LINK));
+            if let Some(answer) = self.query_link(query).await {
+                return Some(answer);
+            }
+        }
+        None
+    }
+
+    /// Closes the link unless its answer is current.
+    async fn query_link(&mut self, query: NodeListQuery) -> Option<NodeListAnswer> {
+        let (mut reader, sender, query_count) = self.link.take()?;
         sender.send_frame(&query).await.ok()?;
-        let answer = codec::decode(&reader.read_message().await.ok()?).ok()?;
+        let message = timeout(QUERY_TIMEOUT, reader.read_message()).await.ok()?;
+        let answer = codec::decode(&message.ok()?).ok();
+        let answer = answer.filter(|answer| self.accept_version(answer))?;
         self.link = (query_count > 1).then_some((reader, sender, query_count - 1));
         Some(answer)
     }
