@@ -129,9 +129,11 @@ impl ControlPlane {
             if let Some(member) = self.find_member()
                 && let Err(reason) = member.check_state(&self.client, &self.core).await
             {
-                tracing::warn!(%reason, "leaving the control group");
-                if let Err(error) = self.discard_member(member.get_id(), None).await {
-                    return error;
+                match self.discard_member(member.get_id(), None).await {
+                    Ok(true) => tracing::warn!(%reason, "left the control group"),
+                    // It failed because another task was replacing it.
+                    Ok(false) => {}
+                    Err(error) => return error,
                 }
             }
             self.client.close_idle_links();
@@ -156,13 +158,13 @@ impl ControlPlane {
         Ok(member)
     }
 
-    /// Deletes the member if it is `member_id`. This is always safe, because member IDs are never
-    /// reused: to the group it is a member that is down for good.
+    /// Deletes the member and returns true if it is `member_id`. This is always safe, because member
+    /// IDs are never reused: to the group it is a member that is down for good.
     async fn discard_member(
         &self,
         member_id: MemberId,
         group_to_dissolve: Option<GroupId>,
-    ) -> Result<(), StateFileError> {
+    ) -> Result<bool, StateFileError> {
         let mut dissolved_group = self.admission_lock.lock().await;
         *dissolved_group = group_to_dissolve.or(*dissolved_group);
         let member = self.find_member();
@@ -170,8 +172,9 @@ impl ControlPlane {
             member.stop().await;
             member.get_store().delete_file().await?;
             *self.member.write().expect("not poisoned") = None;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 }
 

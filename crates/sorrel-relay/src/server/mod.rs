@@ -51,6 +51,10 @@ pub enum NodeError {
         name: &'static str,
     },
 
+    /// A corrupt data directory is erased, which must not destroy the credentials.
+    #[error("credentials_directory is inside data_directory")]
+    CredentialsInDataDirectory,
+
     /// The credentials directory could not be read.
     #[error(transparent)]
     Credentials(#[from] NodeCredentialsError),
@@ -104,6 +108,11 @@ pub async fn serve_node(
     let (role, node_id) = (credentials.tls.get_role(), config.node_id);
     if role != Role::Node(node_id) {
         return Err(NodeError::WrongCertificate { role, node_id });
+    }
+    if let Ok(data_directory) = config.data_directory.canonicalize()
+        && (config.credentials_directory.canonicalize()?).starts_with(data_directory)
+    {
+        return Err(NodeError::CredentialsInDataDirectory);
     }
     // Binding first keeps a second process with this configuration away from the data directory.
     let listener = Arc::new(bind_listener(config.listen_address)?);

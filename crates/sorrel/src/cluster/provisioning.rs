@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use sorrel_gateway::{GatewayConfig, NodeAddress};
 use sorrel_net::config::{create_private_directory, load_toml, save_toml, write_file_atomically};
@@ -20,6 +21,9 @@ use super::layout::{Addresses, Layout, SUMMARY_FILE_NAME, TLS_FILE_NAME};
 
 const AUTHORITY_FILE_NAME: &str = "ca.pem";
 const SIGNING_KEY_FILE_NAME: &str = "signing-key.toml";
+
+/// Each process takes several fsyncs, so writing this many shows a progress bar.
+const MIN_PROGRESS_COUNT: usize = 50;
 
 /// What cannot be derived from the addresses.
 #[derive(Default)]
@@ -154,7 +158,7 @@ impl Layout {
         let used_ids = self.summary.nodes.iter().map(|node| &node.node_id);
         let last_id = used_ids.chain(&self.summary.removed_node_ids).max();
         let members = build_members(last_id.map_or(0, |id| id.0 + 1), endpoints);
-        for (member, endpoint) in members.iter().zip(endpoints) {
+        for (member, endpoint) in members.iter().zip(show_progress(endpoints)) {
             let id = member.node_id.into();
             let credentials = NodeCredentials {
                 tls: authority.issue_credentials(Role::Node(member.node_id))?,
@@ -176,7 +180,7 @@ impl Layout {
 
     fn write_gateways(&mut self, endpoints: &[Endpoint], mut config: toml::Table) -> Result<()> {
         let authority = self.load_authority()?;
-        for endpoint in endpoints {
+        for endpoint in show_progress(endpoints) {
             let id = ProcessId::Gateway(self.get_gateway_count());
             let directory = self.get_process_directory(id);
             create_private_directory(&directory)?;
@@ -234,6 +238,14 @@ impl Layout {
 pub(super) fn generate_relay_key(key_epoch: u32) -> RelayKeySeed {
     let seed = Secret::generate();
     RelayKeySeed { key_epoch, seed }
+}
+
+fn show_progress(endpoints: &[Endpoint]) -> impl Iterator<Item = &Endpoint> {
+    let bar = match endpoints.len() {
+        MIN_PROGRESS_COUNT.. => ProgressBar::new(endpoints.len() as u64),
+        _ => ProgressBar::hidden(),
+    };
+    bar.wrap_iter(endpoints.iter())
 }
 
 fn build_members(first_id: u32, endpoints: &[Endpoint]) -> Vec<MemberConfig> {

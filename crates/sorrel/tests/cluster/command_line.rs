@@ -188,6 +188,51 @@ async fn keeps_secrets_private_and_away_from_gateways_and_data_directories() {
 }
 
 #[tokio::test]
+async fn creates_movable_directories_for_a_cluster_on_several_machines() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    // These addresses are only written to files. No command here listens on them or dials them.
+    let arguments = "--node a.invalid:7400@East b.invalid:7400@west [2001:db8::1]:7400 \
+                     --gateway g.invalid:443 --replace-after 1h --mailbox-quota 1MB";
+    let arguments: Vec<_> = arguments.split(' ').collect();
+    let first_url = run_command("create", root, &arguments).await;
+    let second_url = run_command("add-gateway", root, &["h.invalid:443"]).await;
+    assert_eq!(
+        second_url,
+        first_url.replace(":443/", ":443,h.invalid:443/")
+    );
+    assert!(root.join("gateway-1/tls.pem").exists());
+
+    let config_file = root.join("node-2/config.toml");
+    let mut config: sorrel_relay::NodeConfig = sorrel_net::config::load_toml(&config_file).unwrap();
+    assert_eq!(config.listen_address.to_string(), "[::]:7400");
+    assert_eq!(config.metrics_address.to_string(), "127.0.0.1:7401");
+    assert_eq!(config.cluster.nodes[0].zone, "east");
+    assert_eq!(config.cluster.nodes[2].address, "[2001:db8::1]:7400");
+    assert_eq!(config.control.replace_after_s.get(), 3600);
+    assert_eq!(config.mailbox_quota.as_u64(), 1_000_000);
+    assert!(config.data_directory.is_relative() && config.credentials_directory.is_relative());
+
+    for (subcommand, arguments, expected) in [
+        ("create", arguments.as_slice(), "already holds a cluster"),
+        ("add-gateway", &["a.invalid:7401"], "is used twice"),
+    ] {
+        let message = get_failure_message(create_command(subcommand, root, arguments)).await;
+        assert!(message.contains(expected), "{message}");
+    }
+
+    config.data_directory = ".".into();
+    config.listen_address = "127.0.0.1:0".parse().unwrap();
+    config.metrics_address = config.listen_address;
+    config.cluster.replication_factor = 0;
+    sorrel_net::config::save_toml(&config_file, &config).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["node", "--config"]).arg(config_file);
+    let message = get_failure_message(command).await;
+    assert!(message.contains("is inside data_directory"), "{message}");
+}
+
+#[tokio::test]
 async fn names_the_cause_of_a_failure() {
     let directory = tempfile::tempdir().unwrap();
     for (subcommand, arguments, expected) in [

@@ -189,6 +189,17 @@ async fn recovers_from_one_survivor_after_a_majority_is_gone_for_good() {
 }
 
 #[tokio::test]
+async fn starts_without_a_founder_that_is_declared_lost() {
+    let (directory, mut cluster, _) = start_cluster(4).await;
+    kill_nodes(&mut cluster, &[0]).await;
+    wipe_nodes(&mut cluster, &[1, 2, 3]).await;
+    run_command("recover", directory.path(), &["--lost", "0"]).await;
+    let status = wait_for_replicas(&cluster, 0).await;
+    assert_eq!(list_shard_counts(&status), [64; 3]);
+    Client::connect(&cluster).await.append_everywhere().await;
+}
+
+#[tokio::test]
 async fn nodes_that_were_declared_lost_rejoin_if_they_return_after_all() {
     let (directory, mut cluster, mut client) = start_cluster(3).await;
     wait_for_replicas(&cluster, 1).await;

@@ -4,13 +4,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use sorrel::cluster::{ClusterOptions, ClusterStatus, LocalCluster, ProcessId};
 use sorrel_relay::map::{GroupId, Incarnation};
 use tempfile::TempDir;
 
 use crate::checked_client::{Client, MAILBOX_COUNT};
-use crate::{EXECUTABLE, wait_until};
+use crate::{EXECUTABLE, TIMEOUT, wait_until};
 
 pub async fn start_cluster(node_count: usize) -> (TempDir, LocalCluster, Client) {
     let directory = tempfile::tempdir().unwrap();
@@ -26,13 +27,15 @@ pub async fn start_cluster(node_count: usize) -> (TempDir, LocalCluster, Client)
 
 /// Waits until the cluster is settled with 3 replicas of the cells of `round_count` rounds of writes.
 pub async fn wait_for_replicas(cluster: &LocalCluster, round_count: u64) -> ClusterStatus {
-    let mut status = cluster.get_status().await.unwrap();
-    wait_until(async || {
-        status = cluster.get_status().await.unwrap();
-        status.is_settled() && status.stored_cells >= 3 * round_count * MAILBOX_COUNT as u64
-    })
-    .await;
-    status
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let status = cluster.get_status().await.unwrap();
+        if status.is_settled() && status.stored_cells >= 3 * round_count * MAILBOX_COUNT as u64 {
+            return status;
+        }
+        assert!(Instant::now() < deadline, "timed out: {status}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
 }
 
 pub fn get_group_id(status: &ClusterStatus) -> GroupId {
