@@ -227,11 +227,14 @@ impl Schedule {
                 Err(error) => self.simulation.fail(format_args!("{operation:?}: {error}")),
             }
         }
+        self.simulation.stop_faults();
         if let Some(device) = self.cloned_device.take() {
+            // A clone may have sealed blobs under a key that its peers have erased. Only it can
+            // repair those, so destroying it at once would be a second loss.
+            self.simulation.run_for(HOUR);
             self.simulation.destroy(device);
             self.members.retain(|member| *member != device);
         }
-        self.simulation.stop_faults();
         // A device that was restored from before it joined knows no member, so it can only wait
         // until one has a reason to write.
         let simulation = &mut self.simulation;

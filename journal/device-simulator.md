@@ -1,0 +1,69 @@
+# Testing the device protocol in virtual time
+
+**Problem.** The promises concern 18 months of sleep, crashes at any step and rare interleavings.
+Tests with real processes reach none of these, and a checker that shares the protocol's reasoning
+shares its mistakes. Current figures are in `docs/simulation.md`.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Which relay | A model that speaks the real frames and may show every behavior that the wire contract permits. | The real relay: it shows only what it happens to do today, and resurrection or a vanishing minority write would need node faults to provoke. Argued on paper. |
+| Who says what a device holds | A second `Device`, opened on a read-only view of the committed storage. | Asking the running device: it would count memory that a crash loses. |
+| Who reads the inbox | The running process. | That second device, the first version: it is reopened after every commit, which loads 2,500 marks in a group of 50. |
+| Months of time | Suspended devices and short sessions. | Staying connected costs 2,880 keepalive exchanges per device and day. |
+| Channel lifetime | A year by default; schedules also draw an hour and zero. | The product's hour: HPKE was 50% of a profile of the 180-day test. |
+| Polls at open | Off in three of four schedules. | Always on, as in the client: the polls repair the effects of unrelated defects and so hide them. |
+| Forks | Each installation is a sender of its own in the history checker, and the oracle checks the predecessor across installations. | Teaching the checker about forks, which the load generator does not need. |
+| Storage sample | Every group of a smaller population, with one blob in 50. | Full traffic in few groups: the rare groups of 12 to 50 write over a third of the droppable cells in expectation. Thinning overstates the fixed status cells 50-fold, so it errs against the target. |
+
+## Defects found
+
+The protocol had never run when the simulator first drove it. The rate is the share of random
+schedules that failed when the defect was found.
+
+| Defect | Rate | Fix |
+|---|---|---|
+| A custodian's released mark made a refused copy count as `sent`. | 24%, with the first oracle error below | The author still uploads it, and releases only what it has uploaded. |
+| Blobs written after `remove_device` reached the removed device through a peer's repair, because the records overtook the removal. | 1 in 400 | Records wait until a status with the removal is stored. With the fix disabled, seeds 276, 292, 355 and 569 failed again. |
+| The peers of a restored device were told that they had been restored. | Seen in traces | A link remembers the IDs of its erased keys. |
+| Repair below a fork started among pruned records, ended there, and was requested again forever. | 1 in 1,500 | The holder skips pruned records. |
+| A device restored from before a mailbox move, knowing no current member, was never found. | 1 in 3,000 | One status goes to the home mailbox after a long silence. |
+| A restored author's status withdrew the heads that it had released, so a sleeper reported `synced`. The status of a removed custodian was ignored, with the same result. | 4 in 5,000 | Claims are never withdrawn, and that status counts. |
+| A restored device got records before the removal that it had forgotten, and passed them on. | 1 in 5,000 | Repair answers wait for the removal too. |
+| Breaking a cycle of roster entries voided removals that only depended on the cycle. | 2 in 700 with churn | Only a strongly connected component is decided. |
+| A device held the only copy of its own removal, and the members waited for it forever. | 1 in 700 with churn | It answers a status with its roster. |
+| A restored device never learned who held the records that it fetched back. | 1 in 5,000 | It polls every member afterwards. |
+| A peer whose removal turned out void wrote to a mailbox that was no longer read. | 1 in 5,000 | Readmission keeps the announced generation. |
+
+For the leak, a signed list of excluded devices in the record header was the alternative. It is
+airtight even if the relay loses the status, but if the remover then dies, the excluded device stays
+a member that can never acknowledge those records, so nobody prunes them.
+
+The simulator missed one defect that the load generator found: acknowledgments in data cells were
+dropped, which delayed `delivered` until a probe. Convergence allows days, so it passed. There is now
+a test of the 10 s bound under mixed traffic.
+
+## Not fixed
+
+A clone, or a restore that the client did not notice, can seal a record under a link key that its
+recipient erased more than a day before. The recipient then needs a repair from the author. In 1 of
+5,000 schedules the clone was destroyed 27 s after `sent`, and six blobs were lost. The options were
+to never erase keys, to wait for a peer's reply before `sent` (which a sleeper never gives), or to
+send under the identity key after a restore (exactly when a copy of that key exists). Schedules now
+leave a clone a fault-free hour; the oracle still owes its blobs.
+
+## Wrong guesses in the oracle
+
+Each of these first looked like a protocol defect.
+
+- **A release of an absent cell confirms nothing.** It leaves a tombstone, and the relay confirms an
+  append that meets one. Such cells count as stored once they pass the two-holder check.
+- **A new device always gets its adder's history.** If the adder is silent for `release_after`, the
+  device must give up on what the others have pruned, or a dead adder would block all later blobs.
+- **A removal that a sender has applied is final.** If the remover is removed concurrently, it is
+  void, and the device rightly gets the blobs.
+- **One period of settling is enough before silence.** Custody timers run in sequence, and with
+  sessions a week apart each step takes a week.
+- **An isolated blob always costs 100 control cells.** On links older than 30 days it also starts 49
+  key exchanges. That periodic cost is measured and bounded apart.
