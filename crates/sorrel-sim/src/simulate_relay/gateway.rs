@@ -24,7 +24,8 @@ use super::oracle::{CellIndex, MailboxIndex, Oracle};
 use super::violation::Violation;
 use super::world::World;
 
-/// A link on which no frame arrives for this long closes, and its requests fail.
+/// A link without a `Pong` for this long closes, and its requests fail. Other frames do not count,
+/// because pushes also arrive from a node that cannot be reached.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A node that answers pings answers every write within this time.
@@ -77,7 +78,7 @@ pub(super) struct Gateway {
     pub outcomes: BTreeMap<Tag, WriteOutcome>,
     pub subscriptions: BTreeMap<Tag, SubscriptionState>,
     links: Links,
-    /// For each open link, when its last frame arrived.
+    /// For each open link, when it opened or its last `Pong` arrived.
     heard_at: BTreeMap<NodeId, Duration>,
     /// One for each mailbox.
     channels: Vec<Channel>,
@@ -224,9 +225,8 @@ impl Gateway {
         packet: Packet,
     ) -> Option<DurabilityClaim> {
         let event = (self.links).handle_packet(world, Address::Node(node_id), packet)?;
-        self.heard_at.insert(node_id, world.get_now());
         match event {
-            LinkEvent::Opened(_) => {}
+            LinkEvent::Opened(_) => self.record_answer(world, node_id),
             LinkEvent::Closed => self.fail_link(world, node_id),
             LinkEvent::Received(bytes) => match codec::decode(&bytes).expect("a frame decodes") {
                 NodeLinkFrame::Forward(DownstreamFrame { tag, body }) => match body {
@@ -241,7 +241,7 @@ impl Gateway {
                         node_ids.first().copied();
                     self.fail_exchange(world, tag, Failure::Unavailable);
                 }
-                NodeLinkFrame::Pong => {}
+                NodeLinkFrame::Pong => self.record_answer(world, node_id),
             },
         }
         None
@@ -377,6 +377,10 @@ impl Gateway {
         }
         let sealed = channel.seal(Context::Ack { request_nonce }, &ack, &mut self.rng);
         self.send_body(world, node_id, tag, UpstreamBody::Ack(sealed));
+    }
+
+    fn record_answer(&mut self, world: &World, node_id: NodeId) {
+        self.heard_at.insert(node_id, world.get_now());
     }
 
     fn fail_link(&mut self, world: &mut World, node_id: NodeId) {
