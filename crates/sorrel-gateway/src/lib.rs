@@ -19,4 +19,7 @@ mod worker;
 mod write_window;
 
 pub use config::{GatewayConfig, Limits, NodeAddress, Timeouts};
+// For the fuzz targets.
+#[doc(hidden)]
+pub use proxy_protocol::parse_proxy_header;
 pub use server::{Gateway, GatewayError, run_gateway};

@@ -19,7 +19,7 @@ pub(crate) async fn read_source_address(stream: &mut TcpStream) -> io::Result<Op
         if available_bytes == consumed_bytes {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let header = parse_header(&buffer[..available_bytes])?;
+        let header = parse_proxy_header(&buffer[..available_bytes])?;
         let end = header.map_or(available_bytes, |(header_bytes, _)| header_bytes);
         stream.read_exact(&mut buffer[consumed_bytes..end]).await?;
         consumed_bytes = end;
@@ -30,7 +30,7 @@ pub(crate) async fn read_source_address(stream: &mut TcpStream) -> io::Result<Op
 }
 
 /// Returns the header's length and source address, or `None` if `input` is an incomplete header.
-fn parse_header(input: &[u8]) -> io::Result<Option<(usize, Option<IpAddr>)>> {
+pub fn parse_proxy_header(input: &[u8]) -> io::Result<Option<(usize, Option<IpAddr>)>> {
     match HeaderResult::parse(input) {
         HeaderResult::V1(Ok(header)) => {
             let address = match header.addresses {
@@ -66,16 +66,16 @@ mod tests {
             b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\xc0\0\x02\x07\xc0\0\x02\x01\x13\x88\x01\xbb";
         for header in [version_1, version_2] {
             for length in 1..header.len() {
-                assert_eq!(parse_header(&header[..length]).unwrap(), None);
+                assert_eq!(parse_proxy_header(&header[..length]).unwrap(), None);
             }
             let input = [header, b"\x16\x03\x01\xff"].concat();
             let expected = (header.len(), "192.0.2.7".parse().ok());
-            assert_eq!(parse_header(&input).unwrap(), Some(expected));
+            assert_eq!(parse_proxy_header(&input).unwrap(), Some(expected));
         }
     }
 
     #[test]
     fn rejects_a_connection_without_header() {
-        assert!(parse_header(b"\x16\x03\x01\x05\xff\x01\r\n").is_err());
+        assert!(parse_proxy_header(b"\x16\x03\x01\x05\xff\x01\r\n").is_err());
     }
 }

@@ -54,7 +54,7 @@ impl DeviceAcceptor {
         stream.set_nodelay(true)?;
         let mut stream = self.0.accept(stream).await?;
         let head = http::read_head(&mut stream).await?;
-        match check_request(&head, access_tokens) {
+        match check_upgrade_request(&head, access_tokens) {
             Ok((accept_key, access_token)) => {
                 let response = format!(
                     "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\
@@ -90,7 +90,7 @@ pub async fn reject_connection(mut stream: TcpStream, retry_after: Duration) -> 
 }
 
 /// Returns the value of `Sec-WebSocket-Accept` and the device's token.
-fn check_request(
+pub fn check_upgrade_request(
     head: &[u8],
     access_tokens: &[AccessToken],
 ) -> Result<(String, AccessToken), AcceptError> {

@@ -230,7 +230,7 @@ fn check_upgrade_response(head: &[u8], key: &str) -> Result<(), ConnectError> {
 
 /// Interprets a plaintext answer to the ClientHello. It is unauthenticated, so no permanent error
 /// may come from it.
-fn parse_rejection(head: &[u8]) -> ConnectError {
+pub fn parse_rejection(head: &[u8]) -> ConnectError {
     let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
     let mut response = httparse::Response::new(&mut headers);
     let retry_after_s = response

@@ -16,6 +16,10 @@ pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
 pub use connector::{ConnectError, ConnectOptions, GatewayConnector};
 pub use socket::{CloseReason, MessageSocket, SocketError};
 
+// For the fuzz targets.
+#[doc(hidden)]
+pub use {acceptor::check_upgrade_request, connector::parse_rejection};
+
 fn get_upgrade_path() -> String {
     format!("/v{PROTOCOL_VERSION}")
 }

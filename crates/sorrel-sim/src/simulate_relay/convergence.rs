@@ -81,6 +81,12 @@ impl Cluster {
         (missing_cells.first()).map_or(Ok(()), |index| Err(Violation::LostCell(*index)))
     }
 
+    /// Sets the share of confirmations and probes that are checked against copies of the disks,
+    /// which is slow. It is 1 at the start, and [`Self::start_traffic`] lowers it.
+    pub fn set_audit_probability(&mut self, probability: f64) {
+        self.audit_probability = probability;
+    }
+
     /// Returns the replicas of the shard that holds `mailbox`.
     pub fn list_replicas(&self, mailbox: MailboxIndex) -> Vec<NodeId> {
         let (map, mailbox_id) = (self.get_map(), self.gateway.oracle.mailboxes[mailbox.0].id);

@@ -124,6 +124,6 @@ fn start_cluster(
         store_options: StoreOptions::default(),
         ..ClusterOptions::default()
     })?;
-    cluster.audit_probability = 0.0;
+    cluster.set_audit_probability(0.0);
     Ok(cluster)
 }

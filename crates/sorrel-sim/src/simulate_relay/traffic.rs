@@ -35,7 +35,7 @@ impl Cluster {
     /// acking. The rest are read now and then, also without acking, so their cells stay owed.
     pub fn start_traffic(&mut self) {
         if self.traffic.next_request.is_none() {
-            self.audit_probability = 0.02;
+            self.set_audit_probability(0.02);
             self.send_random_request();
         }
     }

@@ -4,7 +4,7 @@ use sorrel_wire::{CellId, MailboxId};
 
 use super::StorageKey;
 
-use super::log::record::Record;
+use super::log::record::{Record, decode_record};
 use super::manifest::Manifest;
 
 pub use super::policy::{MergePlan, MergeSchedule, RunSize};
@@ -95,6 +95,19 @@ pub fn visit_entries(
         }
     }
     visit_log(file_system, storage_key, &manifest, visit_entry)
+}
+
+/// Returns the number of cells and tombstones in the decrypted `records` of a log frame, or `None`
+/// if they are malformed. It lets the fuzz targets reach the parser behind the encryption.
+#[doc(hidden)]
+pub fn count_log_entries(mut records: &[u8]) -> Option<usize> {
+    let mut entry_count = 0;
+    while !records.is_empty() {
+        if let Record::Update(update) = decode_record(&mut records)? {
+            entry_count += update.iterate_cells().count() + update.iterate_tombstones().count();
+        }
+    }
+    Some(entry_count)
 }
 
 fn visit_log(

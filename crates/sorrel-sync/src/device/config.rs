@@ -35,6 +35,10 @@ pub struct RuntimeConfig {
     /// A deliberate fault, to show that the simulator's checks catch it.
     #[cfg(feature = "simulation")]
     pub seeded_bug: Option<super::simulation::SeededBug>,
+    /// Sees every decrypted cell and every reassembled message before it is parsed. The fuzz
+    /// targets use it to play a dishonest member.
+    #[cfg(feature = "simulation")]
+    pub edit_plaintext: Option<fn(&mut Vec<u8>)>,
 }
 
 impl Default for DeviceConfig {
@@ -69,6 +73,8 @@ impl RuntimeConfig {
             may_be_restored: true,
             #[cfg(feature = "simulation")]
             seeded_bug: None,
+            #[cfg(feature = "simulation")]
+            edit_plaintext: None,
         }
     }
 }

@@ -142,6 +142,8 @@ impl<S: Storage> Device<S> {
             content,
         } in self.reassemble(fragments)?
         {
+            #[cfg(feature = "simulation")]
+            let content = self.simulation.distort_plaintext(content);
             let is_valid = match kind {
                 MessageKind::Records => self.parse_records(sender, content, &mut records).is_some(),
                 MessageKind::Status => codec::decode(&content)
@@ -164,6 +166,8 @@ impl<S: Storage> Device<S> {
         sender: Option<DeviceId>,
         plaintext: Bytes,
     ) -> Option<(DeviceId, Fragment)> {
+        #[cfg(feature = "simulation")]
+        let plaintext = self.simulation.distort_plaintext(plaintext);
         let has_matching_key = |fragment: &Fragment| {
             (fragment.header.kind == MessageKind::Introduction) == sender.is_none()
         };

@@ -1,5 +1,6 @@
 //! Introspection and seeded bugs, with which the deterministic simulator checks the protocol.
 
+use bytes::Bytes;
 use rand::RngExt;
 use sorrel_wire::{Cell, CellId, MailboxId};
 
@@ -43,6 +44,7 @@ pub struct CellTrace {
 
 pub(super) struct Hooks {
     seeded_bug: Option<SeededBug>,
+    edit_plaintext: Option<fn(&mut Vec<u8>)>,
     /// `None` until the first [`Device::take_cell_traces`], so other users pay nothing.
     traces: Option<Vec<CellTrace>>,
 }
@@ -51,6 +53,7 @@ impl Hooks {
     pub fn new(runtime: &RuntimeConfig) -> Self {
         Self {
             seeded_bug: runtime.seeded_bug,
+            edit_plaintext: runtime.edit_plaintext,
             traces: None,
         }
     }
@@ -65,6 +68,15 @@ impl Hooks {
             let cell_ids = (0..keys.cell_count).map(|index| keys.derive_cell_id(index, mailbox_id));
             traces.extend(cell_ids.map(|cell_id| CellTrace { cell_id, record }));
         }
+    }
+
+    pub fn distort_plaintext(&self, plaintext: Bytes) -> Bytes {
+        let Some(edit_plaintext) = self.edit_plaintext else {
+            return plaintext;
+        };
+        let mut buffer = plaintext.into();
+        edit_plaintext(&mut buffer);
+        buffer.into()
     }
 
     pub fn distort_held_seq(&self, held_seq: u64, head_seq: u64) -> u64 {

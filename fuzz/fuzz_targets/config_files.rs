@@ -1,0 +1,5 @@
+//! The libFuzzer entry point of `sorrel_fuzz::config_files`.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| sorrel_fuzz::config_files::run_input(input));

@@ -1,0 +1,5 @@
+//! The libFuzzer entry point of `sorrel_fuzz::device_plaintext`.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| sorrel_fuzz::device_plaintext::run_input(input));

@@ -1,0 +1,101 @@
+//! What a dishonest device or gateway can say to a live node: frames and sealed payloads.
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::ChaCha8Rng;
+use serde::ser::SerializeTuple;
+use serde::{Serialize, Serializer};
+use sorrel_wire::channel::{Channel, Context};
+use sorrel_wire::frame::{GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame};
+use sorrel_wire::mailbox::{Ack, SubscribeRequest, WriteOperation, WriteRequest};
+use sorrel_wire::{CELL_BYTES, Cell, ReadKey, ReleaseKey, codec};
+
+use crate::edits::{edit_bytes, edit_value, load_edits};
+use crate::relay::{Relay, build_map, derive_relay_key};
+
+pub use crate::edits::list_edit_seeds as list_seeds;
+
+const ROUND_COUNT: u8 = 8;
+
+/// Encodes as its bytes, without a length, so that a channel seals any plaintext.
+struct Plaintext(Vec<u8>);
+
+/// Runs subscriptions, updates, probes and acks that are edited by `input`, before and after they
+/// are sealed. The node must still answer afterwards.
+pub fn run_input(input: &[u8]) {
+    load_edits(input);
+    let mut relay = Relay::start(build_map(1, 1));
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let channel = Channel::initiate(&derive_relay_key().get_public_key(), rng);
+    let channel = channel.expect("the relay key is valid");
+    let read_key = ReadKey([1; 32]);
+    let write_key = read_key.derive_write_key();
+    let derive_id = |index| ReleaseKey([index; 16]).derive_cell_id(&write_key.derive_mailbox_id());
+    let mut seal = |context, mut plaintext| {
+        edit_bytes(&mut plaintext);
+        channel.seal(context, &Plaintext(plaintext), rng)
+    };
+    let mut send_body = |tag: u8, body| {
+        let tag = Tag(tag.into());
+        let mut frame = GatewayLinkFrame::Forward(UpstreamFrame { tag, body });
+        if edit_value(&mut frame) {
+            relay.handle_frame(frame);
+        }
+    };
+    for round in 0..ROUND_COUNT {
+        let request = SubscribeRequest {
+            read_key: read_key.clone(),
+            credit_cells: round.into(),
+        };
+        let sealed = seal(Context::Subscribe, codec::encode(&request));
+        let request_nonce = sealed.nonce;
+        send_body(round, UpstreamBody::Subscribe(channel.get_header(), sealed));
+        let build_cell = |index| Cell {
+            id: derive_id(index),
+            body: Bytes::from(vec![index; CELL_BYTES])
+                .try_into()
+                .expect("the length fits"),
+        };
+        let update = WriteOperation::Update {
+            append: vec![build_cell(2 * round), build_cell(2 * round + 1)],
+            release: vec![ReleaseKey([round / 2; 16])],
+        };
+        let cell_ids = vec![derive_id(round), derive_id(2 * round)];
+        let probe = WriteOperation::Probe {
+            cell_ids: cell_ids.clone(),
+        };
+        for operation in [update, probe] {
+            let write_key = write_key.clone();
+            let sealed = seal(
+                Context::Write,
+                codec::encode(&WriteRequest {
+                    write_key,
+                    operation,
+                }),
+            );
+            send_body(
+                ROUND_COUNT,
+                UpstreamBody::Write(channel.get_header(), sealed),
+            );
+        }
+        let ack = Ack {
+            cell_ids,
+            credit_cells: 1,
+        };
+        let sealed = seal(Context::Ack { request_nonce }, codec::encode(&ack));
+        send_body(round, UpstreamBody::Ack(sealed));
+        send_body(round / 2, UpstreamBody::Unsubscribe);
+    }
+    assert_eq!(
+        relay.handle_frame(GatewayLinkFrame::Ping),
+        [NodeLinkFrame::Pong]
+    );
+}
+
+impl Serialize for Plaintext {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        (self.0.iter()).try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+}

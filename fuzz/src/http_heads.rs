@@ -1,0 +1,41 @@
+//! What precedes a device's first frame: the PROXY header, the upgrade request, and a rejection.
+
+use sorrel_gateway::parse_proxy_header;
+use sorrel_net::AccessToken;
+use sorrel_net::device::{check_upgrade_request, parse_rejection};
+
+const TOKEN: &str = "AAAAAAAAAAAAAAAAAAAAAA";
+
+/// Parses `input` as each of the three.
+pub fn run_input(input: &[u8]) {
+    if let Ok(Some((header_bytes, address))) = parse_proxy_header(input) {
+        // The caller consumes exactly the header, and has consumed its incomplete prefixes.
+        let parse_prefix = |length| parse_proxy_header(&input[..length]).ok();
+        assert_eq!(
+            parse_prefix(header_bytes),
+            Some(Some((header_bytes, address)))
+        );
+    }
+    let token: AccessToken = TOKEN.parse().expect("the token is valid");
+    if check_upgrade_request(input, &[token]).is_ok() {
+        assert!(String::from_utf8_lossy(input).contains(TOKEN));
+    }
+    // Anyone on the path can forge a rejection, so none may make a device give up.
+    assert!(!parse_rejection(input).is_permanent());
+}
+
+/// Returns a valid input of each kind.
+pub fn list_seeds() -> Vec<Vec<u8>> {
+    let request = format!(
+        "GET /v1 HTTP/1.1\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n\
+         Sec-WebSocket-Key: a2V5\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
+    );
+    let seeds: [&[u8]; 5] = [
+        request.as_bytes(),
+        b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 2\r\n\r\n",
+        b"PROXY TCP4 192.0.2.7 192.0.2.1 5000 443\r\n\x16\x03",
+        b"PROXY UNKNOWN\r\n\x16\x03",
+        b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\xc0\0\x02\x07\xc0\0\x02\x01\x13\x88\x01\xbb\x16",
+    ];
+    seeds.map(<[u8]>::to_vec).into()
+}
