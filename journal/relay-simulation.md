@@ -1,0 +1,55 @@
+# Testing replication against its promises
+
+## Problem
+
+The relay's own tests were written by its author, on in-memory stores, one scenario at a time. The promise that
+matters, that a confirmed cell survives any minority of disk losses, depends on the node, the store and the planner
+together, and devices hide a loss by replaying their outboxes.
+
+## Options
+
+| Question | Chosen | Rejected, and why (arguments on paper) |
+|---|---|---|
+| What runs | Real node, tiered store and planner in one thread | Real processes: no reproduction, and no lost unsynced writes. In-memory stores: would have missed the first finding. |
+| Raft | One linearizable map with outages | openraft in virtual time needs a simulated tokio runtime. Raft is therefore not covered here. |
+| "Durable on a majority" | Copy each disk as a power loss would leave it, and open the real store on the copy | A wrapper around `Store` trusts the store's own durable position. |
+| When another disk may be lost | As soon as the cluster reports healthy | A fixed delay would not test that `healthy` is true. |
+| Showing that checks fail | A filter that edits messages between nodes | Seeded bugs in the node put test code in the product. |
+
+## Findings
+
+All rates are measured with `sorrel-sim simulate-relay`.
+
+| Rate | Bug | Fix |
+|---|---|---|
+| 31 of 100 seeds | After a failed fsync and a restart without reboot, the last log frame was readable but never written. The next power loss left a hole before confirmed commits. The store's tests always cut the power after a failed fsync. | Rewrite the last frame at open. |
+| 1 of 600 | A replica that had discarded a corrupt cell still completed majority reads, so `caught_up` preceded a confirmed cell. On paper, the same hole loses the cell in a move. | Persist the discarded IDs, and abstain until they are repaired. |
+| 6 of 500 | A copy cannot finish while a replica is joining. If that replica was lost, the copy used up the move budget and the replica was never replaced. | Cancel such copies. |
+| Scripted | A lagging replica with a small disk filled it during a majority read, and then failed that subscription forever. | Fetch one batch past the critical level, then redirect. |
+| Scripted | The space level flaps during a merge, whose output is counted twice. It only refuses early. | Reported to the store; not fixed here. |
+
+## Wrong guesses
+
+- "An intact disk never takes a new incarnation" failed in 17 of 200 seeds. All that I traced were founders without
+  shards, which cannot tell a restart from a wipe and have no vote to lose. The check now covers founding replicas.
+- Two "unanswered writes" in 4,000 seeds were the harness. Pushes kept a link alive whose requests a one-way
+  partition stalled.
+- Arbitrary rollbacks cannot be required to be harmless. With x on A and B, B rolled back, A unreachable and C never
+  told of B's progress, B and C cannot distinguish this from a run without x. Schedules use witnessed snapshots.
+
+## Model check
+
+The first model kept every committed map in the state. One move and one wipe took 12,024,555 states, three wipes
+2,036,230, and five replicas with one move did not finish in 5 minutes. Four reductions, measured only together,
+gave 485,910, 5,990 and 2,486,854: omit the bulk copy, forget maps that no node uses, compare maps without their
+versions, and pick the interchangeable initial replicas in ID order. The model found no bug. The first variant without
+a durable fence let a node return to any old map, and its counterexample was a spurious deletion; it now only undoes
+one map of a source.
+
+## Fuzzing
+
+Every format that matters is authenticated, so plain byte fuzzing tests only the MAC. The stateful targets instead
+edit real messages after decryption. They are slow: in 60 s of libFuzzer on a machine with a load average above 100,
+the device and peer targets ran about 1,000 to 1,600 inputs each, against 170,000 to 10 million for the plain parsers.
+A further 19,000 uninstrumented runs of those three targets, with up to 60 edits each and extreme integers, found
+nothing either. That is weak evidence, and they deserve hours.
