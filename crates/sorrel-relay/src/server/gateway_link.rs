@@ -1,9 +1,11 @@
 //! The task of one link from a gateway.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use bytes::{Buf, Bytes};
 use sorrel_net::link::Link;
-use sorrel_wire::frame::decode_frames;
+use sorrel_wire::codec::{self, DecodeError};
 use tokio::sync::mpsc;
 
 use super::driver::{Event, Handle};
@@ -11,6 +13,10 @@ use crate::{ChannelCache, GatewayId, GatewaySession, SessionOutput};
 
 /// When the send queue is full, the task waits and reads no further requests.
 const SEND_QUEUE_BYTES: usize = 1 << 20;
+
+/// One message can open hundreds of channels. Without a limit, the node would answer nothing for
+/// so long that the gateway would end its subscriptions, which then open yet more channels.
+const TIME_SLICE: Duration = Duration::from_millis(1);
 
 pub async fn serve_link(
     link: Link,
@@ -39,6 +45,7 @@ async fn exchange_frames(
     let opened = Event::GatewayOpened(gateway_id, event_sender);
     handle.gateway_events.send(opened).await.ok()?;
     let mut output = SessionOutput::default();
+    let mut unread = Bytes::new();
     loop {
         tokio::select! {
             batch = events.recv() => {
@@ -50,15 +57,12 @@ async fn exchange_frames(
                     session.handle_event(event, &mut output);
                 }
             }
-            message = reader.read_message() => {
-                for frame in decode_frames(&message.ok()?) {
-                    let frame = frame.inspect_err(|error| {
-                        tracing::warn!(%error, "closing a gateway link");
-                    });
-                    session.handle_frame(frame.ok()?, &mut output);
-                }
-            }
+            message = reader.read_message(), if unread.is_empty() => unread = message.ok()?,
+            () = std::future::ready(()), if !unread.is_empty() => {}
         }
+        let is_time_used = open_frames(&mut session, &mut unread, &mut output)
+            .inspect_err(|error| tracing::warn!(%error, "closing a gateway link"))
+            .ok()?;
         for frame in output.frames.drain(..) {
             sender.send_frame(&frame).await.ok()?;
         }
@@ -67,5 +71,25 @@ async fn exchange_frames(
             let event = Event::GatewayRequests(gateway_id, requests);
             handle.gateway_events.send(event).await.ok()?;
         }
+        if is_time_used {
+            tokio::task::yield_now().await;
+        }
     }
+}
+
+/// Opens frames from the start of `message`. Returns whether that took a whole [`TIME_SLICE`].
+fn open_frames(
+    session: &mut GatewaySession,
+    message: &mut Bytes,
+    output: &mut SessionOutput,
+) -> Result<bool, DecodeError> {
+    let deadline = Instant::now() + TIME_SLICE;
+    let mut remainder = &message[..];
+    let mut is_time_used = false;
+    while !remainder.is_empty() && !is_time_used {
+        session.handle_frame(codec::decode_next(&mut remainder)?, output);
+        is_time_used = Instant::now() >= deadline;
+    }
+    message.advance(message.len() - remainder.len());
+    Ok(is_time_used)
 }
