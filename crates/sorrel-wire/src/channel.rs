@@ -9,7 +9,7 @@ use std::fmt;
 use bytes::Bytes;
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
-use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
+use hpke::{Deserializable, OpModeS, Serializable};
 use rand::{CryptoRng, RngExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 
 use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES};
 use crate::codec::{self, DecodeError};
+use crate::hpke_receiver;
 use crate::relay_key::{Kem, RelayPrivateKey, RelayPublicKey};
 
 const HPKE_INFO: &[u8] = b"sorrel1 channel";
@@ -106,7 +107,10 @@ impl Channel {
             key_epoch: relay_key.key_epoch,
             encapsulated_key: encapsulated_key.to_bytes().into(),
         };
-        Self::from_exporter(header, |secret| context.export(&[], secret))
+        let mut secret = Zeroizing::new([0; 32]);
+        context.export(&[], secret.as_mut())?;
+        let key = AeadKey::new(&secret);
+        Ok(Self { header, key })
     }
 
     /// Opens a channel on a relay node, with the key of `header.key_epoch`. Costs one X25519
@@ -115,13 +119,15 @@ impl Channel {
         header: ChannelHeader,
         relay_key: &RelayPrivateKey,
     ) -> Result<Self, ChannelError> {
-        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, Kem>(
-            &OpModeR::Base,
+        let secret = hpke_receiver::export_secret(
             &relay_key.private_key,
-            &Deserializable::from_bytes(&header.encapsulated_key)?,
+            &relay_key.get_public_key().bytes,
+            &header.encapsulated_key,
             HPKE_INFO,
-        )?;
-        Self::from_exporter(header, |secret| context.export(&[], secret))
+        );
+        let secret = secret.ok_or(ChannelError::InvalidKey)?;
+        let key = AeadKey::new(&secret);
+        Ok(Self { header, key })
     }
 
     /// Returns the header that accompanies each request.
@@ -158,18 +164,6 @@ impl Channel {
             .key
             .open(sealed.nonce, &codec::encode(&context), &mut buffer)?;
         Ok(codec::decode(plaintext)?)
-    }
-
-    fn from_exporter(
-        header: ChannelHeader,
-        export: impl FnOnce(&mut [u8]) -> Result<(), hpke::HpkeError>,
-    ) -> Result<Self, ChannelError> {
-        let mut secret = Zeroizing::new([0; 32]);
-        export(secret.as_mut())?;
-        Ok(Self {
-            header,
-            key: AeadKey::new(&secret),
-        })
     }
 }
 

@@ -10,6 +10,7 @@ pub mod channel;
 pub mod codec;
 pub mod discovery;
 pub mod frame;
+mod hpke_receiver;
 pub mod keys;
 pub mod mailbox;
 pub mod relay_key;

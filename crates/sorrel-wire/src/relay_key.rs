@@ -4,8 +4,10 @@
 //! gateway, signed. So the key can rotate without relinking devices, and a gateway cannot
 //! substitute one of its own.
 
+use aws_lc_rs::agreement::{PrivateKey, X25519};
 use hpke::{Kem as _, Serializable};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use crate::codec;
 use crate::keys::derive_bytes;
@@ -31,7 +33,7 @@ pub struct SignedRelayKey {
 
 /// The private half. Every relay node has it; no gateway does.
 pub struct RelayPrivateKey {
-    pub(crate) private_key: <Kem as hpke::Kem>::PrivateKey,
+    pub(crate) private_key: PrivateKey,
     public_key: RelayPublicKey,
 }
 
@@ -63,8 +65,10 @@ impl RelayPrivateKey {
     pub fn from_seed(key_epoch: u32, seed: &[u8; 32]) -> Self {
         let (private_key, public_key) = Kem::derive_keypair(seed);
         let bytes = public_key.to_bytes().into();
+        let private_bytes: Zeroizing<[u8; 32]> = Zeroizing::new(private_key.to_bytes().into());
         Self {
-            private_key,
+            private_key: PrivateKey::from_private_key(&X25519, private_bytes.as_slice())
+                .expect("any 32 bytes are an X25519 private key"),
             public_key: RelayPublicKey { key_epoch, bytes },
         }
     }

@@ -102,3 +102,16 @@ proptest! {
         prop_assert!(results.iter().rev().skip(1).all(Result::is_ok));
     }
 }
+
+#[test]
+fn rejects_low_order_encapsulated_key() {
+    let header = sorrel_wire::channel::ChannelHeader {
+        key_epoch: 1,
+        encapsulated_key: [0; 32],
+    };
+    let result = Channel::accept(header, &RelayPrivateKey::from_seed(1, &[7; 32]));
+    assert_eq!(
+        result.err(),
+        Some(sorrel_wire::channel::ChannelError::InvalidKey)
+    );
+}
