@@ -39,7 +39,7 @@ pub struct AgedOptions {
     /// Mean blobs per group and day. Groups vary log-normally.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
     pub daily_blobs: u32,
-    /// Mean time for which a sleeper's cells stay. Real stores need 56 MiB per node and hour for
+    /// Mean time for which a sleeper's cells stay. Real stores need about 50 MiB per node and hour for
     /// each 1,000 groups.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub release_after: Duration,

@@ -1,0 +1,68 @@
+# When runs are merged
+
+**Problem.** Sorted runs have no sequence numbers, but each boundary between two runs tells someone with the storage
+key how many of a mailbox's cells arrived after some time. Two sleepers of one group receive the same cells. The goal
+is that such an attacker pairs at most 5% of an aged store of 100,000 mailboxes. A prior model gave 9% for tiered runs
+at 40,000 mailboxes, with a nearest-neighbor attack on one disk.
+
+All figures are from `sorrel-sim audit-model --release-after 7d`, seed 1 unless stated, with a standard error of 0.3
+points near 5%. Write amplification (WA) is per cell that stays, and was computed from the model's merges.
+
+## First design: few runs, independent random schedules
+
+Each shard merged a run once it was at most 4 to 12 times the newer ones, at random times (`9abed6c`).
+
+| Attack | 1 disk | 3 replicas |
+|---|---|---|
+| Nearest neighbor on interpolated counts | 0.6% | 2.4% |
+| Likelihood of the exact counts | 3.2% | 23.3% |
+| That, plus the log | 4.2% | 24.1% |
+
+Two wrong guesses. The nearest-neighbor attack is not the best one: interpolation blurs counts that are exact, and
+two curves that must fit one monotonic process exclude almost every candidate. And independence, which protects group
+mates in different shards, is harmful between replicas: three disks give three times the boundaries.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Blur each boundary, by leaving a random share of old cells in the newer run | Rejected on paper. Replicas hold the same cell IDs, so intersecting them removes independent noise, and the operator knows any shared key. |
+| The same boundaries for all shards | Group mates then have identical counts. The audit's test with unmerged runs pairs over 90%. |
+| The same boundaries for the replicas of one shard, from the wall clock and a keyed phase | Built (`60f74e9`). |
+
+## Tuning the schedule
+
+Three replicas, best attack with the log. These runs had a size-ratio guard in place of the final limit on bytes per period.
+
+| Level ratio | Levels | Smallest merge | Checkpoint | Shards | Paired | Log alone | WA |
+|---|---|---|---|---|---|---|---|
+| 12 | 4 | 60 s | 20 s | 64 | 7.5% | 1.8% | 22 |
+| 12 | 4 | 60 s | 10 s | 64 | 7.4% (one disk: 6.0%) | 0.7% | 22 |
+| 12 | 4 | 60 s | 10 s | 1,024 | 5.2% | 0.7% | 31 |
+| 12 | 4 | 30 s | 10 s | 64 | 5.6% | 0.7% | 26 |
+| 16 | 4 | 30 s | 10 s | 64 | 7.2% | 0.7% | 27 |
+| 32 | 3 | 60 s | 20 s | 64 | 5.6% | 1.8% | 39 |
+| 40 | 3 | 60 s | 10 s | 64 | 5.1% | 0.7% | 44 |
+| 20 | 4 | 20 s | 20 s | 64 | 6.0% | 1.8% | 32 |
+| **20** | **4** | **20 s** | **10 s** | **64** | **5.0%** | 0.7% | 32 |
+| 20 | 4 | 20 s | 10 s | 128 | 4.6% | 0.7% | 32 |
+| 24 | 4 | 20 s | 10 s | 64 | 5.3% | 0.7% | 35 |
+| 28 | 4 | 20 s | 10 s | 64 | 5.3% | 0.7% | 39 |
+
+The chosen row was picked on seed 1; seeds 2 and 3 give 5.3% and 5.2%. **So at 64 shards the modeled store is at the
+goal, not clearly under it.** The nearest-neighbor attack gets 0.8%, and real files with an hour of cells give 1.9%.
+More rewriting does not help further. Up to 1.6 points come from group mates that share a shard, and so all boundaries.
+
+WA 32 sounds worse than it is: this population adds 0.6 MB/s, so merges write about 19 MB/s. A scheduled merge is capped
+at 512 KiB per second of its period, so a burst or a bulk copy is not rewritten twenty times.
+
+The model flatters one thing: its replicas reach the garbage limit together. A replica that copied a shard later has
+its oldest boundary at another time until the next 44-hour merge. The next step would be padding cells from senders, at
+a secret rate per mailbox, which also addresses the 22 to 26% of a fresh store. It was not built.
+
+## The audit against the baseline
+
+The first adjacency attack scored 0% on fjall's files. The baseline sorts each commit by key, and the attack skipped
+sorted files. With commits as neighborhoods it pairs 16% after 40 s of the reference workload, against 0.02% by chance;
+sequence numbers alone pair 10%. The machine was overloaded, so commits were large. On the
+tests' leaky stores, each attack that is aimed at a leak pairs over 90%.

@@ -1,0 +1,85 @@
+# The storage engine
+
+**Problem.** A node may spend about 2.5 µs of CPU per cell per replica, and the store should take under half. Prior
+measurements put RocksDB and fjall at 22 to 29 µs per insert, and an engine's sequence numbers are timestamps in
+effect. Most cells are acked within milliseconds; the rest stay for up to years.
+
+## Candidates
+
+| Candidate | Commit |
+|---|---|
+| A. Everything through fjall, with key-value separation and a group-commit thread | `cafdfcd`, tuned in `e6867c7`; tag `baseline` |
+| B. Own log, memory tier and sorted runs; merges by size ratio at random times | `c301d38`; audited at `9abed6c` |
+| C. The same, with merges on a schedule that replicas share | `60f74e9`, in the tree |
+
+`benchmark --rate 40000 --seconds 60 --dormant-percent 70 --evict-page-cache`: 1.7 GiB stored, 6 to 7 times the
+resident memory of B and C, with the files evicted from the page cache every second. Three alternating runs each. The
+machine was shared, at a load average of 65 to 157 and with a busy disk, so latencies are noisy: the worst runs of B
+and C overlapped another job that did little but fsync.
+
+| | A | B | C |
+|---|---|---|---|
+| Cells per second | 14,000 to 25,000 | 40,000 | 40,000 |
+| CPU per cell, µs | 35 to 42 | 6.9 to 8.0 | 6.5 to 7.5 |
+| Confirmation p99, ms | falls behind: 36,000 to 107,000 | 29, 38, 406 | 18, 33, 2,105 |
+| Write amplification | 2.2 | 2.6 | 2.5 |
+| Peak memory, MiB | 353 to 383 | 250 to 301 | 241 to 317 |
+| Restart after a graceful stop, s | 1.1 to 2.6 | 0.07 to 0.5 | 0.09 to 0.6 |
+| Mailboxes paired from disks alone | 16% | files as opaque as C's; not run | 0% |
+| Paired with credentials, modeled aged store | not run | 24% | 5.0 to 5.3% |
+
+B and C cost the same, and C leaks far less; see [run-boundaries.md](run-boundaries.md). A writes slightly less,
+because it rewrites no bodies, and that is also why its files keep the arrival order.
+
+Rejected on paper: fjall or RocksDB ingestion as the cold tier (prior measurement: 5 to 12 µs per survivor, and
+encryption would have to go below the engine); one run per shard, rewritten at each checkpoint (no leak from
+boundaries, but the whole store is written every 10 s); bodies in randomly chosen slots (one random write per cell).
+
+## The cost of a cell
+
+Measured on this VM: a dependent load 180 to 250 ns, even within 2 MiB; a 1 KiB copy to cold memory 250 ns; a first
+touch of memory 4.3 µs per KiB, probably because the host takes free pages back; a commit with a 1 ms sleep 150 µs of
+CPU, from 4 KiB to 1 MiB; a buffered append with fsync 0.55 µs per KiB, and a direct one 0.25.
+
+The roofline at 100,000 cells per second with a third surviving is therefore about 2.0 µs: two copies 0.5, log copy and
+encryption 0.33, commits every 4 ms 0.38, one miss for each append and ack 0.42, and 1.1 for each survivor 0.37.
+
+Steps, at that load. Each is one or a few runs on the shared machine, so differences under 1 µs are noise.
+
+| Step | Commit | CPU per cell, µs | On the owner's thread |
+|---|---|---|---|
+| B-trees per mailbox, a sorted summary table, a lock per log record, commits every 2 ms | `bcfdbe1` | 7.8 to 8.1 | 4.7 to 5.3 |
+| Standard hash tables, summaries sorted only at a flush, reused bodies, an unlocked log buffer, 4 ms | `1af0af4` | 7.6 | 4.0 |
+| Inline hash slots, all touched before the first is used | `f46c578` | 4.8 to 6.6 | 2.8 to 3.5 |
+| Prefetch instructions, across 16 updates and in the flush; a cheaper load generator | `c301d38` | 4.2 to 4.4 | 2.2 to 2.3 |
+| Prefetch within one update only | `00bccab` | 3.4 to 4.0 | 1.6 to 1.9 |
+
+The second row bundles four changes, which were not measured apart. The last row was measured an hour after the others,
+so it does not show that less prefetching is faster.
+
+**The target of about 1.2 µs is missed by a factor of 3**, and the result is within 2 times this VM's roofline. A
+profile of the whole node put the store at about 20% of the replication thread's user time.
+
+## Wrong guesses
+
+- That encryption and copying would dominate. AES-GCM is about 5%. Cache misses dominate, because 2 KiB of traffic
+  per cell empties the cache within a few hundred cells: even the ack of a cell from 20 ms ago misses at every level.
+- That a standard hash table is one miss. Control byte, index and entry were three in sequence.
+- That prefetching across a batch would pay in the relay as it did in the benchmark. It gained 1% of node CPU, so the
+  method was removed.
+- That one fsync at startup makes the last log frame durable. After a failed fsync the frame stays readable but is
+  never written. The relay simulator found this; the store's own crash test had always followed an I/O error with a
+  power loss. Recovery now rewrites that frame.
+
+## Other decisions
+
+- **Bodies are sealed once**, under a shard key and a random nonce, so a merge copies them. Sealing per run would add a
+  decryption and an encryption per rewrite. The price: two snapshots of a disk show which ciphertexts are new.
+- **Runs go through the page cache.** Direct writes would save 0.3 µs per KiB, and up to 4 on fresh pages, but each
+  drain would then block the replication thread for about 0.4 ms per run. Not built.
+- **The log alternates between two files** and overwrites them, so a commit allocates nothing. The epoch keys are in
+  the manifest, so old frames need no erasing.
+- **Filters exist only in memory**, within a budget. That keeps them out of the restart and out of the file format.
+- **Checking the crash test.** Eight deliberate bugs were injected: five missing syncs, the missing rewrite above, and
+  two that drop a tombstone too early. The random test found seven, one of them only at seed 37. The eighth, the directory sync before
+  the manifest's rename, needed a test that stops a checkpoint after each operation.
