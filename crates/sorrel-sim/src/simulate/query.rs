@@ -18,8 +18,6 @@ pub struct DeviceTraffic {
     pub overloaded_messages: u64,
     /// Bytes that have used its link toward the relay, partial messages included.
     pub uploaded_bytes: u64,
-    /// Bytes of the messages that it has received.
-    pub downloaded_bytes: u64,
     /// Cells appended to its mailboxes, replays included.
     pub appended: CellCounts,
     /// Cells that it has acked.
@@ -145,7 +143,6 @@ impl Simulation {
             connection_attempts: host.connection_attempt_count,
             overloaded_messages: host.overloaded_message_count,
             uploaded_bytes: host.uploaded_bytes + open_connection_bytes.sum::<u64>(),
-            downloaded_bytes: host.downloaded_bytes,
             appended: self.oracle.get_appended_cells(device),
             acked: self.oracle.get_acked_cells(device),
         }

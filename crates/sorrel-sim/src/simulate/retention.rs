@@ -41,7 +41,7 @@ pub struct RetentionArguments {
     /// The workload file. It gives the group sizes, dormant share, skews, bursts and blob sizes.
     workload: PathBuf,
     /// Devices in the sample, in place of the workload's count.
-    #[arg(long, default_value_t = 4000)]
+    #[arg(long, default_value_t = 1000)]
     devices: u32,
     /// Simulated days.
     #[arg(long, default_value_t = 548)]

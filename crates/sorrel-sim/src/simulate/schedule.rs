@@ -136,8 +136,8 @@ struct Schedule {
     /// Removed devices that keep running and sending.
     removed_devices: Vec<DeviceHandle>,
     backup: Option<(DeviceHandle, Backup)>,
-    /// An installation that runs beside its clone until the end of the round.
-    cloned_device: Option<DeviceHandle>,
+    /// Two installations of one device. The first is destroyed at the end of the round.
+    clones: Option<[DeviceHandle; 2]>,
     /// The member that no operation of a churn round removes.
     permanent_member: Option<DeviceHandle>,
     has_loss_in_round: bool,
@@ -170,7 +170,7 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         members,
         removed_devices: Vec::new(),
         backup: None,
-        cloned_device: None,
+        clones: None,
         permanent_member: None,
         has_loss_in_round: false,
         blob_count: 0,
@@ -228,12 +228,16 @@ impl Schedule {
             }
         }
         self.simulation.stop_faults();
-        if let Some(device) = self.cloned_device.take() {
+        if let Some([device, survivor]) = self.clones.take() {
             // A clone may have sealed blobs under a key that its peers have erased. Only it can
             // repair those, so destroying it at once would be a second loss.
             self.simulation.run_for(HOUR);
             self.simulation.destroy(device);
             self.members.retain(|member| *member != device);
+            // The survivor lacks what only the other has read. In a silent group it learns that
+            // from the polls of its next start.
+            self.simulation.hosts[survivor.0].may_be_restored = true;
+            self.simulation.restart(survivor);
         }
         // A device that was restored from before it joined knows no member, so it can only wait
         // until one has a reason to write.
@@ -372,7 +376,7 @@ impl Schedule {
                 let backup = simulation.take_backup(device);
                 let clone = simulation.restore_backup(&backup);
                 self.members.push(clone);
-                self.cloned_device = Some(choose(&mut self.rng, &[device, clone]));
+                self.clones = Some(choose(&mut self.rng, &[[device, clone], [clone, device]]));
             }
             _ => return Ok(false),
         }

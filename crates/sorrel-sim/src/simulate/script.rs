@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{Device, DeviceConfig, DeviceError, Forgery, MemoryStorage};
+use sorrel_sync::{
+    Device, DeviceConfig, DeviceError, Forgery, MemoryStorage, RuntimeConfig, Timestamp,
+};
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
-use super::disk::Disk;
+use super::disk::{Disk, ProcessStorage};
 use super::driver::SimulatedDevice;
 use super::faults::FaultRates;
 use super::mailboxes::{RelayLimits, Replication};
@@ -296,10 +298,10 @@ impl Simulation {
     fn install_device(
         &mut self,
         initialize: fn(
-            super::disk::ProcessStorage,
+            ProcessStorage,
             DeviceConfig,
-            sorrel_sync::RuntimeConfig,
-            sorrel_sync::Timestamp,
+            RuntimeConfig,
+            Timestamp,
         ) -> Result<SimulatedDevice, DeviceError>,
     ) -> DeviceHandle {
         let disk = Disk::default();
@@ -339,7 +341,6 @@ impl Simulation {
             events: Vec::new(),
             connection_attempt_count: 0,
             uploaded_bytes: 0,
-            downloaded_bytes: 0,
             overloaded_message_count: 0,
         });
         self.start_process(device, 0, opened_device);

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, SeededBug, Timestamp};
 use sorrel_wire::frame::MessageQueue;
+use sorrel_wire::{CellId, MailboxId};
 
 use super::disk::{Disk, ProcessStorage};
 use super::faults::FaultRates;
@@ -111,7 +112,6 @@ pub(super) struct Host {
     pub connection_attempt_count: u64,
     /// Bytes sent on connections that have closed.
     pub uploaded_bytes: u64,
-    pub downloaded_bytes: u64,
     pub overloaded_message_count: u64,
 }
 
@@ -367,7 +367,6 @@ impl Simulation {
                 }
             }
             Direction::Downstream => {
-                self.hosts[process_id.device.0].downloaded_bytes += message.len() as u64;
                 self.get_process(process_id).device.handle_message(message);
                 self.step_process(process_id);
             }
@@ -425,12 +424,7 @@ impl Simulation {
         self.trace.print_line(self.get_now(), line);
     }
 
-    fn log_cells(
-        &self,
-        operation: &str,
-        mailbox_id: sorrel_wire::MailboxId,
-        cell_ids: &[sorrel_wire::CellId],
-    ) {
+    fn log_cells(&self, operation: &str, mailbox_id: MailboxId, cell_ids: &[CellId]) {
         if !cell_ids.is_empty() {
             let description = fmt::from_fn(|formatter| {
                 let description = self.oracle.describe_cells(mailbox_id, cell_ids);

@@ -5,7 +5,7 @@ use sorrel_sim::simulate::{
 };
 use sorrel_sync::{DeviceError, Event, MAX_GROUP_DEVICES};
 
-use crate::{SMALL_BLOB_BYTES, list_sorted_inbox, send_until_sent};
+use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent};
 
 #[test]
 fn completes_a_sleeper_after_twenty_replacements_of_its_holders() {
@@ -47,8 +47,8 @@ fn storage_levels_off_and_the_space_of_removed_sleepers_comes_back() {
         let members: [_; 5] = simulation.create_group();
         let (sleepers, senders) = members.split_at(1 + seed as usize % 2);
         simulation.set_presences(sleepers, Presence::Asleep);
-        let mut data_cells = [0; 2];
-        for half in &mut data_cells {
+        let mut stored_cells = [0; 2];
+        for half in &mut stored_cells {
             for &sender in senders.iter().cycle().take(15) {
                 simulation.send_blobs(sender, 2, SMALL_BLOB_BYTES);
                 simulation.run_for(MINUTE);
@@ -68,10 +68,14 @@ fn storage_levels_off_and_the_space_of_removed_sleepers_comes_back() {
         simulation.run_until_converged();
         simulation.run_sessions(21 * DAY, 3);
         for device in members {
-            let stored_cells = simulation.count_stored_cells(device);
-            assert_eq!(stored_cells.data_cells, 0, "seed={seed} {device:?}");
+            let data_cells = simulation.count_stored_cells(device).data_cells;
+            assert_eq!(data_cells, 0, "seed={seed} {device:?}");
         }
-        [data_cells[0], data_cells[1], simulation.count_relay_cells()]
+        [
+            stored_cells[0],
+            stored_cells[1],
+            simulation.count_relay_cells(),
+        ]
     });
     let [day_90_cells, day_180_cells, final_cells] = [0, 1, 2].map(|index| {
         cell_counts
@@ -357,7 +361,7 @@ fn a_blob_that_races_with_the_removal_of_its_author_reaches_everyone_or_no_one()
 
 #[test]
 fn a_removed_device_is_told_and_cannot_block_the_group_by_filling_old_mailboxes() {
-    let mut simulation = crate::build_simulation_with_quota(12, 128);
+    let mut simulation = build_simulation_with_quota(12, 128);
     let [remover, peer, removed]: [DeviceHandle; 3] = simulation.create_group();
     simulation.remove_device(remover, removed);
     simulation.run_sessions(7 * DAY, 7);
