@@ -50,8 +50,8 @@ pub struct SessionOutput {
 struct Exchange {
     channel: Arc<Channel>,
     request_nonce: Nonce,
-    /// `None` for a write.
-    next_push_index: Option<u64>,
+    /// The nonce that the next push is chained to. `None` for a write.
+    previous_nonce: Option<Nonce>,
 }
 
 impl ChannelCache {
@@ -105,7 +105,7 @@ impl GatewaySession {
             return output.requests.push(GatewayRequest::Ping);
         };
         let exchange = self.exchanges.get(&tag);
-        let subscription = exchange.filter(|exchange| exchange.next_push_index.is_some());
+        let subscription = exchange.filter(|exchange| exchange.previous_nonce.is_some());
         let result = match (body, subscription) {
             // A repeated tag is answered once, for its first request.
             (UpstreamBody::Write(..) | UpstreamBody::Subscribe(..), _) if exchange.is_some() => {
@@ -153,13 +153,10 @@ impl GatewaySession {
             }
             GatewayEvent::Push(tag, push) => {
                 let exchange = self.exchanges.get_mut(&tag)?;
-                let push_index = exchange.next_push_index?;
-                exchange.next_push_index = Some(push_index + 1);
-                let context = Context::Push {
-                    request_nonce: exchange.request_nonce,
-                    push_index,
-                };
+                let previous_nonce = exchange.previous_nonce?;
+                let context = Context::Push { previous_nonce };
                 let sealed = exchange.channel.seal(context, &push, &mut self.rng);
+                exchange.previous_nonce = Some(sealed.nonce);
                 build_frame(tag, DownstreamBody::Push(sealed))
             }
             GatewayEvent::Failure(tag, failure) => {
@@ -197,7 +194,7 @@ impl GatewaySession {
         let exchange = Exchange {
             channel,
             request_nonce,
-            next_push_index: None,
+            previous_nonce: None,
         };
         self.exchanges.insert(tag, exchange);
         let write = MailboxWrite {
@@ -219,7 +216,7 @@ impl GatewaySession {
         let exchange = Exchange {
             channel,
             request_nonce,
-            next_push_index: Some(0),
+            previous_nonce: Some(request_nonce),
         };
         self.exchanges.insert(tag, exchange);
         Ok(GatewayRequest::Subscribe {

@@ -90,7 +90,8 @@ struct OpenRequest {
 struct Subscription {
     channel: Arc<Channel>,
     nonce: Nonce,
-    push_index: u64,
+    /// The nonce that the next push is chained to.
+    previous_nonce: Nonce,
     credit_cells: usize,
     is_caught_up: bool,
 }
@@ -232,7 +233,7 @@ impl Session {
             let subscription = Subscription {
                 channel,
                 nonce,
-                push_index: 0,
+                previous_nonce: nonce,
                 credit_cells: credit_cells as usize,
                 is_caught_up: false,
             };
@@ -360,15 +361,14 @@ impl Session {
                 }
                 DownstreamBody::Push(sealed) => {
                     if let Some(subscription) = connection.subscriptions.get_mut(&tag) {
-                        let context = Context::Push {
-                            request_nonce: subscription.nonce,
-                            push_index: subscription.push_index,
-                        };
+                        let previous_nonce =
+                            std::mem::replace(&mut subscription.previous_nonce, sealed.nonce);
+                        let context = Context::Push { previous_nonce };
                         let push: Push = subscription.channel.open(context, sealed)?;
                         let credit_cells = subscription.credit_cells.checked_sub(push.cells.len());
                         subscription.credit_cells =
                             credit_cells.ok_or(CloseReason::CreditExceeded)?;
-                        subscription.push_index += 1;
+
                         subscription.is_caught_up |= push.is_caught_up;
                         self.inbound.pushes.push((tag, push.cells));
                     }

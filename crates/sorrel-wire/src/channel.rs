@@ -57,10 +57,9 @@ pub enum Context {
     Subscribe,
     /// A [`Push`](crate::mailbox::Push) on a subscription.
     Push {
-        /// The nonce of the subscribe request.
-        request_nonce: Nonce,
-        /// Counts the pushes of the subscription from 0.
-        push_index: u64,
+        /// The nonce of the previous push, or of the subscribe request for the first. With an index
+        /// instead, a gateway could replay the request and splice the pushes of both subscriptions.
+        previous_nonce: Nonce,
     },
     /// An [`Ack`](crate::mailbox::Ack) on a subscription.
     Ack {

@@ -48,8 +48,8 @@ pub struct Totals {
 struct Mailbox {
     channel: Channel,
     write_key: WriteKey,
-    /// The nonce of the subscribe request, and the index of the next push.
-    subscription: Option<(Nonce, u64)>,
+    /// The nonce of the subscribe request, and the nonce that the next push is chained to.
+    subscription: Option<(Nonce, Nonce)>,
 }
 
 struct OpenWrite {
@@ -92,7 +92,7 @@ impl Generator {
         for (index, channel) in channels.enumerate() {
             generator.add_mailbox(channel, index % 100 < arguments.online_percent);
         }
-        let is_opening = |mailbox: &Mailbox| matches!(mailbox.subscription, Some((_, 0)));
+        let is_opening = |mailbox: &Mailbox| matches!(mailbox.subscription, Some((request_nonce, previous_nonce)) if request_nonce == previous_nonce);
         while !generator.writes.is_empty() || generator.mailboxes.iter().any(is_opening) {
             let message = timeout(TIMEOUT, generator.reader.read_message()).await;
             generator.handle_message(&message.unwrap().unwrap());
@@ -140,7 +140,7 @@ impl Generator {
             let request_nonce = sealed.nonce;
             let body = UpstreamBody::Subscribe(channel.get_header(), sealed);
             send_body(&self.sender, Tag(index as u64), body);
-            (request_nonce, 0)
+            (request_nonce, request_nonce)
         });
         self.mailboxes.push(Mailbox {
             channel,
@@ -211,12 +211,9 @@ impl Generator {
             }
             (DownstreamBody::Push(sealed), None) => {
                 let mailbox = &mut self.mailboxes[tag.0 as usize];
-                let (request_nonce, push_index) = mailbox.subscription.unwrap();
-                mailbox.subscription = Some((request_nonce, push_index + 1));
-                let context = Context::Push {
-                    request_nonce,
-                    push_index,
-                };
+                let (request_nonce, previous_nonce) = mailbox.subscription.unwrap();
+                mailbox.subscription = Some((request_nonce, sealed.nonce));
+                let context = Context::Push { previous_nonce };
                 let push: Push = mailbox.channel.open(context, sealed).unwrap();
                 self.totals.undelivered_count -= push.cells.len() as isize;
                 let ack = Ack {

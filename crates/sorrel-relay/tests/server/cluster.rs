@@ -122,14 +122,13 @@ impl Gateway {
         self.send_request(UpstreamBody::Subscribe(self.channel.get_header(), sealed))
             .await;
         let mut cells = Vec::new();
-        for push_index in 0.. {
+        let mut previous_nonce = request_nonce;
+        loop {
             let DownstreamBody::Push(sealed) = self.receive_body().await else {
                 panic!("expected a push");
             };
-            let context = Context::Push {
-                request_nonce,
-                push_index,
-            };
+            let context = Context::Push { previous_nonce };
+            previous_nonce = sealed.nonce;
             let push: Push = self.channel.open(context, sealed).unwrap();
             let ack = Ack {
                 cell_ids: push.cells.iter().map(|cell| cell.id).collect(),

@@ -98,7 +98,10 @@ struct Exchange {
 
 enum ExchangeKind {
     Write(Write),
-    Subscription { mode: ReadMode, push_index: u64 },
+    Subscription {
+        mode: ReadMode,
+        last_push_nonce: Option<Nonce>,
+    },
 }
 
 pub(super) fn derive_relay_key() -> RelayPrivateKey {
@@ -180,7 +183,7 @@ impl Gateway {
         };
         let kind = ExchangeKind::Subscription {
             mode,
-            push_index: 0,
+            last_push_nonce: None,
         };
         self.start_exchange(world, node_id, mailbox, kind, &request)
     }
@@ -345,7 +348,11 @@ impl Gateway {
             node_id,
             mailbox,
             request_nonce,
-            kind: ExchangeKind::Subscription { mode, push_index },
+            kind:
+                ExchangeKind::Subscription {
+                    mode,
+                    last_push_nonce,
+                },
             ..
         }) = self.exchanges.get_mut(&tag)
         else {
@@ -353,8 +360,9 @@ impl Gateway {
         };
         let (node_id, request_nonce, mode) = (*node_id, *request_nonce, *mode);
         let context = Context::Push {
-            request_nonce,
-            push_index: std::mem::replace(push_index, *push_index + 1),
+            previous_nonce: last_push_nonce
+                .replace(sealed.nonce)
+                .unwrap_or(request_nonce),
         };
         let channel = &self.channels[mailbox.0];
         let push: Push = channel.open(context, sealed).expect("a push opens");

@@ -19,7 +19,7 @@ pub struct Mailbox {
 pub struct Subscription {
     pub tag: Tag,
     request_nonce: Nonce,
-    push_count: u64,
+    previous_nonce: Nonce,
 }
 
 /// Connects, waiting as long as the gateway asks for, and returns the verified relay key.
@@ -116,7 +116,7 @@ impl Mailbox {
         let subscription = Subscription {
             tag,
             request_nonce: sealed.nonce,
-            push_count: 0,
+            previous_nonce: sealed.nonce,
         };
         let body = UpstreamBody::Subscribe(self.channel.get_header(), sealed);
         (UpstreamFrame { tag, body }, subscription)
@@ -131,10 +131,8 @@ impl Mailbox {
     ) -> (Push, UpstreamFrame) {
         let request_nonce = subscription.request_nonce;
         let context = Context::Push {
-            request_nonce,
-            push_index: subscription.push_count,
+            previous_nonce: std::mem::replace(&mut subscription.previous_nonce, sealed.nonce),
         };
-        subscription.push_count += 1;
         let push: Push = self.channel.open(context, sealed).unwrap();
         let ack = Ack {
             cell_ids: push.cells.iter().map(|cell| cell.id).collect(),

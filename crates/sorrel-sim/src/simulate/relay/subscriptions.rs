@@ -19,7 +19,7 @@ pub(super) struct Subscription {
     mailbox_id: MailboxId,
     channel: Rc<Channel>,
     request_nonce: Nonce,
-    push_index: u64,
+    previous_nonce: Nonce,
     credit_cells: u32,
     /// Cells to push. It is drained in random order.
     pending_ids: Vec<CellId>,
@@ -43,7 +43,7 @@ impl ModelRelay {
             mailbox_id,
             channel,
             request_nonce,
-            push_index: 0,
+            previous_nonce: request_nonce,
             credit_cells: request.credit_cells.min(MAX_CREDIT_CELLS),
             pending_ids: self.mailboxes.list_cell_ids(mailbox_id),
             is_caught_up: false,
@@ -107,15 +107,14 @@ impl ModelRelay {
             }
             subscription.is_caught_up |= is_caught_up;
             let context = Context::Push {
-                request_nonce: subscription.request_nonce,
-                push_index: subscription.push_index,
+                previous_nonce: subscription.previous_nonce,
             };
-            subscription.push_index += 1;
             let push = Push {
                 cells,
                 is_caught_up,
             };
             let sealed = subscription.channel.seal(context, &push, &mut self.rng);
+            subscription.previous_nonce = sealed.nonce;
             self.actions
                 .push_back(build_transmit(key, DownstreamBody::Push(sealed)));
         }
