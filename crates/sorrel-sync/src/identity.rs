@@ -16,7 +16,7 @@ pub const MAX_NAME_BYTES: usize = 128;
 const LINK_CODE_VERSION: u8 = 1;
 const LINK_CODE_CHECKSUM_BYTES: usize = 4;
 
-/// Identifies a device: a hash of its public keys, shown as 32 hexadecimal digits.
+/// Identifies a device: a hash of its card, shown as 32 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DeviceId(pub [u8; 16]);
 
@@ -113,7 +113,12 @@ impl Identity {
     pub fn derive_shared_secret(&self, card: &Card) -> Option<Secret> {
         let public_key = UnparsedPublicKey::new(&X25519, &card.agreement_key);
         let private_key = derive_agreement_key(&self.seed);
-        let derive = |shared: &[u8]| Ok(Secret(derive_bytes("identity link", &[shared])));
+        // The IDs keep a card that copies another's `agreement_key` from sharing its secrets.
+        let mut device_ids = [self.device_id.0, card.derive_device_id().0];
+        device_ids.sort_unstable();
+        let device_ids = device_ids.as_flattened();
+        let derive =
+            |shared: &[u8]| Ok(Secret(derive_bytes("identity link", &[device_ids, shared])));
         agreement::agree(&private_key, public_key, (), derive).ok()
     }
 }
@@ -125,9 +130,9 @@ impl Secret {
 }
 
 impl Card {
+    /// Hashes every field, so that one ID has one card whatever the order of the roster's entries.
     pub fn derive_device_id(&self) -> DeviceId {
-        let keys = [&self.verifying_key.0[..], &self.agreement_key];
-        DeviceId(derive_bytes("device id", &keys))
+        DeviceId(derive_bytes("device id", &[&codec::encode(self)]))
     }
 }
 

@@ -179,7 +179,7 @@ impl Roster {
         for device in self.devices.values_mut() {
             device.membership = Membership::Void;
         }
-        // In reverse, so that the card of a device that was added twice is the first valid one.
+        // In reverse, so that the entry of a device that was added twice is the first valid one.
         for (entry_index, entry) in self.entries.iter().enumerate().rev() {
             if let (true, Some(card)) = (self.is_valid[entry_index], entry.get_card()) {
                 let device_id = card.derive_device_id();
