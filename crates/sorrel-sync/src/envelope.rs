@@ -23,6 +23,10 @@ pub(crate) const FRAGMENT_BYTES: usize = CELL_BYTES - PREFIX_BYTES - HEADER_BYTE
 /// Most fragments of one message: the largest blob and its header fit.
 pub(crate) const MAX_FRAGMENT_COUNT: usize = 18_000;
 
+/// Most fragments of a status or an introduction, which is decoded in memory: 4 MB, or a roster of
+/// about 15,000 entries.
+const MAX_CONTROL_FRAGMENT_COUNT: usize = 4096;
+
 /// The type of the message that a fragment belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MessageKind {
@@ -163,8 +167,12 @@ impl Fragment {
         };
         let (data_bytes, report_bytes) = (fields.get_u16().into(), fields.get_u16().into());
         plaintext.advance(HEADER_BYTES);
+        let max_count = match kind {
+            MessageKind::Records => MAX_FRAGMENT_COUNT,
+            MessageKind::Status | MessageKind::Introduction => MAX_CONTROL_FRAGMENT_COUNT,
+        };
         let is_consistent = header.index < header.count
-            && usize::from(header.count) <= MAX_FRAGMENT_COUNT
+            && usize::from(header.count) <= max_count
             && data_bytes + report_bytes <= plaintext.len();
         is_consistent.then(|| Self {
             header,
@@ -213,5 +221,24 @@ mod tests {
         let mut plaintext = key.open(&seal_cell(&key, 1)).unwrap().to_vec();
         plaintext[0] = FORMAT_VERSION + 1;
         assert!(Fragment::parse(plaintext.into()).is_none());
+    }
+
+    #[test]
+    fn accepts_largest_fragment_count_only_for_records() {
+        let key = CellKey::new(&Secret([3; 32]), DeviceId([1; 16]));
+        let sealer = CellSealer::new(key.clone());
+        let is_accepted = |kind| {
+            let header = FragmentHeader {
+                kind,
+                message_id: 9,
+                index: 0,
+                count: MAX_FRAGMENT_COUNT as u16,
+            };
+            let rng = &mut StdRng::seed_from_u64(1);
+            let cell = sealer.seal(CellId([1; 16]), header, &[], &[], rng);
+            Fragment::parse(key.open(&cell).unwrap()).is_some()
+        };
+        assert!(is_accepted(MessageKind::Records));
+        assert!(!is_accepted(MessageKind::Status) && !is_accepted(MessageKind::Introduction));
     }
 }

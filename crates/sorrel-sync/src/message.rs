@@ -4,7 +4,7 @@
 //! describes its current state. A newer status therefore replaces an older one, and a lost one is
 //! made good by the next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::WriteKey;
@@ -85,12 +85,13 @@ pub(crate) struct RecordRange {
     pub last: Position,
 }
 
-/// The sender's shares of the leading records of `range`. It holds those records durably, and keeps
+/// The sender's shares of the records of `range`. It holds those records durably, and keeps
 /// them until every member has acknowledged them.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ShareBatch {
     pub range: RecordRange,
-    pub shares: Vec<Option<Share>>,
+    /// By sequence number.
+    pub shares: BTreeMap<u64, Share>,
 }
 
 /// Cumulative acknowledgments. It is part of a status, or rides in the padding of a data cell.

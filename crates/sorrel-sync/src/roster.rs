@@ -7,10 +7,10 @@ mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use entry::{Change, Cutoff, Entry, EntryId};
+pub(crate) use entry::{Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Card, DeviceId, MAX_NAME_BYTES};
+use crate::identity::{Card, DeviceId};
 
 /// Most members of a group. Concurrent additions can exceed it; a later addition is then refused.
 pub const MAX_GROUP_DEVICES: usize = 50;
@@ -149,7 +149,7 @@ impl Roster {
             }
             _ => self.get_card(entry.author),
         };
-        (entry.get_card()).is_none_or(|card| card.name.len() <= MAX_NAME_BYTES)
+        entry.is_within_limits()
             && self.has_room_for(entry.author)
             && author_card.is_some_and(|card| entry.verify(card))
     }

@@ -13,13 +13,12 @@ use crate::link::Link;
 use crate::message::MailboxAddress;
 use crate::peer::{Custody, HomeCopy, Obligation, Outbox, Peer, RemovalNotice, Repair, Standing};
 use crate::record::Position;
-use crate::roster::{Change, Cutoff, Entry, EntryId, MAX_GROUP_DEVICES, Membership, Roster};
+use crate::roster::{
+    Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS, MAX_GROUP_DEVICES, Membership, Roster,
+};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
 use crate::stream::{CutoffChain, Marks};
-
-/// Most runs of orphans whose ends a removal names.
-const MAX_CUTOFF_HEADS: usize = 64;
 
 impl<S: Storage> Device<S> {
     /// Adds the device that shows `code`. Neither device need be online, and the new one gets every
@@ -313,7 +312,8 @@ impl<S: Storage> Device<S> {
         let stream = self.state.streams.get(&target);
         let branches = stream
             .into_iter()
-            .flat_map(|stream| stream.iterate_branches());
+            .flat_map(|stream| stream.iterate_branches())
+            .take(MAX_CUTOFF_HEADS / 2);
         let entries = self.state.roster.iterate_valid_entries();
         Cutoff {
             target,
@@ -332,7 +332,7 @@ impl<S: Storage> Device<S> {
         let mut orphans = self.state.get_stream_mut(author).scan_orphans();
         while let Some((_, orphan)) = orphans.read_next(&mut self.database)? {
             ends.retain(|&end| end != orphan.header.parent);
-            ends.truncate(MAX_CUTOFF_HEADS - 1);
+            ends.truncate(MAX_CUTOFF_HEADS / 2 - 1);
             ends.push(orphan.id.position);
         }
         Ok(ends)

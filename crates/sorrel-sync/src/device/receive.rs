@@ -3,7 +3,7 @@
 //! A cell is acked in the commit that stores what it carries. The ack leaves only after that commit
 //! has succeeded, so a crash in between causes a redelivery and no loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sorrel_wire::frame::Tag;
@@ -332,15 +332,15 @@ impl Deferred {
     }
 
     fn push_entries(&mut self, entries: Vec<Entry>) {
-        let known_ids: Vec<_> = self
+        let mut known_ids: BTreeSet<_> = self
             .introduced_entries
             .iter()
             .map(Entry::compute_id)
             .collect();
+        let room = MAX_DEFERRED_ENTRIES.saturating_sub(known_ids.len());
         let new_entries = entries
             .into_iter()
-            .filter(|entry| !known_ids.contains(&entry.compute_id()));
-        let room = MAX_DEFERRED_ENTRIES.saturating_sub(known_ids.len());
+            .filter(|entry| entry.is_within_limits() && known_ids.insert(entry.compute_id()));
         self.introduced_entries.extend(new_entries.take(room));
     }
 }

@@ -183,7 +183,9 @@ impl<S: Storage> Device<S> {
         let own_id = self.identity.device_id;
         let shares = records
             .iter()
-            .map(|record| self.get_share_for(record, own_id))
+            .filter_map(|record| {
+                Some((record.id.position.seq, self.get_share_for(record, own_id)?))
+            })
             .collect();
         Ok(Some(ShareBatch { range, shares }))
     }
@@ -212,8 +214,11 @@ impl<S: Storage> Device<S> {
         }
         let records = self.read_shared_range(range)?.unwrap_or_default();
         let branch_index = records.last().map(|record| record.branch_index);
-        for (mut record, share) in records.into_iter().zip(&batch.shares) {
-            let shares = record.share.as_ref().zip(share.as_ref());
+        for mut record in records {
+            let shares = record
+                .share
+                .as_ref()
+                .zip(batch.shares.get(&record.id.position.seq));
             if let Some(secret) = shares.and_then(|(own, other)| combine_shares(own, other)) {
                 record.secret = Some(secret);
                 self.database.put(record.get_key(Table::Record), &record)?;

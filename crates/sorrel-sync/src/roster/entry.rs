@@ -5,8 +5,12 @@ use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::signature::Signature;
 use sorrel_wire::{codec, define_opaque_bytes};
 
-use crate::identity::{Card, DeviceId, Identity};
-use crate::record::Position;
+use super::MAX_ENTRIES_PER_AUTHOR;
+use crate::identity::{Card, DeviceId, Identity, MAX_NAME_BYTES};
+use crate::record::{MAX_SEQ, Position};
+
+/// Most heads in a cutoff: half for branches, and half for the ends of runs of orphans.
+pub(crate) const MAX_CUTOFF_HEADS: usize = 128;
 
 define_opaque_bytes! {
     /// A hash of an entry's author and change.
@@ -59,6 +63,18 @@ impl Entry {
     pub fn verify(&self, author_card: &Card) -> bool {
         let digest = compute_digest(self.author, &self.change);
         author_card.verifying_key.verify(&digest, &self.signature)
+    }
+
+    /// Returns whether the entry's sizes and sequence numbers are ones that every device can store.
+    pub fn is_within_limits(&self) -> bool {
+        match &self.change {
+            Change::Create(card) | Change::Add(card) => card.name.len() <= MAX_NAME_BYTES,
+            Change::Remove(cutoff) | Change::Keep(cutoff) => {
+                cutoff.heads.len() <= MAX_CUTOFF_HEADS
+                    && cutoff.heads.iter().all(|head| head.seq <= MAX_SEQ)
+                    && cutoff.entry_ids.len() <= MAX_ENTRIES_PER_AUTHOR
+            }
+        }
     }
 
     pub fn compute_id(&self) -> EntryId {
