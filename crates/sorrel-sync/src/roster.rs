@@ -1,5 +1,6 @@
 //! The roster: a grow-only set of signed entries, from which every device computes the same members.
 
+mod admission;
 mod entry;
 #[cfg(test)]
 mod tests;
@@ -7,6 +8,7 @@ mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use admission::Candidate;
 pub(crate) use entry::{Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +34,7 @@ pub(crate) enum Membership {
 }
 
 /// The entries in the order of their arrival, and what follows from them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Roster {
     entries: Vec<Entry>,
     entry_ids: Vec<EntryId>,
@@ -43,6 +45,7 @@ pub(crate) struct Roster {
     member_count: usize,
 }
 
+#[derive(Clone)]
 struct ListedDevice {
     /// The entry that has the device's card.
     entry_index: usize,
@@ -73,6 +76,15 @@ impl Roster {
         let has_changed = self.entries.len() > previous_length;
         if has_changed {
             self.evaluate_members();
+        }
+        has_changed
+    }
+
+    /// Like [`Self::merge_entries`], for entries that may come before the cards of their authors.
+    pub fn merge_unordered_entries(&mut self, entries: &[Entry]) -> bool {
+        let mut has_changed = false;
+        while self.merge_entries(entries.iter().cloned()) {
+            has_changed = true;
         }
         has_changed
     }

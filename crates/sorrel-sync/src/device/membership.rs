@@ -14,7 +14,8 @@ use crate::message::MailboxAddress;
 use crate::peer::{Custody, HomeCopy, Obligation, Outbox, Peer, RemovalNotice, Repair, Standing};
 use crate::record::Position;
 use crate::roster::{
-    Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS, MAX_GROUP_DEVICES, Membership, Roster,
+    Candidate, Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS, MAX_GROUP_DEVICES, Membership,
+    Roster,
 };
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
@@ -79,11 +80,14 @@ impl<S: Storage> Device<S> {
     pub(super) fn merge_deferred_entries(&mut self) -> Result<(), StorageError> {
         let mut accepted_ids: Option<BTreeSet<EntryId>> = None;
         let mut has_changed = false;
-        while let Some(entries) = self.take_deferred_entries() {
+        let mut refused_targets = Vec::new();
+        while let Some(candidates) = self.take_deferred_entries() {
             let roster = &self.state.roster;
             accepted_ids
                 .get_or_insert_with(|| roster.iterate_valid_entries().map(|(id, _)| id).collect());
-            if self.merge_entries(entries) {
+            let admission = roster.admit_entries(self.identity.device_id, candidates);
+            refused_targets.extend(admission.refused_target);
+            if self.merge_entries(admission.entries) {
                 has_changed = true;
                 self.create_peers();
                 self.retry_undecryptable()?;
@@ -92,6 +96,17 @@ impl<S: Storage> Device<S> {
         if let (true, Some(accepted_ids)) = (has_changed, accepted_ids) {
             self.keep_accepted_entries(&accepted_ids);
             self.apply_roster_change(accepted_ids.is_empty());
+        }
+        // `finish_removals` follows, and writes a cutoff that keeps what this device has accepted.
+        for target in refused_targets {
+            if let Some(peer) = self
+                .state
+                .peers
+                .get_mut(&target)
+                .filter(|peer| peer.is_recipient())
+            {
+                peer.standing = Standing::Leaving;
+            }
         }
         Ok(())
     }
@@ -141,8 +156,11 @@ impl<S: Storage> Device<S> {
         // While a chain is incomplete, a head that a remover held without a gap is taken to cover
         // lower ones. This runs again when the chain completes.
         let is_incomplete = chains.iter().any(|chain| chain.missing.is_some());
-        let contiguous_seqs = self
-            .iterate_cutoffs(author)
+        // Only a member's word counts: a removed device could name a head that does not exist.
+        let roster = &self.state.roster;
+        let contiguous_seqs = (roster.iterate_valid_entries())
+            .filter(|(_, entry)| roster.is_member(entry.author))
+            .filter_map(|(_, entry)| entry.get_cutoff().filter(|cutoff| cutoff.target == author))
             .map(|cutoff| cutoff.contiguous_seq);
         let presumed_seq = contiguous_seqs.max().filter(|_| is_incomplete).unwrap_or(0);
         let mut kept = Vec::new();
@@ -185,7 +203,7 @@ impl<S: Storage> Device<S> {
     }
 
     /// Returns the deferred entries, if there are any, without those that are not to be trusted.
-    fn take_deferred_entries(&mut self) -> Option<Vec<Entry>> {
+    fn take_deferred_entries(&mut self) -> Option<Vec<Candidate>> {
         let deferred = &self.state.deferred;
         if deferred.introduced_entries.is_empty()
             && deferred
@@ -208,34 +226,31 @@ impl<S: Storage> Device<S> {
             }
         };
         let deferred = &mut *self.state.deferred;
-        let mut entries: Vec<_> = deferred
+        let mut candidates: Vec<_> = deferred
             .introduced_entries
             .drain(..)
             .filter(is_admissible)
+            .map(|entry| Candidate {
+                entry,
+                member_id: None,
+            })
             .collect();
         for (sender, status) in &mut deferred.statuses {
-            let is_trusted = roster.is_member(*sender);
-            entries.extend(
+            let member_id = roster.is_member(*sender).then_some(*sender);
+            candidates.extend(
                 status
                     .roster_entries
                     .drain(..)
-                    .filter(|entry| is_trusted || is_admissible(entry)),
+                    .filter(|entry| member_id.is_some() || is_admissible(entry))
+                    .map(|entry| Candidate { entry, member_id }),
             );
         }
-        Some(entries)
+        Some(candidates)
     }
 
     fn merge_entries(&mut self, entries: Vec<Entry>) -> bool {
-        let merge_all = |roster: &mut Roster| {
-            let mut has_changed = false;
-            // Entries from several senders may come before the cards of their authors.
-            while roster.merge_entries(entries.iter().cloned()) {
-                has_changed = true;
-            }
-            has_changed
-        };
         if self.state.get_roster_length() > 0 {
-            return merge_all(&mut self.state.roster);
+            return self.state.roster.merge_unordered_entries(&entries);
         }
         // This device joins the first group that has added it.
         for creation in entries
@@ -244,7 +259,7 @@ impl<S: Storage> Device<S> {
         {
             let mut roster = Roster::default();
             if roster.merge_entries([creation.clone()])
-                && merge_all(&mut roster)
+                && roster.merge_unordered_entries(&entries)
                 && roster.get_card(self.identity.device_id) == Some(&self.identity.card)
             {
                 self.state.roster = roster;

@@ -1,0 +1,103 @@
+//! Which of the entries in one backlog a device stores.
+//!
+//! A backlog can have a removal together with whatever the removed device sent afterwards, so a
+//! sender is trusted only if it is still a member once the whole backlog applies.
+
+use std::collections::BTreeSet;
+
+use super::{Entry, Roster};
+use crate::identity::DeviceId;
+
+/// An entry that has arrived.
+pub(crate) struct Candidate {
+    pub entry: Entry,
+    /// The member whose status carried it, if any.
+    pub member_id: Option<DeviceId>,
+}
+
+/// The result of [`Roster::admit_entries`].
+pub(crate) struct Admission {
+    pub entries: Vec<Entry>,
+    /// The target of a counter-removal that was left out. The caller removes it instead.
+    pub refused_target: Option<DeviceId>,
+}
+
+impl Roster {
+    /// Selects the new `candidates` that the device `own_id` merges.
+    pub fn admit_entries(&self, own_id: DeviceId, mut candidates: Vec<Candidate>) -> Admission {
+        candidates.retain(|candidate| !self.entry_ids.contains(&candidate.entry.compute_id()));
+        if !candidates.is_empty() && !self.entries.is_empty() {
+            self.drop_untrusted_entries(&mut candidates);
+        }
+        let mut entries: Vec<_> = (candidates.into_iter())
+            .map(|candidate| candidate.entry)
+            .collect();
+        let refused = self.find_destructive_removal(own_id, &entries);
+        if refused.is_some() {
+            entries.retain(|entry| get_parties(entry) != refused);
+        }
+        Admission {
+            entries,
+            refused_target: refused.map(|(_, target)| target),
+        }
+    }
+
+    /// Of the entries that no remaining member has passed on, keeps the valid ones, and one removal
+    /// per author and target. That bounds what a removed device adds to the roster.
+    fn drop_untrusted_entries(&self, candidates: &mut Vec<Candidate>) {
+        let trial = self.build_trial(candidates.iter().map(|candidate| &candidate.entry));
+        let valid_ids: BTreeSet<_> = trial.iterate_valid_entries().map(|(id, _)| id).collect();
+        let mut removals: BTreeSet<_> = self.entries.iter().filter_map(get_parties).collect();
+        candidates.retain(|Candidate { entry, member_id }| {
+            member_id.is_some_and(|member_id| trial.is_member(member_id))
+                || valid_ids.contains(&entry.compute_id())
+                    && get_parties(entry).is_none_or(|parties| removals.insert(parties))
+        });
+    }
+
+    /// Returns the author and the target of a mutual removal in `entries` whose cutoff would end
+    /// the membership of `own_id`, for example by omitting the entry that added it.
+    ///
+    /// The set of entries cannot show whether that addition came before the removal or after it.
+    /// Only the added device knows, and once it is void, its `Keep` entry is void too.
+    fn find_destructive_removal(
+        &self,
+        own_id: DeviceId,
+        entries: &[Entry],
+    ) -> Option<(DeviceId, DeviceId)> {
+        let new_removals: BTreeSet<_> = entries.iter().filter_map(get_parties).collect();
+        if new_removals.is_empty() || !self.is_member(own_id) {
+            return None;
+        }
+        // An addition in `entries` does not count: the removed device may have written it.
+        let addition_index = self.devices[&own_id].entry_index;
+        let keeps_membership =
+            |trial: &Roster| trial.is_member(own_id) && trial.is_valid[addition_index];
+        let trial = self.build_trial(entries);
+        if keeps_membership(&trial) {
+            return None;
+        }
+        let valid_removals: BTreeSet<_> = (trial.iterate_valid_entries())
+            .filter_map(|(_, entry)| get_parties(entry))
+            .collect();
+        let mut removals = new_removals.intersection(&valid_removals).copied();
+        removals.find(|&(author, target)| {
+            let others =
+                (entries.iter()).filter(|entry| get_parties(entry) != Some((author, target)));
+            target != own_id
+                && valid_removals.contains(&(target, author))
+                && keeps_membership(&self.build_trial(others))
+        })
+    }
+
+    fn build_trial<'entry>(&self, entries: impl IntoIterator<Item = &'entry Entry>) -> Self {
+        let mut trial = self.clone();
+        trial.merge_unordered_entries(&entries.into_iter().cloned().collect::<Vec<_>>());
+        trial
+    }
+}
+
+/// Returns the author and the target of a removal.
+fn get_parties(entry: &Entry) -> Option<(DeviceId, DeviceId)> {
+    Some((entry.author, entry.get_removed_id()?))
+}
