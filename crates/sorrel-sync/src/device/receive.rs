@@ -179,6 +179,9 @@ impl<S: Storage> Device<S> {
         self.counters.data_cells_received += u64::from(is_data);
         self.counters.control_cells_received += u64::from(!is_data);
         if let Some(sender) = sender {
+            if is_data && !self.expects_records_from(sender) {
+                return None;
+            }
             self.record_sign_of_life(sender, is_data);
             if !fragment.report.is_empty() {
                 match codec::decode(&fragment.report) {
@@ -188,6 +191,14 @@ impl<S: Storage> Device<S> {
             }
         }
         Some((sender.unwrap_or(self.identity.device_id), fragment))
+    }
+
+    /// Returns false for a removed device once every record that its removal keeps has arrived. It
+    /// could otherwise fill the storage with orphans.
+    fn expects_records_from(&self, sender: DeviceId) -> bool {
+        let stream = self.state.streams.get(&sender);
+        !matches!(self.state.peers[&sender].standing, Standing::Removed { .. })
+            || stream.is_some_and(|stream| stream.count_missing_records() > 0)
     }
 
     fn decrypt_cell(&mut self, cell: &Cell) -> Option<(Option<DeviceId>, Bytes)> {
@@ -233,7 +244,7 @@ impl<S: Storage> Device<S> {
         let mut statuses = std::mem::take(&mut self.state.deferred.statuses);
         let reports = std::mem::take(&mut self.state.deferred.reports);
         statuses.sort_by_key(|(_, status)| status.counter);
-        for (sender, status) in statuses {
+        for (sender, mut status) in statuses {
             if self.is_exchanging_with(sender) {
                 self.apply_status(sender, status)?;
             } else if self.state.peers[&sender].standing
@@ -241,7 +252,11 @@ impl<S: Storage> Device<S> {
                     since: self.timers.now,
                 })
             {
-                // It may have released cells as a member, and only this status names them.
+                // It may have released cells as a member, and only this status names them. Its
+                // aggregates could make this device prune records that a member lacks.
+                for summary in &mut status.report.summaries {
+                    summary.lags = None;
+                }
                 self.apply_report(sender, &status.report)?;
             } else if !self.is_member() && self.state.roster.is_member(sender) {
                 // A member that still writes to this device may lack the entry that removed it.

@@ -12,6 +12,10 @@ use crate::storage::{Storage, StorageError};
 /// Consecutive polls that are answered at once. A roster change with a move and a rekey takes fewer.
 const MAX_PROMPT_REPLIES: u32 = 8;
 
+/// Most mailbox generations per roster entry that a peer may name. A removal causes one move, and
+/// one more after each restore.
+const MAX_GENERATIONS_PER_ENTRY: usize = 256;
+
 impl<S: Storage> Device<S> {
     /// Applies `status`. Its roster entries have been merged already.
     pub(super) fn apply_status(
@@ -19,6 +23,14 @@ impl<S: Storage> Device<S> {
         sender: DeviceId,
         status: Status,
     ) -> Result<(), StorageError> {
+        // This device would adopt that generation, and could have none left to move to.
+        let max_generation = self.state.get_roster_length() * MAX_GENERATIONS_PER_ENTRY;
+        if status.known_generation > self.state.core.mailboxes.generation
+            && status.known_generation as usize > max_generation
+        {
+            self.reject_message();
+            return Ok(());
+        }
         let peer = self.state.get_peer_mut(sender);
         let seen_counter = peer.exchange.seen_counter;
         if status.counter == seen_counter {
