@@ -24,6 +24,8 @@ mod restore;
 pub(crate) mod simulation;
 mod status_receive;
 mod status_send;
+#[cfg(test)]
+mod tests;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};

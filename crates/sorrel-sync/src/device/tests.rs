@@ -1,0 +1,5 @@
+//! One real device against messages that no unmodified peer or gateway sends.
+
+mod fixture;
+mod links;
+mod removal;

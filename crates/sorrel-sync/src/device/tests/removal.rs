@@ -1,0 +1,153 @@
+//! What a removed device can still make a member do. The founder removes `other` throughout.
+
+use super::fixture::{Fixture, Peers, sign_removal};
+use crate::identity::tests::create_identity;
+use crate::message::BranchSummary;
+use crate::record::{Position, RecordHash};
+use crate::roster::{Change, Cutoff, Entry, Roster};
+
+fn sign_first_removal(peers: &Peers) -> Entry {
+    sign_removal(&peers.founder, &peers.other, &[], |_| {})
+}
+
+fn deliver_entries(fixture: &mut Fixture, entries: &[Entry]) {
+    let cells = fixture.seal_introduction(entries);
+    fixture.deliver_cells(cells);
+}
+
+fn create_unknown_head(seq: u64) -> Position {
+    let hash = RecordHash([7; 32]);
+    Position { seq, hash }
+}
+
+#[test]
+fn stays_member_when_counter_removal_omits_own_addition() {
+    for is_one_backlog in [false, true] {
+        let (mut fixture, peers) = Fixture::join_group();
+        let removal = sign_first_removal(&peers);
+        if !is_one_backlog {
+            deliver_entries(&mut fixture, std::slice::from_ref(&removal));
+        }
+        let late_addition = Entry::sign(&peers.other, Change::Add(create_identity(3).card));
+        let counter_removal =
+            sign_removal(&peers.other, &peers.founder, &peers.entries[..2], |_| {});
+        let mut cells = fixture.seal_introduction(&[removal]);
+        cells.extend(fixture.seal_status(&peers.other, |status| {
+            status.roster_entries = vec![late_addition, counter_removal]
+        }));
+        fixture.deliver_cells(cells);
+
+        let member_ids: Vec<_> = fixture.device.state.roster.iterate_members().collect();
+        assert_eq!(member_ids, [fixture.device.get_device_id()]);
+    }
+}
+
+#[test]
+fn keeps_applied_records_that_counter_removal_claims_to_cover() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let (cells, head) = fixture.seal_record(&peers.founder, &peers.founder);
+    fixture.deliver_cells(cells);
+    let counter_removal = sign_removal(&peers.other, &peers.founder, &peers.entries, |cutoff| {
+        (cutoff.heads, cutoff.contiguous_seq) = (vec![create_unknown_head(9)], 9)
+    });
+    deliver_entries(&mut fixture, &[sign_first_removal(&peers), counter_removal]);
+
+    let entries = fixture.device.state.roster.iterate_valid_entries();
+    let mut cutoffs = entries.filter_map(|(_, entry)| entry.get_cutoff());
+    assert!(cutoffs.any(|cutoff| cutoff.heads.contains(&head)));
+}
+
+#[test]
+fn stores_one_counter_removal_and_no_void_entry_of_removed_device() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let mut late_entries = Vec::new();
+    for seed in 3..10 {
+        let new_device = create_identity(seed);
+        late_entries.extend([
+            sign_removal(&peers.other, &peers.founder, &peers.entries, |cutoff| {
+                cutoff.contiguous_seq = seed.into()
+            }),
+            sign_removal(&peers.other, &new_device, &[], |_| {}),
+            Entry::sign(&peers.other, Change::Add(new_device.card)),
+        ]);
+    }
+    let mut cells = fixture.seal_introduction(&[sign_first_removal(&peers)]);
+    cells.extend(fixture.seal_status(&peers.other, |status| status.roster_entries = late_entries));
+    fixture.deliver_cells(cells);
+
+    let entries = fixture.device.state.roster.get_entries().iter();
+    let authored = entries.filter(|entry| entry.author == peers.other.device_id);
+    assert_eq!(authored.count(), 1);
+}
+
+#[test]
+fn rejects_cutoff_beyond_limits() {
+    let edits: [fn(&mut Cutoff); 3] = [
+        |cutoff| cutoff.heads = vec![create_unknown_head(u64::MAX)],
+        |cutoff| cutoff.heads = (1..=1000).map(create_unknown_head).collect(),
+        |cutoff| cutoff.entry_ids = cutoff.entry_ids.repeat(1000),
+    ];
+    let (_, peers) = Fixture::join_group();
+    let mut roster = Roster::from_stored(peers.entries.to_vec());
+    for edit in edits {
+        let removal = sign_removal(&peers.other, &peers.founder, &peers.entries, edit);
+        assert!(!roster.merge_entries([removal]));
+    }
+}
+
+#[test]
+fn ignores_aggregate_of_removed_device() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let (cells, head) = fixture.seal_record(&peers.other, &peers.other);
+    fixture.deliver_cells(cells);
+    let removal = sign_removal(&peers.founder, &peers.other, &[], |cutoff| {
+        cutoff.heads = vec![head]
+    });
+    let roster = Roster::from_stored([&peers.entries[..], std::slice::from_ref(&removal)].concat());
+    let author = peers.other.device_id;
+    let mut cells = fixture.seal_introduction(&[removal]);
+    cells.extend(fixture.seal_status(&peers.other, |status| {
+        // No lag means that every member has acknowledged `head`.
+        let lags = Some(Vec::new());
+        status.report.roster_digest = roster.get_digest();
+        status.report.summaries = vec![BranchSummary { author, head, lags }];
+    }));
+    fixture.deliver_cells(cells);
+
+    let cursor = fixture.device.read_inbox(None, 1).unwrap()[0].cursor;
+    assert_eq!(fixture.device.prune(Some(cursor)).unwrap(), 0);
+}
+
+#[test]
+fn stores_no_record_from_removed_device() {
+    let (mut fixture, peers) = Fixture::join_group();
+    deliver_entries(&mut fixture, &[sign_first_removal(&peers)]);
+    for author in [&peers.other, &create_identity(3)] {
+        let (cells, _) = fixture.seal_record(&peers.other, author);
+        fixture.deliver_cells(cells);
+    }
+    let streams = fixture.device.state.streams.values();
+    assert_eq!(streams.map(|stream| stream.orphan_count).sum::<u64>(), 0);
+}
+
+#[test]
+fn accepts_kept_record_that_arrives_after_removal() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let (cells, head) = fixture.seal_record(&peers.other, &peers.other);
+    let removal = sign_removal(&peers.founder, &peers.other, &[], |cutoff| {
+        cutoff.heads = vec![head]
+    });
+    deliver_entries(&mut fixture, &[removal]);
+    fixture.deliver_cells(cells);
+    assert_eq!(fixture.device.read_inbox(None, 9).unwrap().len(), 1);
+}
+
+#[test]
+fn moves_mailbox_after_peer_has_named_highest_generation() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let cells = fixture.seal_status(&peers.other, |status| status.known_generation = u32::MAX);
+    fixture.deliver_cells(cells);
+    let known_mailbox_id = fixture.device.get_mailbox_id();
+    deliver_entries(&mut fixture, &[sign_first_removal(&peers)]);
+    assert_ne!(fixture.device.get_mailbox_id(), known_mailbox_id);
+}
