@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::database::{Database, Key, PagedScan, Table};
 use crate::identity::{DeviceId, Secret};
 use crate::message::{MAX_REPAIR_RANGES, RecordRange};
-use crate::record::{PayloadHash, Position, RecordHeader, RecordId};
+use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader, RecordId};
 use crate::shares::Share;
 use crate::storage::{Storage, StorageError};
 use crate::stream::Stream;
@@ -21,8 +21,8 @@ pub(crate) struct StoredRecord {
     pub id: RecordId,
     pub header: RecordHeader,
     pub payload_hash: PayloadHash,
-    /// False once it is pruned.
-    pub has_payload: bool,
+    /// `None` once the blob is pruned.
+    pub payload_salt: Option<PayloadSalt>,
     pub share: Option<Share>,
     /// The custody secret of another author's record, once two shares have been combined.
     pub secret: Option<Secret>,
@@ -49,6 +49,10 @@ pub(crate) struct BranchReader {
 }
 
 impl StoredRecord {
+    pub fn has_payload(&self) -> bool {
+        self.payload_salt.is_some()
+    }
+
     pub fn get_key(&self, table: Table) -> Key {
         Key::new(table).with_record(self.id)
     }

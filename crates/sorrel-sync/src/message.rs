@@ -11,7 +11,7 @@ use sorrel_wire::WriteKey;
 
 use crate::identity::{DeviceId, Secret};
 use crate::link::LinkSummary;
-use crate::record::{PayloadHash, Position, RecordHeader};
+use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader};
 use crate::roster::{Entry, RosterDigest};
 use crate::shares::Share;
 
@@ -32,9 +32,15 @@ pub(crate) struct RecordBatch {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecordCopy {
     pub header: RecordHeader,
-    /// Set if the sender has pruned the blob, which then does not follow.
-    pub pruned_hash: Option<PayloadHash>,
+    pub payload: PayloadCopy,
     pub share: Option<ShareCopy>,
+}
+
+/// Whether the blob of a [`RecordCopy`] follows.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PayloadCopy {
+    Attached(PayloadSalt),
+    Pruned(PayloadHash),
 }
 
 /// A custody share in a [`RecordCopy`].

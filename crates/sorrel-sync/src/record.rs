@@ -41,8 +41,11 @@ pub struct RecordId {
     pub position: Position,
 }
 
-/// Hash of a blob. It replaces the blob in a pruned record, so the chain stays verifiable.
+/// Salted hash of a blob. It replaces the blob in a pruned record, so the chain stays verifiable.
 pub(crate) type PayloadHash = [u8; 32];
+
+/// Travels with a blob and is pruned with it, so that [`PayloadHash`] cannot confirm a guess.
+pub(crate) type PayloadSalt = [u8; 16];
 
 /// A record without its blob.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -92,8 +95,19 @@ impl RecordHeader {
     }
 }
 
-pub(crate) fn compute_payload_hash(payload: &[u8]) -> PayloadHash {
-    derive_bytes("payload", &[payload])
+/// The salt is not random, so that a restored device which sends `payload` again after the same
+/// `parent` writes the same record, and its recipients see the blob once.
+pub(crate) fn derive_payload_salt(
+    author: &Identity,
+    parent: Position,
+    payload: &[u8],
+) -> PayloadSalt {
+    let key = author.derive_secret("payload salt key", &parent.hash.0);
+    derive_bytes("payload salt", &[&key.0, payload])
+}
+
+pub(crate) fn compute_payload_hash(salt: &PayloadSalt, payload: &[u8]) -> PayloadHash {
+    derive_bytes("payload", &[salt, payload])
 }
 
 fn compute_signed_digest(
@@ -104,4 +118,27 @@ fn compute_signed_digest(
 ) -> [u8; 32] {
     let fields = codec::encode(&(author, parent, payload_bytes, payload_hash));
     derive_bytes("signed record", &[&fields])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::identity::tests::create_identity;
+
+    #[test]
+    fn repeats_payload_hash_only_for_same_author_and_parent() {
+        let compute_hash = |seed, parent_byte| {
+            let parent = Position {
+                seq: 1,
+                hash: RecordHash([parent_byte; 32]),
+            };
+            compute_payload_hash(
+                &derive_payload_salt(&create_identity(seed), parent, b"1234"),
+                b"1234",
+            )
+        };
+        assert_eq!(compute_hash(1, 1), compute_hash(1, 1));
+        assert_ne!(compute_hash(1, 1), compute_hash(1, 2));
+        assert_ne!(compute_hash(1, 1), compute_hash(2, 1));
+    }
 }

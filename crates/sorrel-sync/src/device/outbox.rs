@@ -17,9 +17,11 @@ use crate::envelope::MessageKind;
 use crate::error::DeviceError;
 use crate::history::{Origin, StoredRecord};
 use crate::identity::{DeviceId, Secret};
-use crate::message::{RecordBatch, RecordCopy, ShareCopy};
+use crate::message::{PayloadCopy, RecordBatch, RecordCopy, ShareCopy};
 use crate::parcel::{Parcel, ParcelKeys};
-use crate::record::{MAX_BLOB_BYTES, RecordHeader, compute_payload_hash};
+use crate::record::{
+    MAX_BLOB_BYTES, PayloadSalt, RecordHeader, compute_payload_hash, derive_payload_salt,
+};
 use crate::shares::Dealer;
 use crate::storage::{Storage, StorageError};
 
@@ -194,7 +196,7 @@ impl<S: Storage> Device<S> {
                 payload,
                 dealer,
             } = self.load_own_record(seq, cache)?;
-            let Some(payload) = payload.clone() else {
+            let Some((payload, salt)) = payload.clone().zip(record.payload_salt) else {
                 // A restored device got this record back without its blob, which all members had.
                 if !lane.outbox.is_empty() {
                     break;
@@ -202,7 +204,7 @@ impl<S: Storage> Device<S> {
                 self.state.get_peer_mut(peer_id).outbox.confirmed_seq = seq;
                 continue;
             };
-            let batch = encode_original(record.header, dealer.derive_share(peer_id).value);
+            let batch = encode_original(record.header, salt, dealer.derive_share(peer_id).value);
             let mut parcel = Parcel::new(
                 MessageKind::Records,
                 dealer.get_secret(),
@@ -254,7 +256,7 @@ impl<S: Storage> Device<S> {
             true => Dealer::new(&self.identity, record.id.position.hash).get_secret(),
             false => record.secret?,
         };
-        let batch_bytes = encode_original(record.header, Secret([0; 32])).len();
+        let batch_bytes = encode_original(record.header, [0; 16], Secret([0; 32])).len();
         Some(ParcelKeys::new(
             secret,
             batch_bytes + record.header.payload_bytes as usize,
@@ -263,13 +265,14 @@ impl<S: Storage> Device<S> {
 
     fn append_own_record(&mut self, key: Option<&str>, data: Bytes) -> Result<u64, StorageError> {
         let parent = self.state.get_branch(self.get_own_branch_id()).head;
-        let payload_hash = compute_payload_hash(&data);
+        let salt = derive_payload_salt(&self.identity, parent, &data);
+        let payload_hash = compute_payload_hash(&salt, &data);
         let header = RecordHeader::sign(&self.identity, parent, data.len() as u32, &payload_hash);
         let record = StoredRecord {
             id: header.compute_id(&payload_hash),
             header,
             payload_hash,
-            has_payload: true,
+            payload_salt: Some(salt),
             share: None,
             secret: None,
             origin: Origin::Local(key.map(str::to_owned)),
@@ -302,7 +305,7 @@ impl<S: Storage> Device<S> {
                 .find(|token| token.seq == seq)
                 .map(|token| token.payload.clone());
         }
-        if payload.is_none() && record.has_payload {
+        if payload.is_none() && record.has_payload() {
             payload = Some(
                 self.database
                     .get_required_bytes(record.get_key(Table::Payload))?,
@@ -332,11 +335,15 @@ impl<S: Storage> Device<S> {
 }
 
 /// Encodes the start of an original copy. Its length is the same for every recipient.
-pub(super) fn encode_original(header: RecordHeader, share_value: Secret) -> Vec<u8> {
+pub(super) fn encode_original(
+    header: RecordHeader,
+    salt: PayloadSalt,
+    share_value: Secret,
+) -> Vec<u8> {
     let share = Some(ShareCopy::Own(share_value));
     let records = vec![RecordCopy {
         header,
-        pruned_hash: None,
+        payload: PayloadCopy::Attached(salt),
         share,
     }];
     codec::encode(&RecordBatch {

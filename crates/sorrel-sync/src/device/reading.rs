@@ -175,8 +175,8 @@ impl<S: Storage> Device<S> {
         let mut reader = BranchReader::new(id.author, id.index, branch.pruned_seq, through_seq);
         let mut pruned_count = 0;
         while let Some(mut record) = reader.read_next(stream, &mut self.database)? {
-            pruned_count += u64::from(record.has_payload);
-            (record.has_payload, record.share, record.secret) = (false, None, None);
+            pruned_count += u64::from(record.has_payload());
+            (record.payload_salt, record.share, record.secret) = (None, None, None);
             self.database.delete(record.get_key(Table::Payload))?;
             self.database.put(record.get_key(Table::Record), &record)?;
         }

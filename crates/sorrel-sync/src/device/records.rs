@@ -11,7 +11,7 @@ use super::Device;
 use crate::database::{Key, PagedScan, Table};
 use crate::history::{Origin, StoredRecord};
 use crate::identity::DeviceId;
-use crate::message::{RecordBatch, RecordCopy, ShareCopy};
+use crate::message::{PayloadCopy, RecordBatch, RecordCopy, ShareCopy};
 use crate::record::{MAX_BLOB_BYTES, MAX_SEQ, Position, compute_payload_hash};
 use crate::shares::Share;
 use crate::storage::{Storage, StorageError};
@@ -40,7 +40,7 @@ impl<S: Storage> Device<S> {
             .is_some_and(|part| self.record_transfer_part(sender, part));
         for RecordCopy {
             header,
-            pruned_hash,
+            payload,
             share,
         } in batch.records
         {
@@ -48,15 +48,15 @@ impl<S: Storage> Device<S> {
             let is_valid = payload_bytes <= MAX_BLOB_BYTES
                 && header.parent.seq < MAX_SEQ
                 && (header.parent.seq > 0 || header.parent == Position::default())
-                && (pruned_hash.is_some() || payload_bytes <= content.len());
-            let (payload, payload_hash) = match pruned_hash {
+                && (matches!(payload, PayloadCopy::Pruned(_)) || payload_bytes <= content.len());
+            let (payload, payload_salt, payload_hash) = match payload {
                 _ if !is_valid => return None,
-                Some(_) if !accepts_pruned => continue,
-                Some(hash) => (None, hash),
-                None => {
+                PayloadCopy::Pruned(_) if !accepts_pruned => continue,
+                PayloadCopy::Pruned(hash) => (None, None, hash),
+                PayloadCopy::Attached(salt) => {
                     let payload = content.split_to(payload_bytes);
-                    let hash = compute_payload_hash(&payload);
-                    (Some(payload), hash)
+                    let hash = compute_payload_hash(&salt, &payload);
+                    (Some(payload), Some(salt), hash)
                 }
             };
             let share = share.map(|share| match share {
@@ -70,7 +70,7 @@ impl<S: Storage> Device<S> {
                 id: header.compute_id(&payload_hash),
                 header,
                 payload_hash,
-                has_payload: payload.is_some(),
+                payload_salt,
                 share,
                 secret: None,
                 origin: Origin::Unverified,
@@ -111,7 +111,7 @@ impl<S: Storage> Device<S> {
                 }
             }
             let is_improvement = |orphan: &StoredRecord| {
-                orphan.origin == Origin::Unverified || record.has_payload && !orphan.has_payload
+                orphan.origin == Origin::Unverified || record.has_payload() && !orphan.has_payload()
             };
             if !orphan.as_ref().is_none_or(is_improvement) || !self.verify_record(&mut record) {
                 continue;
@@ -136,7 +136,7 @@ impl<S: Storage> Device<S> {
             }
             match orphan {
                 Some(orphan) => {
-                    record.has_payload |= orphan.has_payload;
+                    record.payload_salt = record.payload_salt.or(orphan.payload_salt);
                     if orphan.origin == Origin::Kept {
                         record.origin = Origin::Kept;
                     }
@@ -308,7 +308,7 @@ impl<S: Storage> Device<S> {
                 ..Marks::default()
             };
             stream.raise_marks(record.branch_index, author, stream.cutoffs.is_none(), marks);
-            if record.has_payload {
+            if record.has_payload() {
                 self.state
                     .core
                     .inbox
@@ -354,13 +354,13 @@ mod tests {
         let identity = Identity::new(Secret([1; 32]), String::new());
         let mut parent = Position::default();
         let mut arrived = [0, 1, 2, 3, 4].map(|payload_byte| {
-            let payload_hash = compute_payload_hash(&[payload_byte]);
+            let payload_hash = compute_payload_hash(&[0; 16], &[payload_byte]);
             let header = RecordHeader::sign(&identity, parent, 1, &payload_hash);
             let record = StoredRecord {
                 id: header.compute_id(&payload_hash),
                 header,
                 payload_hash,
-                has_payload: false,
+                payload_salt: None,
                 share: None,
                 secret: None,
                 origin: Origin::Unverified,

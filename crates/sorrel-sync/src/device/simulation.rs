@@ -112,7 +112,7 @@ impl<S: Storage> Device<S> {
             for table in [Table::Record, Table::Orphan] {
                 let record: Option<StoredRecord> =
                     device.database.get(Key::new(table).with_record(id))?;
-                has_payload |= record.is_some_and(|record| record.has_payload);
+                has_payload |= record.is_some_and(|record| record.has_payload());
             }
             Ok(has_payload)
         })
@@ -135,7 +135,7 @@ impl<S: Storage> Device<S> {
         const PAYLOAD: &[u8] = b"forged";
         let link_secret = self.state.peers[&recipient].link.get_sending_secret();
         let mut sealer = CellSealer::new(CellKey::new(link_secret, recipient));
-        let mut payload_hash = compute_payload_hash(PAYLOAD);
+        let mut payload_hash = compute_payload_hash(&[0; 16], PAYLOAD);
         match forgery {
             Forgery::UnknownVersion => sealer.version += 1,
             Forgery::BadSignature => payload_hash[0] ^= 1,
@@ -144,7 +144,7 @@ impl<S: Storage> Device<S> {
         let header =
             RecordHeader::sign(&self.identity, parent, PAYLOAD.len() as u32, &payload_hash);
         let segments = vec![
-            encode_original(header, Secret([0; 32])).into(),
+            encode_original(header, [0; 16], Secret([0; 32])).into(),
             PAYLOAD.into(),
         ];
         let parcel = Parcel::new(MessageKind::Records, Secret(self.rng.random()), segments);

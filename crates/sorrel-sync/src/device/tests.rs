@@ -2,4 +2,5 @@
 
 mod fixture;
 mod links;
+mod pruning;
 mod removal;

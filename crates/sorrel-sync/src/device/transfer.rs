@@ -14,8 +14,8 @@ use crate::envelope::{FRAGMENT_BYTES, MessageKind};
 use crate::history::BranchReader;
 use crate::identity::DeviceId;
 use crate::message::{
-    MAX_REPAIR_RANGES, RecordBatch, RecordCopy, RecordRange, RepairOutcome, ShareCopy, Status,
-    TransferPart,
+    MAX_REPAIR_RANGES, PayloadCopy, RecordBatch, RecordCopy, RecordRange, RepairOutcome, ShareCopy,
+    Status, TransferPart,
 };
 use crate::parcel::Parcel;
 use crate::peer::{Transfer, TransferPurpose};
@@ -254,7 +254,7 @@ impl<S: Storage> Device<S> {
         while let Some(record) =
             reader.read_next(&self.state.streams[&author], &mut self.database)?
         {
-            if !record.has_payload
+            if !record.has_payload()
                 && transfer.purpose
                     == (TransferPurpose::Repair {
                         accepts_pruned: false,
@@ -267,12 +267,15 @@ impl<S: Storage> Device<S> {
             }
             let copy = RecordCopy {
                 header: record.header,
-                pruned_hash: (!record.has_payload).then_some(record.payload_hash),
+                payload: record.payload_salt.map_or(
+                    PayloadCopy::Pruned(record.payload_hash),
+                    PayloadCopy::Attached,
+                ),
                 share: self
                     .get_share_for(&record, peer_id)
                     .map(ShareCopy::Forwarded),
             };
-            let payload_bytes = if record.has_payload {
+            let payload_bytes = if record.has_payload() {
                 record.header.payload_bytes as usize
             } else {
                 0
@@ -281,7 +284,7 @@ impl<S: Storage> Device<S> {
             if !content.records.is_empty() && content.size_bytes + size_bytes > PART_BYTES {
                 return Ok(false);
             }
-            if record.has_payload {
+            if record.has_payload() {
                 content.payloads.push(
                     self.database
                         .get_required_bytes(record.get_key(Table::Payload))?,
