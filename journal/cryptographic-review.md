@@ -1,0 +1,82 @@
+# Review of the cryptographic protocol
+
+This is a review by a model that wrote none of the code. It is not a human audit and includes no
+formal proof. The protocol needs both before it protects real users.
+
+## Scope
+
+Every claim of `docs/protocol.md` and `docs/threat-model.md` about devices, against all of
+`sorrel-wire`, all of `sorrel-sync` and the store encryption of `sorrel-client`. The relay, the gateway
+and TLS were not reviewed, apart from how a node seals pushes.
+
+Findings 1 to 11 each have a test that failed before the fix, in `sorrel-sync/src/device/tests` or
+`envelope.rs`. They drive one real device with messages from modified peers. The tests of finding 12
+were written with its fix, and the share encoding in finding 10 has none of its own.
+
+## Fixed
+
+| # | Severity | Finding | Fix |
+|---|---|---|---|
+| 1 | High | A removed device's counter-removal could omit the additions that its remover made. That voided the members, whose `Keep` entries were then void too, and emptied the group. | A member discards such an entry and removes the target itself. See below. |
+| 2 | High | A counter-removal with a nonexistent head and a high `contiguous_seq` stopped every member from writing `Keep`. The remover's sent blobs then never reached a sleeper. | Only a member's `contiguous_seq` counts. |
+| 3 | High | A removed device could store 1,024 entries on each member, and more through devices that it added. A sleeper trusted its statuses, because it was a member until that backlog applied. Members then spread the entries, and once the roster exceeds one message no device can join. | A sender is trusted only if it is a member after the backlog. From others, only valid entries and one removal per target are stored. |
+| 4 | High | One cutoff could have 17 MB, or a sequence number that overflows the repair arithmetic. | At most 128 heads and 1,024 entry IDs, and no sequence number above 2^48. |
+| 5 | Medium | A gateway could replay a subscribe request and splice the two streams, since a push was bound only to the request and its index. It could drop cells unnoticed and deliver `caught_up` early, which admits a removed device's later records. | Each push is chained to the nonce of the previous one. |
+| 6 | Medium | The last status of a removed device could claim that every member had acknowledged a stream. The recipient then pruned records that another member lacked. | Its aggregates are ignored. |
+| 7 | Medium | A member could name mailbox generation 2^32 - 1. The peer adopted it and could never move again, so the member kept the write key after its removal. | A generation above 256 per roster entry is rejected. |
+| 8 | Medium | The identity secret covered neither device. A card that copied another's X25519 key was credited with that device's cells, and after its removal they were ignored. | Both device IDs are hashed in. |
+| 9 | Medium | A device ID covered only the two public keys. Of two cards with one ID, each device used the first to arrive, with its home mailbox and introduction secret. | The ID is the hash of the whole card. |
+| 10 | Medium | Memory and CPU: a status of 17 MB decoded to about 850 MB of absent shares, and 2,048 copies of one `Create` entry made a joining device verify the roster 2,048 times. Both figures are computed, not measured. | Shares are a map, control messages have at most 4,096 cells, and deferred entries are deduplicated. |
+| 11 | Medium | For `release_after`, a removed device could fill members' storage with orphans, under its own ID or invented ones. | Its records are dropped unless some that its removal keeps are missing. |
+| 12 | Medium | A pruned record kept a plain hash of its blob. It confirmed a guess of a short blob, such as a PIN, to a thief or a later member, which forward secrecy claimed to prevent. | A 16-byte salt that is pruned with the blob. A blob of 800 bytes still takes one cell. |
+
+## The counter-removal
+
+Owner A adds B and R, and removes R. R removes A and omits the addition of B. As a set of entries, this
+equals the case in which A is the thief, adds B after its removal, and R is the owner. The options,
+argued on paper:
+
+| Option | Result |
+|---|---|
+| The earlier-admitted party's removal vouches for its own entries | A thief with the founder's phone adds a device after the removal and reads all later blobs. It trades lost availability for lost confidentiality. |
+| A void device's `Keep` of its own addition counts | The same, for any thief. |
+| A removal keeps the causal past of its author's addition | Sound, but it does not protect devices that were added after R. |
+| Forbid counter-removals | A thief who acts first owns the group. |
+| **B discards the entry and removes A itself** | Chosen. Only B knows that it was a member before. The members are the same as after an honest mutual removal, and a thief's device that does this convinces nobody. |
+
+## Not fixed
+
+Each is stated in the threat model, except the last three.
+
+| Severity | Finding | Why it stays |
+|---|---|---|
+| High | If only sleepers remain, a counter-removal voids the remover's blobs and entries that they have not read, including the removal of a second stolen device. It has no deadline for a sleeper. | A sleeper cannot order two signed entries without a trusted clock or an ordering service. |
+| Medium | A removed device that fills a sleeper's mailbox or its 4,096 deferred entries first can keep the removal out, and the sleeper accepts its later writes. | The blind relay cannot revoke a write key. |
+| Medium | A signed relay key never expires, so a gateway can serve an old one whose private half has leaked. | Devices must connect with a wrong clock. Storing the highest epoch would protect those that saw a newer key, and needs a rule for gateways that lag during a rotation. |
+| Medium | A member can fill storage or the roster, name false aggregates, and get a second share by asking. | Members are trusted with availability. |
+| Low | Fragments of introductions are trimmed only when a drain completes, so the holder of a link code can grow them during one long connection. | It needs a sweep that does not depend on a drain, and must not drop a sleeper's real fragments. |
+| Low | A node can withhold statuses to delay a key exchange, and replay cells to make a lost holder look alive. | It can delete the cells anyway. |
+| Low | The author's device can derive a pruned blob's salt again. | A random salt would double a blob that a restored device sends again. |
+| Low | Resuming one snapshot of a running process twice repeats nonces. Encoding and hashing buffers are not zeroized. | The state machine reads no random source after it opens. A restored or cloned directory is safe. |
+| Low | Device IDs, entry IDs and the additive roster digest have 128 bits, so a member can make two of its own collide with at most 2^64 work. | It can already disrupt the group for less. |
+| Low | Evaluating a backlog of 15,000 entries takes at least quadratic time, once per backlog. | Only a member, or a removed device that a sleeper still decrypts, can send that many. |
+| Low | Entries sign no group ID. | A key joins two groups only if it is restored from a backup made before it joined. |
+
+## Checked without a finding
+
+- Every nonce is random, and each open draws a new seed from the operating system. Cipher keys differ
+  by direction, so a cell cannot be reflected, and the cell ID is associated data.
+- Labels are distinct and have at most 24 bytes. Under each, only the last part varies in length.
+  Digests cover a re-encoding, so postcard's acceptance of overlong integers changes no ID.
+- Verifying a run of records by its last signature is sound, because each hash covers the previous
+  hash and signature. That also keeps the record hashes in an encrypted store's keys from confirming a
+  guess.
+- An old status changes only marks that never decrease. Key exchanges and the choice of key follow the
+  newest one alone.
+- One share reveals nothing, and no share is at coordinate zero.
+- No cell or request repeats a value across mailboxes: release keys and cell IDs hash the mailbox ID,
+  and each mailbox has its own channel.
+- No `Debug` output shows a key or a blob.
+- In the library sources: AWS-LC rejects an all-zero X25519 result and an Ed25519 scalar that is not
+  reduced, `hpke` checks lengths and the X25519 result and zeroizes its exporter secret, and postcard
+  gives no size hint for a sequence that is longer than its input. BLAKE3 was taken as specified.
