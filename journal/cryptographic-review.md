@@ -57,7 +57,7 @@ Each is stated in the threat model, except the last three.
 | Low | Fragments of introductions are trimmed only when a drain completes, so the holder of a link code can grow them during one long connection. | It needs a sweep that does not depend on a drain, and must not drop a sleeper's real fragments. |
 | Low | A node can withhold statuses to delay a key exchange, and replay cells to make a lost holder look alive. | It can delete the cells anyway. |
 | Low | The author's device can derive a pruned blob's salt again. | A random salt would double a blob that a restored device sends again. |
-| Low | Resuming one snapshot of a running process twice repeats nonces. Encoding and hashing buffers are not zeroized. | The state machine reads no random source after it opens. A restored or cloned directory is safe. |
+| Low | Resuming one snapshot of a running process twice repeats nonces. Hashing, read and SQLite buffers are not zeroized; the encoded peer state now is. | The state machine reads no random source after it opens. A restored or cloned directory is safe. |
 | Low | Device IDs, entry IDs and the additive roster digest have 128 bits, so a member can make two of its own collide with at most 2^64 work. | It can already disrupt the group for less. |
 | Low | Evaluating a backlog of 15,000 entries takes at least quadratic time, once per backlog. | Only a member, or a removed device that a sleeper still decrypts, can send that many. |
 | Low | Entries sign no group ID. | A key joins two groups only if it is restored from a backup made before it joined. |

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sorrel_wire::codec;
+use zeroize::Zeroizing;
 
 use crate::identity::DeviceId;
 use crate::record::RecordId;
@@ -266,7 +267,7 @@ impl<T: Serialize> Cached<T> {
     /// Wraps a value that was just read.
     pub fn from_stored(value: T) -> Self {
         Self {
-            stored_hash: Some(blake3::hash(&codec::encode(&value))),
+            stored_hash: Some(blake3::hash(&Zeroizing::new(codec::encode(&value)))),
             was_borrowed_mutably: false,
             value: Box::new(value),
         }
@@ -280,12 +281,13 @@ impl<T: Serialize> Cached<T> {
         if !std::mem::take(&mut self.was_borrowed_mutably) {
             return Ok(());
         }
-        let encoded = codec::encode(&self.value);
+        // A peer's state has link keys, which must not outlive their erasure in freed memory.
+        let encoded = Zeroizing::new(codec::encode(&self.value));
         let hash = blake3::hash(&encoded);
         if self.stored_hash.replace(hash) == Some(hash) {
             return Ok(());
         }
-        database.put_bytes(key, encoded.into())
+        database.put_bytes(key, Bytes::from_owner(encoded))
     }
 }
 
