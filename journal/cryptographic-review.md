@@ -9,9 +9,9 @@ Every claim of `docs/protocol.md` and `docs/threat-model.md` about devices, agai
 `sorrel-wire`, all of `sorrel-sync` and the store encryption of `sorrel-client`. The relay, the gateway
 and TLS were not reviewed, apart from how a node seals pushes.
 
-Findings 1 to 11 each have a test that failed before the fix, in `sorrel-sync/src/device/tests` or
-`envelope.rs`. They drive one real device with messages from modified peers. The tests of finding 12
-were written with its fix, and the share encoding in finding 10 has none of its own.
+Findings 1 to 11 and 13 each have a test in `sorrel-sync` that failed before the fix. Most are in
+`src/device/tests`, and drive one real device with messages from modified peers. The tests of finding
+12 were written with its fix, and the share encoding in finding 10 has none of its own.
 
 ## Fixed
 
@@ -29,6 +29,7 @@ were written with its fix, and the share encoding in finding 10 has none of its 
 | 10 | Medium | Memory and CPU: a status of 17 MB decoded to about 850 MB of absent shares, and 2,048 copies of one `Create` entry made a joining device verify the roster 2,048 times. Both figures are computed, not measured. | Shares are a map, control messages have at most 4,096 cells, and deferred entries are deduplicated. |
 | 11 | Medium | For `release_after`, a removed device could fill members' storage with orphans, under its own ID or invented ones. | Its records are dropped unless some that its removal keeps are missing. |
 | 12 | Medium | A pruned record kept a plain hash of its blob. It confirmed a guess of a short blob, such as a PIN, to a thief or a later member, which forward secrecy claimed to prevent. | A 16-byte salt that is pruned with the blob. A blob of 800 bytes still takes one cell. |
+| 13 | Medium | A device whose removal turned out void wrote a `Keep` of that removal, which is valid only if it is void. Breaking that cycle voided every later removal of it by a device that it had added. A simulator seed found it. | A `Keep` does not count for its author's own removal. |
 
 ## The counter-removal
 

@@ -128,3 +128,20 @@ fn ignores_entry_with_another_devices_signature() {
     forged.author = devices[0].device_id;
     assert_eq!(list_members(&devices, &base, vec![forged]), [0, 1, 2, 3]);
 }
+
+#[test]
+fn removes_device_that_kept_its_own_void_removal() {
+    let (devices, base) = create_group();
+    let void_removal = [sign_remove(&devices[1], &devices[2], &[])];
+    let keep = Change::Keep(create_cutoff(&devices[1], &void_removal));
+    let later_entries = [
+        Entry::sign(&devices[2], keep),
+        sign_add(&devices[2], &devices[4]),
+    ];
+    let mut changes = vec![
+        sign_remove(&devices[0], &devices[1], &[]),
+        sign_remove(&devices[4], &devices[2], &later_entries),
+    ];
+    changes.extend(void_removal.into_iter().chain(later_entries));
+    assert_eq!(list_members(&devices, &base, changes), [0, 3, 4]);
+}

@@ -71,9 +71,11 @@ impl<'roster> Evaluation<'roster> {
         let keeps = |other: &Entry| {
             let is_listed = (other.get_cutoff())
                 .is_some_and(|cutoff| cutoff.entry_ids.contains(&self.entry_ids[index]));
-            let is_mutual =
-                other.get_removed_id().is_some() && entry.get_removed_id() == Some(other.author);
-            is_listed || is_mutual
+            // A `Keep` of its author's own removal would be valid only if it were void.
+            match entry.get_removed_id() == Some(other.author) {
+                true => other.get_removed_id().is_some(),
+                false => is_listed,
+            }
         };
         let voids = |other: &Entry| other.get_removed_id().is_some() && !keeps(other);
         let is_admitted = self.is_admitted(entry.author);
