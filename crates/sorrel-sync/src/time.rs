@@ -12,10 +12,14 @@ use serde::{Deserialize, Serialize};
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
-    /// Converts `time`. A time before the epoch becomes the epoch.
+    /// Converts `time`. A time before the epoch wraps into the year after it, so that it still
+    /// advances: a constant would stop every timer.
     pub fn from_system_time(time: SystemTime) -> Self {
-        let elapsed = time.duration_since(SystemTime::UNIX_EPOCH);
-        Self(elapsed.unwrap_or_default().as_millis() as u64)
+        const YEAR_MS: u64 = 365 * 24 * 60 * 60 * 1000;
+        match time.duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(elapsed) => Self(elapsed.as_millis() as u64),
+            Err(error) => Self(YEAR_MS - error.duration().as_millis() as u64 % YEAR_MS),
+        }
     }
 }
 
@@ -145,6 +149,14 @@ impl Backoff {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn timestamp_advances_before_epoch() {
+        let [earlier, later] = [7, 2].map(|seconds| {
+            Timestamp::from_system_time(SystemTime::UNIX_EPOCH - Duration::from_secs(seconds))
+        });
+        assert_eq!(later.0 - earlier.0, 5000);
+    }
 
     #[test]
     fn clock_absorbs_backward_jump_and_keeps_running() {
