@@ -39,6 +39,22 @@ read during a commit, which the socket buffer absorbs: decryption is 2% of a rep
   after 10 s. Optimistic transactions would only shorten that window, since the fsync needs the lock,
   and every conflict would roll back received cells and drop the connection.
 
+## Erasure
+
+`secure_delete` overwrites a value only in the new version of its page. The old version stays in the
+write-ahead log, and in the database until a checkpoint, which on a quiet phone can take weeks.
+
+| Option | Result |
+|---|---|
+| The protocol tells the storage when it erases a secret | Rejected on paper: every place that drops a key, an offer seed or a fragment must remember to, and a kill between the commit and the checkpoint loses the request. |
+| Truncate the log after every commit | Rejected on paper: two more fsyncs on the path of each send. |
+| Truncate 2 s after a commit that finds the log not empty (chosen) | Has no state, so it covers other processes and kills. At most one checkpoint per 2 s, and none when idle. |
+
+SQLite also moves rows when it balances pages. A throwaway program (40,000 random replacements and
+deletions of values of up to 1 KiB, 6 seeds, `secure_delete` on) found 75 to 120 deleted values per seed
+in the file with SQLite 3.40.1, and none with the bundled 3.55.0. So the client must not be linked against
+an old system SQLite; `leaves_no_copy_of_erased_values_in_open_database_after_wal_truncation` checks this.
+
 ## Events
 
 A bounded stream that stalls the device deadlocks an app that waits for `sent` without reading events.

@@ -14,6 +14,8 @@ pub struct Progress {
     pub phase: SyncPhase,
     /// The device created its group or has received its add record.
     pub is_added: bool,
+    /// [`Event::Restored`] was reported since the client was opened.
+    pub is_restored: bool,
     /// The mailbox is drained and nothing is left to upload, except refused copies and delayed
     /// acknowledgments.
     pub is_idle: bool,
@@ -64,6 +66,7 @@ impl Progress {
                     member_count: members,
                 };
             }
+            Event::Restored => self.is_restored = true,
             Event::Removed => self.phase = SyncPhase::Removed,
             _ => {}
         }

@@ -109,6 +109,7 @@ pub struct SqliteStorage {
     /// `PRAGMA data_version` at the last `begin`. Only other connections' commits change it.
     data_version: i64,
     file_identity: String,
+    wal_path: PathBuf,
 }
 
 impl SqliteStorage {
@@ -195,6 +196,21 @@ impl SqliteStorage {
         )
     }
 
+    /// Returns whether the write-ahead log is empty. If not, a deleted value can remain in it, or in
+    /// the database page that it replaces.
+    pub fn is_wal_empty(&self) -> bool {
+        std::fs::metadata(&self.wal_path).is_ok_and(|metadata| metadata.len() == 0)
+    }
+
+    /// Moves the write-ahead log into the database and truncates it. Call it between transactions.
+    /// It never waits: while another process is in a transaction, the log stays.
+    pub fn truncate_wal(&self) -> Result<(), StorageError> {
+        // The first checkpoint does the copying without the write lock.
+        self.connection
+            .execute_batch("PRAGMA wal_checkpoint(PASSIVE); PRAGMA wal_checkpoint(TRUNCATE);")
+            .map_err(convert_error)
+    }
+
     /// Returns the stored relay URL.
     pub fn read_relay_url(&self) -> Result<String, StorageError> {
         let stored_value = self.query_value("SELECT relay_url FROM settings")?;
@@ -219,6 +235,7 @@ impl SqliteStorage {
             .map_err(|error| wrap_io_error(directory, error))?;
         let file_identity = files::read_file_identity(&database_path)
             .map_err(|error| wrap_io_error(directory, error))?;
+        let wal_path = database_path.with_file_name(files::WAL_FILE_NAME);
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection =
             Connection::open_with_flags(database_path, flags).map_err(convert_error)?;
@@ -235,6 +252,7 @@ impl SqliteStorage {
             cipher: None,
             data_version: 0,
             file_identity,
+            wal_path,
         };
         if let Some(max_database_bytes) = options.max_database_bytes {
             let page_bytes: u32 = storage.query_value("PRAGMA page_size")?;

@@ -4,20 +4,24 @@
 //! Each iteration is one group commit: every queued call and every received message, then one
 //! fsync, and only then the results, the events and the outgoing messages.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_net::device::GatewayConnector;
-use sorrel_sync::{BlobState, Device, DeviceError, Event, SendReceipt, StorageError};
+use sorrel_sync::{BlobState, Device, DeviceError, Event, SendReceipt, StorageError, Timestamp};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::events::Subscriber;
-use crate::{ClientError, ClientEvent, Driver, Progress, SqliteStorage, SyncPhase};
+use crate::{ClientError, ClientEvent, ClientOptions, Driver, Progress, SqliteStorage, SyncPhase};
 
 /// Most calls that wait for the worker, and most calls in one commit. Further callers wait.
 pub(crate) const CALL_QUEUE_CAPACITY: usize = 1024;
+
+/// Time from a write to the truncation of the write-ahead log, which is what removes erased keys
+/// and pruned blobs from the files. One truncation covers every write in that time.
+const WAL_TRUNCATION_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
 
@@ -47,6 +51,8 @@ struct UncommittedSend {
 pub(crate) struct Worker {
     driver: Driver<SqliteStorage>,
     foreign_commit_interval: Duration,
+    read_clock: fn() -> SystemTime,
+    wal_truncation_deadline: Option<Instant>,
     subscribers: Vec<Subscriber>,
     progress: Progress,
     progress_sender: watch::Sender<Progress>,
@@ -63,19 +69,21 @@ impl Worker {
     pub(crate) fn new(
         device: Device<SqliteStorage>,
         relay_url: RelayUrl,
-        foreign_commit_interval: Duration,
+        options: &ClientOptions,
         progress_sender: watch::Sender<Progress>,
     ) -> Self {
         Self {
             driver: Driver::new(device, GatewayConnector::new(relay_url)),
-            foreign_commit_interval,
+            foreign_commit_interval: options.foreign_commit_interval,
+            read_clock: options.read_clock,
+            wal_truncation_deadline: None,
             subscribers: Vec::new(),
             progress: Progress::default(),
             progress_sender,
             uncommitted_operations: Vec::new(),
             uncommitted_sends: Vec::new(),
             has_commit_failed: false,
-            is_online: false,
+            is_online: options.is_online,
             connection_lease_count: 0,
         }
     }
@@ -91,8 +99,14 @@ impl Worker {
         while !is_closing {
             // Lets the runtime poll the socket even if calls never stop arriving.
             tokio::task::yield_now().await;
+            let truncation_timer =
+                sleep_until(self.wal_truncation_deadline.unwrap_or_else(Instant::now));
             let first_call = tokio::select! {
                 biased;
+                () = truncation_timer, if self.wal_truncation_deadline.is_some() => {
+                    self.truncate_wal();
+                    continue;
+                }
                 () = self.driver.wait_for_input() => None,
                 call = calls.recv() => Some(call.unwrap_or(Call::Close)),
                 Ok(()) = leases.changed() => None,
@@ -127,6 +141,8 @@ impl Worker {
             }
             self.commit();
         }
+        // SQLite deletes the log only if no other process has the directory open.
+        self.truncate_wal();
     }
 
     /// Runs `operation` in the open transaction. A storage error has rolled that transaction back,
@@ -203,6 +219,7 @@ impl Worker {
             self.progress.storage_error = None;
         }
         self.reload_relay_url();
+        self.schedule_wal_truncation();
 
         let events: Vec<_> = std::iter::from_fn(|| self.driver.poll_event()).collect();
         for event in &events {
@@ -241,14 +258,29 @@ impl Worker {
     }
 
     fn commit_device(&mut self) -> Result<(), DeviceError> {
-        self.driver.commit()?;
+        let now = Timestamp::from_system_time((self.read_clock)());
+        self.driver.commit_at(now)?;
         if !self.progress.is_added {
             // No event reports the add record before the mailbox is drained.
             let status = self.driver.get_device_mut().get_status();
-            self.driver.commit()?;
+            self.driver.commit_at(now)?;
             self.progress.is_added = !status?.members.is_empty();
         }
         Ok(())
+    }
+
+    /// The size of the log decides, so the writes of a process that was killed are covered too.
+    fn schedule_wal_truncation(&mut self) {
+        if self.wal_truncation_deadline.is_none() && !self.get_storage().is_wal_empty() {
+            self.wal_truncation_deadline = Some(Instant::now() + WAL_TRUNCATION_DELAY);
+        }
+    }
+
+    fn truncate_wal(&mut self) {
+        // After a failure the log is not empty, so the truncation is scheduled again.
+        let _ = self.get_storage().truncate_wal();
+        self.wal_truncation_deadline = None;
+        self.schedule_wal_truncation();
     }
 
     /// Keeps the current URL on an error: the next commit reads it again. An established

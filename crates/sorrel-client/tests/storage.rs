@@ -1,6 +1,6 @@
 //! `SqliteStorage` against its contract: transactions, sharing, limits, modes and encryption.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -270,6 +270,56 @@ fn overwrites_deleted_values() {
 
     assert!(contains_bytes(directory.path(), b"its replacement"));
     assert!(!contains_bytes(directory.path(), b"an erased key"));
+}
+
+/// Values of changing sizes make SQLite move rows within and between pages.
+#[test]
+fn leaves_no_copy_of_erased_values_in_open_database_after_wal_truncation() {
+    const MARKER: &[u8] = b"version:";
+    let directory = tempdir().unwrap();
+    let mut storage = create_storage(directory.path(), &StorageOptions::default());
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut versions = BTreeMap::new();
+    for round_index in 0..100u64 {
+        storage.begin().unwrap();
+        for version in round_index * 200..(round_index + 1) * 200 {
+            let key = rng.random_range(0..500u16).to_be_bytes();
+            if rng.random_bool(0.3) {
+                storage.delete(&key).unwrap();
+                versions.remove(&key);
+            } else {
+                let repeat_count = rng.random_range(1..=[8, 24, 64, 64, 512][version as usize % 5]);
+                let value = [MARKER, format!("{version:07};").as_bytes()].concat();
+                storage
+                    .put(&key, value.repeat(repeat_count).into())
+                    .unwrap();
+                versions.insert(key, version);
+            }
+        }
+        storage.commit().unwrap();
+        assert!(!storage.is_wal_empty());
+        storage.truncate_wal().unwrap();
+        assert!(storage.is_wal_empty());
+
+        let mut stored_versions = BTreeSet::<u64>::new();
+        for content in read_files(directory.path()).values() {
+            let parse_version = |offset: usize| {
+                let digits = content[offset + MARKER.len()..]
+                    .get(..8)?
+                    .strip_suffix(b";")?;
+                str::from_utf8(digits).ok()?.parse::<u64>().ok()
+            };
+            stored_versions
+                .extend(memchr::memmem::find_iter(content, MARKER).filter_map(parse_version));
+        }
+        let expected_versions = versions.values().copied().collect();
+        let erased_versions: Vec<_> = stored_versions.difference(&expected_versions).collect();
+        assert!(
+            erased_versions.is_empty(),
+            "round_index={round_index}: {erased_versions:?}"
+        );
+        assert!(stored_versions.len() > versions.len() / 2);
+    }
 }
 
 #[test]

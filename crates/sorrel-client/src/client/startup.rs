@@ -25,6 +25,8 @@ pub struct ClientOptions {
     /// How long the relay can recognize this device's writes to one mailbox as one writer's. Zero
     /// costs one public-key operation per request. Default: the protocol's, one hour.
     pub channel_lifetime: Option<Duration>,
+    /// Returns the wall-clock time, which drives timers only. Default: [`SystemTime::now`].
+    pub read_clock: fn() -> SystemTime,
 }
 
 impl Default for ClientOptions {
@@ -34,6 +36,7 @@ impl Default for ClientOptions {
             is_online: true,
             foreign_commit_interval: Duration::from_millis(20),
             channel_lifetime: None,
+            read_clock: SystemTime::now,
         }
     }
 }
@@ -104,7 +107,7 @@ impl Client {
             if let Some(channel_lifetime) = options.channel_lifetime {
                 runtime_config.channel_lifetime = channel_lifetime;
             }
-            let now = Timestamp::from_system_time(SystemTime::now());
+            let now = Timestamp::from_system_time((options.read_clock)());
             let is_copy = storage.is_copy()?;
             let mut device = open_device(storage, runtime_config, now)?;
             if is_copy {
@@ -114,9 +117,7 @@ impl Client {
                 device.get_storage().record_file_identity()?;
             }
             let link_code = device.get_link_code();
-            let interval = options.foreign_commit_interval;
-            let mut worker = Worker::new(device, relay_url, interval, progress_sender);
-            worker.set_online(options.is_online);
+            let worker = Worker::new(device, relay_url, &options, progress_sender);
             Ok((worker, link_code))
         };
         let run_thread = move || {

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
+pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
 const WAITER_FILE_NAME: &str = "device.lock";
 const DIRECTORY_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;

@@ -11,6 +11,8 @@ use sorrel_client::{
 };
 use zeroize::Zeroizing;
 
+use super::output::print_note;
+
 /// The subcommands of `sorrel device`.
 #[derive(Debug, Subcommand)]
 pub enum DeviceCommand {
@@ -187,6 +189,13 @@ impl DirectoryArguments {
         let client = opening.await.map_err(add_open_hint)?;
         let result = command(&client).await;
         client.close().await;
+        // A restore is reported once, to whichever command is running then.
+        if client.watch_progress().borrow().is_restored {
+            print_note(format_args!(
+                "warning: this directory is a restored backup or a clone; the inbox may repeat \
+                 blobs that were read after the copy was made"
+            ));
+        }
         result
     }
 }
