@@ -75,9 +75,12 @@ async fn repairs_when_sleeper_and_holder_are_never_online_together() {
         status.missing_count == 0
     })
     .await;
-    // The backlog exceeds one window, and no session loses an earlier one's progress.
-    missing_counts.dedup();
-    assert!(missing_counts.is_sorted_by(|a, b| a > b));
+    // The backlog exceeds one window, and once the holder has answered, every round gains one.
+    missing_counts.dedup_by(|a, b| (*a, *b) == (1000, 1000));
+    assert!(
+        missing_counts.is_sorted_by(|a, b| a > b),
+        "{missing_counts:?}"
+    );
     assert!(
         matches!(missing_counts[..], [1000, _, .., 0]),
         "{missing_counts:?}"
