@@ -1,30 +1,43 @@
 //! What a relay's files and logs reveal about a group.
 
-use std::fs;
 use std::path::Path;
 
-use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+use serde::Deserialize;
+use sorrel_client::StorageOptions;
+use sorrel_net::config::load_toml;
+use sorrel_net::secrets::Secret;
+use sorrel_store::StorageKey;
+use sorrel_store::fs::DiskFileSystem;
+use sorrel_store::inspect::{StoredEntry, StoredValue, visit_entries};
 
+use crate::inspection::*;
 use crate::support::*;
 
-/// Returns the description of each needle that occurs in a file below `directory`.
-fn find_needles<'needles>(
-    directory: &Path,
-    needles: &'needles [(String, Vec<u8>)],
-) -> Vec<&'needles str> {
-    let mut descriptions = Vec::new();
-    for entry in fs::read_dir(directory).unwrap() {
-        let path = entry.unwrap().path();
-        if path.is_dir() {
-            descriptions.extend(find_needles(&path, needles));
-            continue;
+#[derive(Deserialize)]
+struct NodeSecrets {
+    storage_key: Secret,
+}
+
+/// Returns what a node's operator can read. The store is encrypted, so a search of its raw files
+/// alone would find nothing whatever the devices had uploaded.
+fn decrypt_store(data_directory: &Path) -> Vec<u8> {
+    let secrets: NodeSecrets =
+        load_toml(&data_directory.with_file_name("credentials/secrets.toml")).unwrap();
+    let file_system = DiskFileSystem::open_unlocked(data_directory).unwrap();
+    let mut content = Vec::new();
+    let append_entry = |entry: StoredEntry<'_>| {
+        content.extend(entry.mailbox_id.0.iter().chain(&entry.cell_id.0));
+        if let StoredValue::Cell(body) = entry.value {
+            content.extend(body);
         }
-        let content = fs::read(&path).unwrap();
-        let is_found = |needle: &[u8]| memchr::memmem::find(&content, needle).is_some();
-        let matches = needles.iter().filter(|(_, needle)| is_found(needle));
-        descriptions.extend(matches.map(|(description, _)| description.as_str()));
-    }
-    descriptions
+    };
+    visit_entries(
+        &file_system,
+        &StorageKey(secrets.storage_key.0),
+        append_entry,
+    )
+    .unwrap();
+    content
 }
 
 #[tokio::test]
@@ -51,32 +64,50 @@ async fn keeps_plaintext_keys_device_ids_and_names_out_of_relay_files() {
     for (client, name) in clients.iter().zip(names) {
         secrets.push((format!("name {name}"), name.into()));
         secrets.push((format!("ID of {name}"), client.get_device_id().0.into()));
-        // A link code has the device's public keys and its mailbox's write key.
         let code = client.get_link_code().to_string().to_uppercase();
         let code: Vec<u8> = code.bytes().filter(u8::is_ascii_alphanumeric).collect();
         for chunk in code.rchunks_exact(24) {
             secrets.push((format!("link code of {name}"), chunk.to_ascii_lowercase()));
         }
         client.close().await;
+
+        let directory = relay.get_path(name);
+        let read_key = find_read_key(&relay, &directory);
+        let write_key = read_key.derive_write_key();
+        let seed = read_seed(&directory, &StorageOptions::default());
+        secrets.push((format!("read key of {name}"), read_key.0.into()));
+        secrets.push((format!("write key of {name}"), write_key.0.into()));
+        secrets.push((format!("seed of {name}"), seed));
     }
-    let needles: Vec<_> = (secrets.into_iter())
-        .flat_map(|(description, secret)| {
-            let hexadecimal = data_encoding::HEXLOWER.encode(&secret).into_bytes();
-            let base64 = BASE64_STANDARD_NO_PAD.encode(&secret).into_bytes();
-            [secret, hexadecimal, base64].map(|needle| (description.clone(), needle))
-        })
-        .collect();
+    let find_secrets = |content: &[u8]| -> Vec<&str> {
+        let matches = (secrets.iter()).filter(|(_, secret)| contains_secret(content, secret));
+        matches
+            .map(|(description, _)| description.as_str())
+            .collect()
+    };
 
     // A kill keeps the write-ahead logs, which a clean stop would empty.
     for index in 0..3 {
         let node = sorrel::cluster::ProcessId::Node(index);
         relay.cluster.kill(node).await.unwrap();
     }
-    assert_eq!(find_needles(&relay.get_path("cluster"), &needles), [""; 0]);
+    let mut relay_files = read_files(&relay.get_path("cluster"));
+    for node in relay.cluster.get_manifest().nodes {
+        relay_files.extend(decrypt_store(&node.data_dir.unwrap()));
+    }
+    assert_eq!(find_secrets(&relay_files), [""; 0]);
+    // The files that were searched do hold the sleeper's mailbox.
+    let mailbox_id = open_device(&relay, &relay.get_path(names[1])).get_mailbox_id();
+    assert!(contains_secret(&relay_files, &mailbox_id.0));
 
     // The same search does find them where they are stored in the clear.
-    let found = find_needles(&relay.get_path(names[2]), &needles);
-    for expected_description in ["plaintext", "name astrid-phone", "ID of astrid-phone"] {
+    let found = find_secrets(&read_files(&relay.get_path(names[2])));
+    for expected_description in [
+        "plaintext",
+        "name astrid-phone",
+        "ID of astrid-phone",
+        "write key of astrid-phone",
+    ] {
         assert!(found.contains(&expected_description), "{found:?}");
     }
 }

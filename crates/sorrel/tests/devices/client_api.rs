@@ -10,14 +10,6 @@ use sorrel_net::AccessToken;
 use crate::support::proxy::Proxy;
 use crate::support::*;
 
-async fn open_offline(directory: &std::path::Path) -> Client {
-    let options = ClientOptions {
-        is_online: false,
-        ..ClientOptions::default()
-    };
-    Client::open(directory, options).await.unwrap()
-}
-
 #[tokio::test]
 async fn syncs_once_and_returns_to_offline() {
     let mut relay = TestRelay::start().await;

@@ -1,10 +1,11 @@
-//! What `sent` promises when nodes and devices are killed, paused or erased.
+//! What `sent` promises when nodes and devices are killed, paused, erased or out of space.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use sorrel::cluster::ProcessId;
 
 use crate::support::command::*;
@@ -150,4 +151,141 @@ async fn replays_sent_blobs_after_every_relay_disk_is_erased() {
     run_with_timeout(sender.wait_until_delivered(100))
         .await
         .unwrap();
+}
+
+/// An app that keeps only what `run` has reported: the last `queued` and the inbox so far.
+struct KilledApp {
+    directory: std::path::PathBuf,
+    outgoing_blobs: Vec<bytes::Bytes>,
+    queued_count: usize,
+    blob_events: Vec<Value>,
+}
+
+impl KilledApp {
+    /// Resumes after the last cursor, and sends the unreported blobs up to `blob_count`.
+    async fn start_process(&self, blob_count: usize) -> DeviceProcess {
+        let cursor = self
+            .blob_events
+            .last()
+            .map(|event| event["cursor"].as_str().unwrap());
+        let arguments = cursor.map_or(Vec::new(), |cursor| vec!["--after", cursor]);
+        let mut process = DeviceProcess::start_command("run", &self.directory, &arguments);
+        let blobs = &self.outgoing_blobs[self.queued_count..blob_count];
+        process.send_blobs(self.queued_count + 1, blobs).await;
+        process
+    }
+
+    fn apply_event(&mut self, event: Value) {
+        match event["event"].as_str().unwrap() {
+            "blob" => self.blob_events.push(event),
+            "queued" | "sent" | "delivered" => {
+                let seq = event["seq"].as_u64().unwrap() as usize;
+                assert_eq!(event["key"], seq.to_string());
+                self.queued_count = self.queued_count.max(seq);
+            }
+            "synced" | "waiting" => {}
+            _ => panic!("unexpected {event}"),
+        }
+    }
+
+    async fn run_with_kills(&mut self, seed: u64, round_count: usize) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        for round_number in 1..=round_count {
+            let blob_count = self.outgoing_blobs.len() * round_number / round_count;
+            let mut process = self.start_process(blob_count).await;
+            // Each new blob causes two events at least. Counting them spreads the kills over
+            // startup, draining and uploading at any speed of the machine.
+            let new_blob_count = self.outgoing_blobs.len() / round_count;
+            for _ in 0..rng.random_range(0..=new_blob_count + 1) {
+                self.apply_event(process.read_event().await.unwrap());
+            }
+            tokio::time::sleep(Duration::from_millis(rng.random_range(0..25))).await;
+            process.child.kill().await.unwrap();
+        }
+    }
+
+    /// Runs until the inbox has as many blobs as the outbox, and returns the running process.
+    async fn run_until_complete(&mut self) -> DeviceProcess {
+        let mut process = self.start_process(self.outgoing_blobs.len()).await;
+        while self.blob_events.len() < self.outgoing_blobs.len() {
+            self.apply_event(process.read_event().await.unwrap());
+        }
+        process
+    }
+}
+
+#[tokio::test]
+async fn resumes_from_reported_state_after_kills_at_random_points() {
+    let relay = TestRelay::start().await;
+    let directories = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let [mut first, mut second] = directories.map(|directory| KilledApp {
+        directory,
+        outgoing_blobs: (0..240)
+            .map(|_| generate_blob(rng.random(), rng.random_range(0..12_000)))
+            .collect(),
+        queued_count: 0,
+        blob_events: Vec::new(),
+    });
+
+    tokio::join!(first.run_with_kills(3, 60), second.run_with_kills(4, 60));
+    let _processes = tokio::join!(first.run_until_complete(), second.run_until_complete());
+
+    for (sender, recipient) in [(&first, &second), (&second, &first)] {
+        assert_blobs_equal(
+            &decode_blobs(&recipient.blob_events),
+            &sender.outgoing_blobs,
+        );
+        assert_eq!(get_status(&recipient.directory).await["inbox"], 240);
+    }
+}
+
+/// The kernel fails the writes here, partway through a commit, as on a full disk.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn keeps_running_at_file_size_limit_and_resumes_when_it_is_lifted() {
+    use rustix::process::{Resource, getrlimit, prlimit};
+
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    recipient.close().await;
+    let expected_blobs = generate_blobs(30, 100_000);
+    send_blobs(&sender, &expected_blobs).await;
+    // With the sender gone, a cell that was acked without being saved would be a loss.
+    sender.close().await;
+
+    // The limit is 1,024 blocks of 512 or 1,024 bytes. SIGXFSZ would end the process.
+    let script = r#"trap '' XFSZ; ulimit -S -f 1024; exec "$0" device run --dir "$1""#;
+    let mut command = tokio::process::Command::new("sh");
+    command
+        .args(["-c", script, EXECUTABLE])
+        .arg(relay.get_path("b"));
+    command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    let mut process = DeviceProcess::spawn(command.kill_on_drop(true));
+    let warning = process.read_error_line().await;
+    assert!(warning.contains("warning: device storage"), "{warning}");
+    process.send_blob("large", &generate_blob(0, 2 << 20)).await;
+    let error = process
+        .wait_for_event(json!({"event": "error", "key": "large"}))
+        .await;
+    assert!(
+        error["message"].as_str().unwrap().contains("storage"),
+        "{error}"
+    );
+
+    let limit = getrlimit(Resource::Fsize);
+    prlimit(Some(process.get_pid()), Resource::Fsize, limit).unwrap();
+    process
+        .wait_for_event(json!({"event": "blob", "seq": 30}))
+        .await;
+    process.send_blob("small", b"note").await;
+    process
+        .wait_for_event(json!({"event": "sent", "key": "small", "seq": 1}))
+        .await;
+    assert_blobs_equal(&decode_blobs(&process.finish().await), &expected_blobs);
 }

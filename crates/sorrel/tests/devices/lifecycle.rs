@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use serde_json::json;
+use sorrel_client::{ClientEvent, Event};
 
 use crate::support::command::*;
 use crate::support::*;
@@ -130,4 +131,77 @@ async fn recovers_after_restore_from_backup() {
         let contents: Vec<_> = entries.into_iter().map(|entry| entry.data).collect();
         assert_eq!(contents, ["first branch", "second branch"]);
     }
+}
+
+#[tokio::test]
+async fn delivers_each_blob_once_while_original_and_clone_both_run() {
+    let relay = TestRelay::start().await;
+    let [peer, original] = relay
+        .create_closed_group(["a", "b"], MEDIUM_RELEASE_AFTER)
+        .await;
+    let clone = relay.get_path("clone");
+    copy_device(&original, &clone);
+    let peer = open_offline(&peer).await;
+    let mut peer_events = peer.subscribe_events(usize::MAX).await.unwrap();
+    peer.set_online(true).await.unwrap();
+    let mut copies = [&original, &clone].map(|directory| DeviceProcess::start(directory));
+    let blobs = generate_blobs(90, 2000);
+    let (peer_blobs, copy_blobs) = blobs.split_at(30);
+
+    for first_index in [0, 10, 20] {
+        queue_blobs(&peer, &peer_blobs[first_index..][..10]).await;
+        for (copy, blobs) in copies.iter_mut().zip(copy_blobs.chunks(30)) {
+            copy.send_blobs(first_index + 1, &blobs[first_index..][..10])
+                .await;
+        }
+        wait_for_inbox(&peer, 2 * (first_index + 10)).await;
+    }
+
+    // Both branches arrive, each in its own order.
+    assert_inbox_set_becomes(&peer, copy_blobs).await;
+    let entries = wait_for_inbox(&peer, 60).await;
+    for branch_blobs in copy_blobs.chunks(30) {
+        let contents = entries.iter().map(|entry| &entry.data);
+        assert!(
+            contents
+                .filter(|data| branch_blobs.contains(data))
+                .eq(branch_blobs)
+        );
+    }
+    let peer_id = peer.get_device_id().to_string();
+    for copy in &mut copies {
+        copy.wait_for_event(json!({"event": "restored"})).await;
+        copy.wait_for_event(json!({"event": "delivered", "key": "30"}))
+            .await;
+        copy.wait_for_event(json!({"event": "blob", "sender": peer_id, "seq": 30}))
+            .await;
+    }
+    for copy in copies {
+        let mut events = copy.finish().await;
+        events.retain(|event| event["sender"] == peer_id);
+        assert_blobs_equal(&decode_blobs(&events), peer_blobs);
+    }
+    assert_inbox_set_becomes(&peer, copy_blobs).await;
+    let mut peer_events = std::iter::from_fn(|| peer_events.poll_event().unwrap());
+    assert!(peer_events.all(|event| event != ClientEvent::Device(Event::Restored)));
+}
+
+#[tokio::test]
+async fn warns_of_restore_in_command_that_detects_it() {
+    let relay = TestRelay::start().await;
+    let [peer, device] = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    let backup = relay.get_path("backup");
+    copy_device(&device, &backup);
+    let peer = open_client(&peer).await;
+    send_text(&device, "after the backup").await;
+    wait_for_inbox(&peer, 1).await;
+    let is_warned = async |directory: &Path| {
+        let output = run_command("recv", directory, &[]).await;
+        output.stderr.contains("restored backup or a clone")
+    };
+
+    assert!(!is_warned(&device).await);
+    wait_until(async || is_warned(&backup).await).await;
 }

@@ -3,11 +3,18 @@
 
 mod blindness;
 mod client_api;
+mod clock;
 mod command_line;
 mod durability;
 mod eviction;
+mod inspection;
 mod lifecycle;
+#[path = "../cluster/mailbox_client.rs"]
+mod mailbox_client;
+mod poison;
+mod roster;
 mod run_protocol;
+mod secrets;
 mod shared_directory;
 mod slow_link;
 mod support;

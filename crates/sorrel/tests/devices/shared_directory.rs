@@ -1,9 +1,13 @@
 //! Several processes on one device directory.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
+use sorrel_client::{Client, ClientOptions};
 
 use crate::support::command::*;
 use crate::support::*;
@@ -108,7 +112,7 @@ async fn works_beside_suspended_idle_process() {
     suspended.wait_for_event(json!({"event": "synced"})).await;
 
     // Holding the write lock here shows that the process is stopped outside a transaction.
-    let pid = Pid::from_raw(suspended.child.id().unwrap() as i32).unwrap();
+    let pid = suspended.get_pid();
     let mut storage = sorrel_client::SqliteStorage::open(&directory, &Default::default()).unwrap();
     sorrel_sync::Storage::begin(&mut storage).unwrap();
     kill_process(pid, Signal::STOP).unwrap();
@@ -120,4 +124,52 @@ async fn works_beside_suspended_idle_process() {
     kill_process(pid, Signal::CONT).unwrap();
     suspended.wait_for_event(json!({"event": "blob"})).await;
     assert_blobs_equal(&decode_blobs(&suspended.finish().await), &["note".into()]);
+}
+
+#[tokio::test]
+async fn loses_nothing_when_busy_process_is_suspended_at_random_points() {
+    const ROUND_COUNT: usize = 20;
+    let relay = TestRelay::start().await;
+    let [peer, device] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    device.close().await;
+    let mut process = DeviceProcess::start(&relay.get_path("b"));
+    let mut options = ClientOptions::default();
+    options.storage.lock_timeout = Duration::from_millis(100);
+    let client = loop {
+        match Client::open(relay.get_path("b"), options.clone()).await {
+            Ok(client) => break client,
+            Err(error) => assert!(error.is_retryable(), "{error}"),
+        }
+    };
+    let blobs = generate_blobs(ROUND_COUNT as u64 * 21, 3000);
+    let (incoming_blobs, outgoing_blobs) = blobs.split_at(ROUND_COUNT * 10);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+
+    for round_index in 0..ROUND_COUNT {
+        let (own_blob, process_blobs) = outgoing_blobs[round_index * 11..][..11]
+            .split_first()
+            .unwrap();
+        queue_blobs(&peer, &incoming_blobs[round_index * 10..][..10]).await;
+        process.send_blobs(round_index * 10, process_blobs).await;
+        tokio::time::sleep(Duration::from_millis(rng.random_range(0..20))).await;
+        kill_process(process.get_pid(), Signal::STOP).unwrap();
+
+        // No key, so a send that reported a failure and took effect would be a duplicate.
+        let mut result = client.send(None, own_blob.clone()).await;
+        kill_process(process.get_pid(), Signal::CONT).unwrap();
+        run_with_timeout(async {
+            while let Err(error) = result {
+                assert!(error.is_retryable(), "{error}");
+                assert!(error.to_string().contains("suspended"), "{error}");
+                result = client.send(None, own_blob.clone()).await;
+            }
+        })
+        .await;
+    }
+
+    assert_inbox_set_becomes(&peer, outgoing_blobs).await;
+    process
+        .wait_for_event(json!({"event": "blob", "seq": incoming_blobs.len()}))
+        .await;
+    assert_blobs_equal(&decode_blobs(&process.finish().await), incoming_blobs);
 }

@@ -5,6 +5,7 @@ use std::process::{ExitStatus, Stdio};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use rustix::process::Pid;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
@@ -123,13 +124,28 @@ impl DeviceProcess {
     }
 
     pub fn start_command(subcommand: &str, directory: &Path, arguments: &[&str]) -> Self {
-        let mut command = build_command(subcommand, directory, arguments);
+        Self::spawn(&mut build_command(subcommand, directory, arguments))
+    }
+
+    /// Starts `command`, whose input and output must be piped.
+    pub fn spawn(command: &mut Command) -> Self {
         let mut child = command.spawn().unwrap();
         let stdout = BufReader::with_capacity(1 << 16, child.stdout.take().unwrap());
         Self {
             child,
             events: Vec::new(),
             lines: stdout.lines(),
+        }
+    }
+
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_raw(self.child.id().unwrap() as i32).unwrap()
+    }
+
+    /// Sends `blobs`, each with its sequence number as its key.
+    pub async fn send_blobs(&mut self, first_seq: usize, blobs: &[Bytes]) {
+        for (seq, data) in (first_seq..).zip(blobs) {
+            self.send_blob(&seq.to_string(), data).await;
         }
     }
 
@@ -153,6 +169,15 @@ impl DeviceProcess {
             panic!("timeout after {:#?}", recent_events.collect::<Vec<_>>());
         };
         Some(serde_json::from_str(&line.unwrap()?).unwrap())
+    }
+
+    /// Returns the next line of standard error, which must be piped.
+    pub async fn read_error_line(&mut self) -> String {
+        // A capacity of one byte reads nothing beyond the line.
+        let mut stderr = BufReader::with_capacity(1, self.child.stderr.as_mut().unwrap());
+        let mut line = String::new();
+        run_with_timeout(stderr.read_line(&mut line)).await.unwrap();
+        line
     }
 
     /// Returns the first event, earlier ones included, that has every field of `pattern`.

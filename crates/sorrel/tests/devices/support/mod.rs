@@ -4,7 +4,7 @@ pub mod command;
 pub mod proxy;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use rand::rngs::ChaCha8Rng;
@@ -21,6 +21,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Long enough that nothing is evicted by age during a test.
 pub const LONG_RELEASE_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Scales the protocol's timers down: acknowledgments take up to 1 s, and key erasure 4 s.
+pub const MEDIUM_RELEASE_AFTER: Duration = Duration::from_secs(4);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -121,6 +124,30 @@ pub async fn open_client(directory: &Path) -> Client {
     client.await.unwrap()
 }
 
+pub async fn open_offline(directory: &Path) -> Client {
+    let options = ClientOptions {
+        is_online: false,
+        ..ClientOptions::default()
+    };
+    Client::open(directory, options).await.unwrap()
+}
+
+pub async fn open_with_clock(directory: &Path, read_clock: fn() -> SystemTime) -> Client {
+    let options = ClientOptions {
+        read_clock,
+        ..ClientOptions::default()
+    };
+    Client::open(directory, options).await.unwrap()
+}
+
+pub fn read_shifted_clock(offset_days: i64) -> SystemTime {
+    let offset = Duration::from_secs(offset_days.unsigned_abs() * 24 * 3600);
+    match offset_days < 0 {
+        true => SystemTime::now() - offset,
+        false => SystemTime::now() + offset,
+    }
+}
+
 /// Returns incompressible content that differs for each `seed`.
 pub fn generate_blob(seed: u64, blob_bytes: usize) -> Bytes {
     let mut data = vec![0; blob_bytes];
@@ -175,6 +202,24 @@ pub async fn assert_inbox_becomes(client: &Client, expected_blobs: &[Bytes]) {
     let entries = wait_for_inbox(client, expected_blobs.len()).await;
     let blobs = entries.into_iter().map(|entry| (entry.seq, entry.data));
     assert_blobs_equal(&blobs.collect::<Vec<_>>(), expected_blobs);
+}
+
+/// Asserts that the inbox comes to hold each of `expected_blobs` once and nothing else, in any order.
+pub async fn assert_inbox_set_becomes(client: &Client, expected_blobs: &[Bytes]) {
+    let entries = wait_for_inbox(client, expected_blobs.len()).await;
+    let mut blobs: Vec<_> = entries.into_iter().map(|entry| entry.data).collect();
+    let mut expected_blobs = expected_blobs.to_vec();
+    blobs.sort();
+    expected_blobs.sort();
+    assert!(blobs == expected_blobs, "{:.2000}", format!("{blobs:?}"));
+}
+
+/// Sends `data` and waits until every recipient has acknowledged it.
+pub async fn deliver_blob(client: &Client, data: impl Into<Bytes>) {
+    let receipt = client.send(None, data).await.unwrap();
+    run_with_timeout(client.wait_until_delivered(receipt.seq))
+        .await
+        .unwrap();
 }
 
 /// Compares (`seq`, data) pairs without printing megabytes on a mismatch.

@@ -1,0 +1,188 @@
+//! Access to what no API exposes: the keys in a test device's database, its files, and the cells in
+//! its mailboxes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
+use bytes::Bytes;
+use data_encoding::HEXLOWER;
+use rand::SeedableRng;
+use rand::rngs::ChaCha8Rng;
+use sorrel_client::{DeviceId, SqliteStorage, StorageOptions};
+use sorrel_net::device::{GatewayConnector, MessageSocket};
+use sorrel_sync::{Device, RuntimeConfig, Storage, Timestamp};
+use sorrel_wire::frame::{DownstreamBody, Tag, UpstreamBody, UpstreamFrame};
+use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::mailbox::WriteResponse;
+use sorrel_wire::{Cell, ReadKey};
+
+use crate::mailbox_client::{Mailbox, connect, generate_cells, receive_frames, send_frames};
+use crate::support::{TestRelay, run_with_timeout};
+
+/// Prefixes of storage keys.
+const PROFILE_TABLE: u8 = 1;
+const PEER_TABLE: u8 = 5;
+
+/// Opens the device in `directory` without a driver, so it never connects or commits.
+pub fn open_device(relay: &TestRelay, directory: &Path) -> Device<SqliteStorage> {
+    let storage = SqliteStorage::open(directory, &StorageOptions::default()).unwrap();
+    let runtime = RuntimeConfig::new(relay.get_url().verifying_key, rand::random());
+    Device::open(storage, runtime, Timestamp(0)).unwrap()
+}
+
+fn read_value(directory: &Path, options: &StorageOptions, key: &[u8]) -> Bytes {
+    let mut storage = SqliteStorage::open(directory, options).unwrap();
+    storage.begin().unwrap();
+    storage.get(key).unwrap().unwrap()
+}
+
+/// Returns the seed from which a device derives its long-term keys.
+pub fn read_seed(directory: &Path, options: &StorageOptions) -> Vec<u8> {
+    read_value(directory, options, &[PROFILE_TABLE])[..32].to_vec()
+}
+
+/// Returns the read key of the device's current mailbox, checked against its mailbox ID.
+pub fn find_read_key(relay: &TestRelay, directory: &Path) -> ReadKey {
+    let mailbox_id = open_device(relay, directory).get_mailbox_id();
+    let seed = read_seed(directory, &StorageOptions::default());
+    (0..16u32)
+        .map(|generation| {
+            ReadKey(derive_bytes(
+                "read key",
+                &[&seed, &generation.to_be_bytes()],
+            ))
+        })
+        .find(|read_key| read_key.derive_write_key().derive_mailbox_id() == mailbox_id)
+        .expect("the derivation matches the device's")
+}
+
+/// Returns the link keys that the device has for `peer_id`. Each is stored after its hash.
+pub fn read_link_keys(directory: &Path, peer_id: DeviceId) -> BTreeSet<Vec<u8>> {
+    let key = [&[PEER_TABLE][..], &peer_id.0].concat();
+    let peer = read_value(directory, &StorageOptions::default(), &key);
+    (peer.windows(8 + 32).map(|window| window.split_at(8)))
+        .filter(|(id, secret)| *id == derive_bytes::<8>("link key id", &[secret]))
+        .map(|(_, secret)| secret.to_vec())
+        .collect()
+}
+
+/// Lists the files below `directory`.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let expand_path = |path: PathBuf| match path.is_dir() {
+        true => list_files(&path),
+        false => vec![path],
+    };
+    paths.flat_map(expand_path).collect()
+}
+
+/// Returns the contents of the files below `directory`, concatenated.
+///
+/// This drops the POSIX locks of this process on them, so a directory that a `Client` has open must
+/// not be shared with a child process.
+pub fn read_files(directory: &Path) -> Vec<u8> {
+    let contents = list_files(directory).into_iter().map(fs::read);
+    contents.collect::<Result<Vec<_>, _>>().unwrap().concat()
+}
+
+/// Returns whether `content` has `secret`: raw, in hexadecimal, in base64 or as a `Debug` list.
+pub fn contains_secret(content: &[u8], secret: &[u8]) -> bool {
+    let texts = [
+        HEXLOWER.encode(secret),
+        BASE64_STANDARD_NO_PAD.encode(secret),
+        BASE64_URL_SAFE_NO_PAD.encode(secret),
+        format!("{secret:?}").replace(['[', ']'], ""),
+    ];
+    let mut needles = texts.iter().map(String::as_bytes).chain([secret]);
+    needles.any(|needle| memchr::memmem::find(content, needle).is_some())
+}
+
+/// A connection to one mailbox of a test device, without the device protocol.
+pub struct MailboxConnection {
+    socket: MessageSocket,
+    mailbox: Mailbox,
+    request_count: u64,
+}
+
+impl MailboxConnection {
+    pub async fn open(relay: &TestRelay, read_key: ReadKey) -> Self {
+        let (socket, relay_key) = connect(&GatewayConnector::new(relay.get_url().clone())).await;
+        Self {
+            socket,
+            mailbox: Mailbox::new(read_key, &relay_key, &mut rand::rng()),
+            request_count: 0,
+        }
+    }
+
+    /// Appends up to 64 cells, and returns false if the relay refuses them.
+    pub async fn append_cells(&mut self, cells: &[Cell]) -> bool {
+        run_with_timeout(async {
+            // An append is idempotent, so a failure under load is retried.
+            loop {
+                let tag = self.allocate_tag();
+                let (frame, nonce) =
+                    self.mailbox
+                        .seal_append(tag, cells.to_vec(), &mut rand::rng());
+                send_frames(&mut self.socket, [frame]);
+                for frame in receive_frames(&mut self.socket).await {
+                    if let DownstreamBody::Response(sealed) = frame.body {
+                        let response = self.mailbox.open_response(nonce, sealed);
+                        return matches!(response, WriteResponse::Confirmed { .. });
+                    }
+                }
+            }
+        })
+        .await
+    }
+
+    /// Appends random cells until the mailbox is at its quota, and returns their number.
+    pub async fn fill_mailbox(&mut self) -> u64 {
+        let (mut rng, mut cell_count) = (ChaCha8Rng::seed_from_u64(1), 0);
+        for batch_length in [64, 8, 1] {
+            while self
+                .append_cells(&generate_cells(batch_length, &mut rng))
+                .await
+            {
+                cell_count += batch_length as u64;
+            }
+        }
+        cell_count
+    }
+
+    /// Acks cells, as if the relay had lost them, until a new subscription finds none.
+    pub async fn discard_cells(&mut self) {
+        run_with_timeout(async { while !self.drain_once().await {} }).await;
+    }
+
+    /// Subscribes and acks every push. Returns whether the mailbox was empty.
+    async fn drain_once(&mut self) -> bool {
+        let (tag, rng, mut is_empty) = (self.allocate_tag(), &mut rand::rng(), true);
+        let (frame, mut subscription) = self.mailbox.seal_subscribe(tag, rng);
+        send_frames(&mut self.socket, [frame]);
+        loop {
+            let frames = receive_frames(&mut self.socket).await;
+            for frame in frames.into_iter().filter(|frame| frame.tag == tag) {
+                let DownstreamBody::Push(sealed) = frame.body else {
+                    return false;
+                };
+                let (push, ack) = self.mailbox.open_push(&mut subscription, sealed, rng);
+                send_frames(&mut self.socket, [ack]);
+                is_empty &= push.cells.is_empty();
+                if push.is_caught_up {
+                    let body = UpstreamBody::Unsubscribe;
+                    send_frames(&mut self.socket, [UpstreamFrame { tag, body }]);
+                    return is_empty;
+                }
+            }
+        }
+    }
+
+    fn allocate_tag(&mut self) -> Tag {
+        self.request_count += 1;
+        Tag(self.request_count)
+    }
+}

@@ -1,0 +1,247 @@
+//! Concurrent roster changes, the group size limit, and what follows a removal on the relay.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use futures_util::future::join_all;
+use serde_json::json;
+use sorrel_client::{Client, ClientOptions, DeviceConfig, DeviceId, MAX_GROUP_DEVICES, SyncPhase};
+use sorrel_sync::{Device, MemoryStorage, RuntimeConfig, Timestamp};
+
+use crate::inspection::*;
+use crate::support::command::*;
+use crate::support::*;
+
+async fn list_member_ids(client: &Client) -> BTreeSet<DeviceId> {
+    let members = client.get_status().await.unwrap().members;
+    members.iter().map(|member| member.device_id).collect()
+}
+
+async fn wait_until_removed(client: &Client) {
+    wait_for_progress(client, |progress| progress.phase == SyncPhase::Removed).await;
+}
+
+/// While offline, device 0 removes a member, device 1 adds one, and device 2 only writes. They
+/// reconnect in `order`.
+async fn reconnect_in_order(relay: &TestRelay, order: [usize; 3]) {
+    let names = ["remover", "adder", "writer", "removed"].map(|role| format!("{role}{order:?}"));
+    let names = names.each_ref().map(String::as_str);
+    let [members @ .., removed] = relay.create_group(names, LONG_RELEASE_AFTER).await;
+    for member in &members {
+        member.set_online(false).await.unwrap();
+    }
+    let directory = relay.get_path(&format!("newcomer{order:?}"));
+    let newcomer = Client::link(
+        directory,
+        relay.get_url(),
+        DeviceConfig::default(),
+        ClientOptions::default(),
+    );
+    let newcomer = newcomer.await.unwrap();
+    members[0]
+        .remove_device(removed.get_device_id())
+        .await
+        .unwrap();
+    members[1]
+        .add_device(newcomer.get_link_code())
+        .await
+        .unwrap();
+    let blobs = ["after the removal", "after the addition", "old roster"].map(Bytes::from);
+    for (member, data) in members.iter().zip(&blobs) {
+        member.send(None, data.clone()).await.unwrap();
+    }
+
+    for index in order {
+        run_with_timeout(members[index].flush()).await.unwrap();
+    }
+    for member in &members {
+        member.set_online(true).await.unwrap();
+    }
+
+    let clients: Vec<_> = members.iter().chain([&newcomer]).collect();
+    let expected_ids: BTreeSet<_> = clients
+        .iter()
+        .map(|client| client.get_device_id())
+        .collect();
+    for (index, client) in clients.into_iter().enumerate() {
+        wait_until(async || list_member_ids(client).await == expected_ids).await;
+        let mut expected_blobs = blobs.to_vec();
+        expected_blobs.retain(|data| Some(data) != blobs.get(index));
+        assert_inbox_set_becomes(client, &expected_blobs).await;
+    }
+    wait_until_removed(&removed).await;
+    let entries = removed.read_inbox(None, 10).await.unwrap();
+    assert!(entries.iter().all(|entry| entry.data != blobs[0]));
+}
+
+#[tokio::test]
+async fn agrees_on_roster_after_concurrent_changes_in_every_reconnection_order() {
+    let relay = TestRelay::start().await;
+    let orders = [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ];
+    join_all(orders.map(|order| reconnect_in_order(&relay, order))).await;
+}
+
+#[tokio::test]
+async fn removes_both_devices_that_remove_each_other() {
+    let relay = TestRelay::start().await;
+    let names = ["a", "b", "c", "d"];
+    let [first, second, sender, recipient] = relay.create_group(names, LONG_RELEASE_AFTER).await;
+    for (remover, target) in [(&first, &second), (&second, &first)] {
+        remover.set_online(false).await.unwrap();
+        remover.remove_device(target.get_device_id()).await.unwrap();
+    }
+
+    for remover in [&first, &second] {
+        remover.set_online(true).await.unwrap();
+    }
+
+    let expected_ids = BTreeSet::from([&sender, &recipient].map(Client::get_device_id));
+    for client in [&sender, &recipient] {
+        wait_until(async || list_member_ids(client).await == expected_ids).await;
+    }
+    send_blobs(&sender, &["note".into()]).await;
+    assert_inbox_becomes(&recipient, &["note".into()]).await;
+    for remover in [&first, &second] {
+        wait_until_removed(remover).await;
+        assert_eq!(remover.get_status().await.unwrap().inbox_count, 0);
+    }
+}
+
+#[tokio::test]
+async fn refuses_device_beyond_limit_until_one_is_removed() {
+    let relay = TestRelay::start().await;
+    let [creator] = relay.create_group(["creator"], LONG_RELEASE_AFTER).await;
+    let additions = (1..MAX_GROUP_DEVICES).map(|index| {
+        let runtime = RuntimeConfig::new(relay.get_url().verifying_key, [index as u8; 32]);
+        let device = Device::link(
+            MemoryStorage::default(),
+            DeviceConfig::default(),
+            runtime,
+            Timestamp(0),
+        );
+        creator.add_device(device.unwrap().get_link_code())
+    });
+    let member_id = join_all(additions).await.remove(0).unwrap().to_string();
+    send_blobs(&creator, &["history".into()]).await;
+    creator.close().await;
+    let (creator, newcomer) = (relay.get_path("creator"), relay.get_path("newcomer"));
+    let url = relay.get_url().to_string();
+    let code = run_command("link", &newcomer, &["--relay", &url])
+        .await
+        .expect_success();
+
+    let output = run_command("add", &creator, &[&code]).await;
+    output.expect_failure("max_group_devices=50; remove a device first");
+    assert_eq!(
+        get_status(&creator).await["members"]
+            .as_array()
+            .unwrap()
+            .len(),
+        50
+    );
+
+    run_command("remove", &creator, &[&member_id])
+        .await
+        .expect_success();
+    run_command("add", &creator, &[&code])
+        .await
+        .expect_success();
+    let [_creator, mut newcomer] =
+        [&creator, &newcomer].map(|directory| DeviceProcess::start(directory));
+    newcomer
+        .wait_for_event(json!({"event": "synced", "members": 50}))
+        .await;
+    assert_blobs_equal(&decode_blobs(&newcomer.events), &["history".into()]);
+}
+
+#[tokio::test]
+async fn delivers_evicted_blobs_of_removed_device_to_sleeper_and_voids_later_ones() {
+    let relay = TestRelay::start().await;
+    let names = ["owner", "lost", "sleeper"];
+    let [owner, lost, sleeper] = relay.create_group(names, MEDIUM_RELEASE_AFTER).await;
+    sleeper.close().await;
+    let expected_blobs = generate_blobs(100, 1500);
+    send_blobs(&lost, &expected_blobs).await;
+    relay.wait_for_stored_cells_below(100).await;
+    lost.set_online(false).await.unwrap();
+
+    owner.remove_device(lost.get_device_id()).await.unwrap();
+    run_with_timeout(owner.flush()).await.unwrap();
+    owner.set_online(false).await.unwrap();
+    // Without its mailbox's cells, `lost` does not learn of the removal, and its blobs are stored.
+    let mut mailbox =
+        MailboxConnection::open(&relay, find_read_key(&relay, &relay.get_path("lost"))).await;
+    mailbox.discard_cells().await;
+    lost.set_online(true).await.unwrap();
+    send_blobs(&lost, &generate_blobs(20, 100)).await;
+    lost.close().await;
+
+    let mut sleeper = DeviceProcess::start(&relay.get_path("sleeper"));
+    sleeper.wait_for_event(json!({"event": "waiting"})).await;
+    owner.set_online(true).await.unwrap();
+    sleeper
+        .wait_for_event(json!({"event": "synced", "members": 2}))
+        .await;
+    sleeper.send_blob("marker", b"marker").await;
+    sleeper.wait_for_event(json!({"event": "delivered"})).await;
+    assert_blobs_equal(&decode_blobs(&sleeper.finish().await), &expected_blobs);
+    assert_inbox_set_becomes(&owner, &[&expected_blobs[..], &["marker".into()]].concat()).await;
+}
+
+#[tokio::test]
+async fn moves_to_mailbox_that_removed_device_cannot_fill() {
+    let relay =
+        TestRelay::start_with(|options| options.mailbox_quota = Some(ByteSize::mib(1))).await;
+    let names = ["sender", "recipient", "lost"];
+    let [sender, recipient, lost] = relay.create_group(names, MEDIUM_RELEASE_AFTER).await;
+    lost.close().await;
+    let directory = relay.get_path("recipient");
+    let old_read_key = find_read_key(&relay, &directory);
+
+    sender.remove_device(lost.get_device_id()).await.unwrap();
+    send_blobs(&sender, &["first".into()]).await;
+    wait_for_inbox(&recipient, 1).await;
+    wait_until(async || find_read_key(&relay, &directory) != old_read_key).await;
+    // After this round trip the sender has the new address.
+    run_with_timeout(recipient.flush()).await.unwrap();
+    deliver_blob(&recipient, "moved").await;
+    recipient.close().await;
+    let mut old_mailbox = MailboxConnection::open(&relay, old_read_key).await;
+    assert!(old_mailbox.fill_mailbox().await > 500);
+
+    let expected_blobs = ["first".into(), generate_blob(0, 100_000)];
+    let receipt = sender.send(None, expected_blobs[1].clone()).await.unwrap();
+    run_with_timeout(sender.wait_until_sent(receipt.seq))
+        .await
+        .unwrap();
+    sender.close().await;
+    assert_inbox_becomes(&open_client(&directory).await, &expected_blobs).await;
+}
+
+#[tokio::test]
+async fn releases_cells_of_removed_device_without_waiting_for_release_after() {
+    let relay = TestRelay::start().await;
+    let names = ["author", "holder", "lost"];
+    let [author, holder, lost] = relay.create_group(names, LONG_RELEASE_AFTER).await;
+    lost.close().await;
+    let blobs = generate_blobs(200, 1500);
+    send_blobs(&author, &blobs).await;
+    assert_inbox_becomes(&holder, &blobs).await;
+    run_with_timeout(holder.flush()).await.unwrap();
+    assert!(relay.count_stored_cells().await >= 3 * 400);
+
+    holder.remove_device(lost.get_device_id()).await.unwrap();
+
+    relay.wait_for_stored_cells_below(60).await;
+    run_with_timeout(author.wait_until_delivered(200))
+        .await
+        .unwrap();
+}
