@@ -134,7 +134,7 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             batch: Duration::from_millis(2),
-            suspect: Duration::from_millis(50),
+            suspect: Duration::from_millis(30),
             unresponsive: Duration::from_millis(400),
             link: Duration::from_secs(15),
             hedge: Duration::from_millis(250),

@@ -139,8 +139,8 @@ mod tests {
     #[test]
     fn escalates_with_silence_and_recovers_on_a_message() {
         let mut detector = FailureDetector::new();
-        assert_eq!(count_ticks_until(&mut detector, Liveness::Suspect), 7);
-        assert_eq!(count_ticks_until(&mut detector, Liveness::Unresponsive), 35);
+        assert_eq!(count_ticks_until(&mut detector, Liveness::Suspect), 5);
+        assert_eq!(count_ticks_until(&mut detector, Liveness::Unresponsive), 37);
         assert_eq!(
             count_ticks_until(&mut detector, Liveness::Disconnected),
             1_460
@@ -160,7 +160,7 @@ mod tests {
     #[test]
     fn false_alarms_raise_the_suspect_timeout_until_they_stop() {
         let mut detector = FailureDetector::new();
-        for expected_tick_count in [7, 12, 22, 22] {
+        for expected_tick_count in [5, 8, 14, 14] {
             let tick_count = count_ticks_until(&mut detector, Liveness::Suspect);
             assert_eq!(tick_count, expected_tick_count);
             detector.record_message();
@@ -169,6 +169,6 @@ mod tests {
             assert!(!advance(&mut detector, TICK_INTERVAL));
             detector.record_message();
         }
-        assert_eq!(count_ticks_until(&mut detector, Liveness::Suspect), 7);
+        assert_eq!(count_ticks_until(&mut detector, Liveness::Suspect), 5);
     }
 }
