@@ -69,7 +69,7 @@ struct Subscription {
     mailbox: u32,
     channel: Channel,
     request_nonce: Nonce,
-    push_index: u64,
+    previous_nonce: Nonce,
 }
 
 fn count_cells_per_copy() -> usize {
@@ -199,7 +199,7 @@ impl Reader {
             mailbox,
             channel,
             request_nonce,
-            push_index: 0,
+            previous_nonce: request_nonce,
         });
         Ok(())
     }
@@ -224,11 +224,8 @@ impl Reader {
                 continue;
             };
             let subscription = &mut self.subscriptions[tag.0 as usize];
-            let context = Context::Push {
-                request_nonce: subscription.request_nonce,
-                push_index: subscription.push_index,
-            };
-            subscription.push_index += 1;
+            let previous_nonce = std::mem::replace(&mut subscription.previous_nonce, sealed.nonce);
+            let context = Context::Push { previous_nonce };
             let push: Push = subscription.channel.open(context, sealed)?;
             if push.is_caught_up {
                 self.opening.remove(&subscription.mailbox);
