@@ -1,0 +1,107 @@
+//! What devices exchange: one version of one note.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Largest note. It leaves room for the rest of a change in one blob.
+pub const MAX_NOTE_BYTES: usize = 8 << 20;
+const MAX_PATH_BYTES: usize = 1024;
+const MAX_NAME_BYTES: usize = 255;
+const FORMAT_VERSION: u8 = 1;
+
+/// The hash of an encoded change, so that equal changes from two devices are one.
+pub type ChangeId = [u8; 32];
+
+/// A version of a note. Versions that no other version names as a parent are the note's heads, and
+/// several heads are a conflict. The heads do not depend on the order of arrival.
+#[derive(Serialize, Deserialize)]
+pub struct Change {
+    pub path: NotePath,
+    /// The heads that the author's file reflected before this change.
+    pub parents: Vec<ChangeId>,
+    /// `None` deletes the note.
+    #[serde(with = "serde_bytes")]
+    pub content: Option<Vec<u8>>,
+}
+
+impl Change {
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(&(FORMAT_VERSION, self))?)
+    }
+
+    pub fn decode(data: &[u8]) -> Result<Self> {
+        let Some((&FORMAT_VERSION, body)) = data.split_first() else {
+            anyhow::bail!("the blob is not a change with format version={FORMAT_VERSION}");
+        };
+        let change: Self = postcard::from_bytes(body).context("malformed change or path")?;
+        let note_bytes = change.content.as_ref().map_or(0, Vec::len);
+        ensure!(
+            note_bytes <= MAX_NOTE_BYTES,
+            "note_bytes={note_bytes} exceeds {MAX_NOTE_BYTES}"
+        );
+        Ok(change)
+    }
+}
+
+/// A relative path with `/` separators and no hidden component, which also excludes `..`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct NotePath(String);
+
+impl NotePath {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Returns where the losing version `id` is kept. Every device computes the same path.
+    pub fn build_conflict_path(&self, id: ChangeId) -> Self {
+        let label = format!("conflict-{}", &blake3::Hash::from_bytes(id).to_hex()[..12]);
+        let path = match self.0.rsplit_once('.') {
+            Some((stem, extension)) if !extension.contains('/') => {
+                format!("{stem}.{label}.{extension}")
+            }
+            _ => format!("{}.{label}", self.0),
+        };
+        // The label alone is used if the path would be too long.
+        Self::try_from(path).unwrap_or(Self(label))
+    }
+}
+
+impl TryFrom<String> for NotePath {
+    type Error = anyhow::Error;
+
+    fn try_from(path: String) -> Result<Self> {
+        ensure!(
+            path.len() <= MAX_PATH_BYTES,
+            "the path exceeds {MAX_PATH_BYTES} bytes"
+        );
+        ensure!(
+            !path.contains(|character: char| character.is_control() || character == '\\'),
+            "the path contains a control character or a backslash"
+        );
+        let is_valid =
+            |name: &str| (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.starts_with('.');
+        ensure!(
+            path.split('/').all(is_valid),
+            "a path component is empty, hidden or too long"
+        );
+        Ok(Self(path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_valid_conflict_paths() {
+        for (path, expected) in [
+            ("a/todo.md", "a/todo.conflict-000000000000.md"),
+            ("v1.2/todo", "v1.2/todo.conflict-000000000000"),
+            (&"x".repeat(MAX_NAME_BYTES), "conflict-000000000000"),
+        ] {
+            let path = NotePath::try_from(path.to_owned()).unwrap();
+            assert_eq!(path.build_conflict_path([0; 32]).as_str(), expected);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The app's own durable state. Each method is one transaction.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rusqlite::{Connection, OptionalExtension, params};
+use sorrel_client::Cursor;
+
+use crate::change::{Change, ChangeId, NotePath};
+
+const SCHEMA_VERSION: u32 = 1;
+const SCHEMA: &str = "
+    -- Every known change. `encoded` is NULL once another change names it as a parent.
+    CREATE TABLE IF NOT EXISTS changes (
+        path TEXT NOT NULL, id BLOB NOT NULL, encoded BLOB, UNIQUE (path, id)
+    ) STRICT;
+    -- What each file held when it was last read or written.
+    CREATE TABLE IF NOT EXISTS files (
+        path TEXT PRIMARY KEY, content_hash BLOB, head_ids BLOB NOT NULL
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS unsent (id BLOB NOT NULL UNIQUE, encoded BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS inbox (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL) STRICT;
+";
+
+/// What a file held when it was last read or written.
+#[derive(Default)]
+pub struct FileState {
+    /// `None` if the file did not exist.
+    pub content_hash: Option<[u8; 32]>,
+    /// The parents of the next local change.
+    pub head_ids: Vec<ChangeId>,
+}
+
+/// A version that no known change has replaced.
+pub struct Head {
+    pub id: ChangeId,
+    pub content: Option<Vec<u8>>,
+}
+
+pub struct Database(Connection);
+
+impl Database {
+    pub fn open(path: &Path) -> Result<Self> {
+        let connection = Connection::open(path)?;
+        let version: u32 = connection.query_row("PRAGMA user_version", [], |row| row.get(0))?;
+        ensure!(
+            version <= SCHEMA_VERSION,
+            "schema version={version} of {path:?} is not supported"
+        );
+        connection.execute_batch(&format!(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+             BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
+        ))?;
+        Ok(Self(connection))
+    }
+
+    pub fn list_paths(&self) -> Result<Vec<NotePath>> {
+        let mut statement = self.0.prepare("SELECT DISTINCT path FROM changes")?;
+        let paths = statement.query_map([], |row| row.get::<_, String>(0))?;
+        paths.map(|path| path?.try_into()).collect()
+    }
+
+    /// Returns the heads of `path`, ordered by ID.
+    pub fn load_heads(&self, path: &NotePath) -> Result<Vec<Head>> {
+        let mut statement = self.0.prepare_cached(
+            "SELECT id, encoded FROM changes WHERE path = ? AND encoded NOT NULL ORDER BY id",
+        )?;
+        let heads = statement.query_and_then([path.as_str()], |row| {
+            let content = Change::decode(row.get_ref(1)?.as_blob()?)?.content;
+            Ok(Head {
+                id: row.get(0)?,
+                content,
+            })
+        })?;
+        heads.collect()
+    }
+
+    pub fn load_file_state(&self, path: &NotePath) -> Result<FileState> {
+        let query = "SELECT content_hash, head_ids FROM files WHERE path = ?";
+        let state = self.0.query_row(query, [path.as_str()], |row| {
+            Ok(FileState {
+                content_hash: row.get(0)?,
+                head_ids: row.get::<_, Vec<u8>>(1)?.as_chunks().0.to_vec(),
+            })
+        });
+        Ok(state.optional()?.unwrap_or_default())
+    }
+
+    pub fn save_file_state(&self, path: &NotePath, state: &FileState) -> Result<()> {
+        let values = params![path.as_str(), state.content_hash, state.head_ids.concat()];
+        self.0
+            .execute("REPLACE INTO files VALUES (?, ?, ?)", values)?;
+        Ok(())
+    }
+
+    /// Queues a change that was read from its file.
+    pub fn insert_local_change(&self, change: &Change) -> Result<()> {
+        let transaction = self.0.unchecked_transaction()?;
+        let state = FileState {
+            content_hash: hash_content(change.content.as_deref()),
+            head_ids: vec![self.insert_change(change, true)?],
+        };
+        self.save_file_state(&change.path, &state)?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Queues a conflict copy, unless it is known: a deleted copy must not return.
+    pub fn insert_conflict_copy(&self, change: &Change) -> Result<()> {
+        let transaction = self.0.unchecked_transaction()?;
+        self.insert_change(change, true)?;
+        Ok(transaction.commit()?)
+    }
+
+    pub fn insert_received_changes(
+        &self,
+        changes: impl Iterator<Item = Change>,
+        cursor: Cursor,
+    ) -> Result<()> {
+        let transaction = self.0.unchecked_transaction()?;
+        for change in changes {
+            self.insert_change(&change, false)?;
+        }
+        self.0
+            .execute("REPLACE INTO inbox VALUES (0, ?)", [cursor.to_string()])?;
+        Ok(transaction.commit()?)
+    }
+
+    pub fn load_cursor(&self) -> Result<Option<Cursor>> {
+        let cursor = self.0.query_row("SELECT cursor FROM inbox", [], |row| {
+            row.get::<_, String>(0)
+        });
+        Ok(cursor.optional()?.map(|text| text.parse()).transpose()?)
+    }
+
+    pub fn load_first_unsent_change(&self) -> Result<Option<(ChangeId, Vec<u8>)>> {
+        let query = "SELECT id, encoded FROM unsent ORDER BY rowid LIMIT 1";
+        Ok(self
+            .0
+            .query_row(query, [], |row| row.try_into())
+            .optional()?)
+    }
+
+    pub fn remove_unsent_change(&self, id: ChangeId) -> Result<()> {
+        self.0.execute("DELETE FROM unsent WHERE id = ?", [id])?;
+        Ok(())
+    }
+
+    /// Runs inside the caller's transaction.
+    fn insert_change(&self, change: &Change, is_local: bool) -> Result<ChangeId> {
+        let (path, encoded) = (change.path.as_str(), change.encode()?);
+        let id: ChangeId = blake3::hash(&encoded).into();
+        let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?)";
+        let is_new = self.0.execute(insert, params![path, id, encoded])? > 0;
+        if is_new && is_local {
+            self.0
+                .execute("INSERT INTO unsent VALUES (?, ?)", params![id, encoded])?;
+        }
+        // A parent that has not arrived gets a row too, so that it never becomes a head.
+        for parent in &change.parents {
+            self.0.execute(
+                "REPLACE INTO changes VALUES (?, ?, NULL)",
+                params![path, parent],
+            )?;
+        }
+        Ok(id)
+    }
+}
+
+pub fn hash_content(content: Option<&[u8]>) -> Option<[u8; 32]> {
+    content.map(|content| blake3::hash(content).into())
+}

@@ -1,0 +1,300 @@
+//! Runs `sorrel-notes` processes against a real cluster, whose nodes are this executable.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use libtest_mimic::Trial;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use sorrel::cluster::{ClusterOptions, LocalCluster};
+use sorrel_client::{Client, ClientOptions, DeviceConfig};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+macro_rules! list_trials {
+    ($($test:ident),* $(,)?) => {
+        vec![$(Trial::test(stringify!($test), || {
+            $test(&Group::start());
+            Ok(())
+        })),*]
+    };
+}
+
+fn main() -> anyhow::Result<()> {
+    if matches!(std::env::args().nth(1).as_deref(), Some("node" | "gateway")) {
+        return sorrel::cli::Arguments::parse().command.run();
+    }
+    let trials = list_trials![
+        syncs_edits_and_deletions,
+        keeps_conflicts_as_copies,
+        writes_nothing_through_hostile_paths,
+        sends_no_deletion_for_skipped_file,
+        converges_after_kills,
+    ];
+    libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit()
+}
+
+fn syncs_edits_and_deletions(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("todo.md", "milk");
+    phone.write_note("trips/ö/2027.md", "Oslo");
+    phone.write_note(".hidden", "private");
+    group.assert_converges_to(&[("todo.md", "milk"), ("trips/ö/2027.md", "Oslo")]);
+    assert!(!laptop.notes.join(".hidden").exists());
+
+    laptop.write_note("todo.md", "oat milk");
+    fs::remove_dir_all(laptop.notes.join("trips")).unwrap();
+    laptop.write_note("trips", "now a file");
+    group.assert_converges_to(&[("todo.md", "oat milk"), ("trips", "now a file")]);
+}
+
+fn keeps_conflicts_as_copies(group: &Group) {
+    let [phone, laptop, tablet] = &group.devices;
+    phone.write_note("todo.md", "base");
+    group.converge();
+
+    phone.write_note("todo.md", "phone");
+    laptop.write_note("todo.md", "laptop");
+    fs::remove_file(tablet.notes.join("todo.md")).unwrap();
+    let notes = group.converge();
+    let mut contents = Vec::from_iter(notes.values());
+    contents.sort();
+    assert_eq!(contents, ["laptop", "phone"]);
+
+    let copy = notes.keys().find(|path| path.starts_with("todo.conflict-"));
+    fs::remove_file(tablet.notes.join(copy.unwrap())).unwrap();
+    tablet.write_note("todo.md", "merged");
+    group.assert_converges_to(&[("todo.md", "merged")]);
+}
+
+fn writes_nothing_through_hostile_paths(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    let outside = group.directory.path().join("outside");
+    fs::create_dir(&outside).unwrap();
+    laptop.write_note(".git/config", "original");
+    symlink(&outside, laptop.notes.join("external")).unwrap();
+    symlink(".git", laptop.notes.join("internal")).unwrap();
+    let absolute_path = format!("{}/file", outside.display());
+    let paths = [
+        "../outside/file",
+        "a/../../outside/file",
+        &absolute_path,
+        ".git/config",
+        "",
+        "a//b",
+        "escape\u{1b}[2J",
+        "external/file",
+        "internal/config",
+        "valid.md",
+    ];
+    group.runtime.block_on(async {
+        let client = Client::open(&phone.device, ClientOptions::default())
+            .await
+            .unwrap();
+        client.send(None, "not a change").await.unwrap();
+        for path in paths {
+            let change = (1u8, path, Vec::<[u8; 32]>::new(), Some("text"));
+            client
+                .send(None, postcard::to_stdvec(&change).unwrap())
+                .await
+                .unwrap();
+        }
+        client.flush().await.unwrap();
+        client.close().await;
+    });
+
+    let errors = laptop.sync_with_failure();
+
+    assert_eq!(errors.matches("ignored seq=").count(), 8, "{errors}");
+    assert_eq!(errors.matches("is a symbolic link").count(), 2, "{errors}");
+    assert!(!errors.contains('\u{1b}'));
+    assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
+    assert_eq!(
+        fs::read(laptop.notes.join(".git/config")).unwrap(),
+        b"original"
+    );
+    assert_eq!(
+        Vec::from_iter(laptop.read_notes().into_keys()),
+        ["valid.md"]
+    );
+
+    let mut nested = Device {
+        device: laptop.device.clone(),
+        notes: group.directory.path().into(),
+    };
+    assert!(nested.sync_with_failure().contains("must not be inside"));
+    nested.notes.push("absent");
+    assert!(nested.sync_with_failure().contains("cannot open notes="));
+}
+
+fn sends_no_deletion_for_skipped_file(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("log.md", "short");
+    group.converge();
+
+    phone.write_note("log.md", &"x".repeat(9 << 20));
+    phone.write_note("other.md", "synced");
+    assert!(phone.sync_with_failure().contains("exceeds"));
+    laptop.sync_notes();
+    assert_eq!(
+        Vec::from_iter(laptop.read_notes().into_values()),
+        ["short", "synced"]
+    );
+}
+
+/// One author edits, so a conflict copy or an old version would be the result of a crash.
+fn converges_after_kills(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    let mut random = StdRng::seed_from_u64(7);
+    let mut durations = [Duration::ZERO; 2];
+    for round in 0..12 {
+        for index in 0..20 {
+            phone.write_note(&format!("{index}.md"), &format!("{round}\n").repeat(2000));
+        }
+        fs::remove_file(phone.notes.join(format!("{round}.md"))).unwrap();
+        for (device, duration) in [phone, laptop].into_iter().zip(&mut durations) {
+            // The first round measures a whole run, so that the kills land inside one.
+            let start = Instant::now();
+            let mut child = device
+                .build_command()
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap();
+            if round == 0 {
+                assert!(child.wait().unwrap().success());
+                *duration = start.elapsed();
+            } else {
+                std::thread::sleep(duration.mul_f64(random.random()));
+                child.kill().unwrap();
+                child.wait().unwrap();
+            }
+        }
+        for content in laptop.read_notes().values() {
+            assert_eq!(
+                content.lines().count(),
+                2000,
+                "partial note in round={round}"
+            );
+        }
+    }
+    let expected = phone.read_notes();
+    assert!(
+        group.converge() == expected,
+        "the notes differ from the author's last version"
+    );
+}
+
+struct Group {
+    devices: [Device; 3],
+    cluster: LocalCluster,
+    runtime: Runtime,
+    directory: TempDir,
+}
+
+impl Group {
+    fn start() -> Self {
+        let (runtime, directory) = (Runtime::new().unwrap(), TempDir::new().unwrap());
+        let devices = ["phone", "laptop", "tablet"].map(|name| Device {
+            device: directory.path().join(name),
+            notes: directory.path().join(format!("{name}-notes")),
+        });
+        let options = ClusterOptions::new(std::env::current_exe().unwrap());
+        let cluster = LocalCluster::start(directory.path().join("cluster"), options);
+        let cluster = runtime.block_on(cluster).unwrap();
+        let group = Self {
+            devices,
+            cluster,
+            runtime,
+            directory,
+        };
+        group.runtime.block_on(group.create_devices()).unwrap();
+        group.converge();
+        group
+    }
+
+    async fn create_devices(&self) -> anyhow::Result<()> {
+        let (url, config, options) = (
+            self.cluster.get_url(),
+            DeviceConfig::default,
+            ClientOptions::default,
+        );
+        let founder = Client::create(&self.devices[0].device, url, config(), options()).await?;
+        for device in &self.devices[1..] {
+            let client = Client::link(&device.device, url, config(), options()).await?;
+            founder.add_device(client.get_link_code()).await?;
+            client.wait_until_added().await?;
+            client.close().await;
+        }
+        founder.close().await;
+        Ok(self
+            .devices
+            .iter()
+            .try_for_each(|device| fs::create_dir(&device.notes))?)
+    }
+
+    /// Syncs every device twice, and returns the notes, which must be the same on all.
+    fn converge(&self) -> BTreeMap<String, String> {
+        (self.devices.iter().chain(&self.devices)).for_each(Device::sync_notes);
+        let [notes, others @ ..] = self.devices.each_ref().map(Device::read_notes);
+        assert_eq!([&notes; 2], others.each_ref());
+        notes
+    }
+
+    fn assert_converges_to(&self, expected: &[(&str, &str)]) {
+        let expected = expected
+            .iter()
+            .map(|&(path, text)| (path.into(), text.into()));
+        assert_eq!(self.converge(), expected.collect());
+    }
+}
+
+struct Device {
+    device: PathBuf,
+    notes: PathBuf,
+}
+
+impl Device {
+    fn build_command(&self) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sorrel-notes"));
+        command.arg("--device").arg(&self.device);
+        command.arg("--notes").arg(&self.notes);
+        command
+    }
+
+    fn sync_notes(&self) {
+        let Output { status, stderr, .. } = self.build_command().output().unwrap();
+        assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    }
+
+    /// Returns standard error.
+    fn sync_with_failure(&self) -> String {
+        let Output { status, stderr, .. } = self.build_command().output().unwrap();
+        assert_eq!(status.code(), Some(1));
+        String::from_utf8(stderr).unwrap()
+    }
+
+    fn write_note(&self, path: &str, content: &str) {
+        let path = self.notes.join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+
+    fn read_notes(&self) -> BTreeMap<String, String> {
+        let entries = walkdir::WalkDir::new(&self.notes).into_iter();
+        (entries.filter_entry(|entry| !entry.file_name().to_str().unwrap().starts_with('.')))
+            .map(Result::unwrap)
+            .filter(|entry| entry.file_type().is_file())
+            .map(|entry| {
+                let path = entry.path().strip_prefix(&self.notes).unwrap();
+                (
+                    path.to_str().unwrap().into(),
+                    fs::read_to_string(entry.path()).unwrap(),
+                )
+            })
+            .collect()
+    }
+}
