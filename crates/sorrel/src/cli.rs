@@ -1,6 +1,9 @@
 //! Argument parsing and dispatch.
 
-use clap::{Parser, Subcommand};
+use std::io::Write;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
 
 use crate::cluster::ClusterCommand;
 use crate::device::DeviceCommand;
@@ -29,6 +32,13 @@ pub enum Command {
     #[command(subcommand)]
     Cluster(ClusterCommand),
 
+    /// Print a completion script for a shell
+    Completions {
+        /// The shell that will load the script
+        #[arg(ignore_case = true)]
+        shell: Shell,
+    },
+
     /// `node` and `gateway`.
     #[command(flatten)]
     Server(ServerCommand),
@@ -41,7 +51,15 @@ impl Command {
             Self::Demo => crate::demo::run_demo(),
             Self::Device(command) => command.run(),
             Self::Cluster(command) => command.run(),
+            Self::Completions { shell } => print_completions(shell),
             Self::Server(command) => command.run(),
         }
     }
+}
+
+fn print_completions(shell: Shell) -> anyhow::Result<()> {
+    // `generate` panics on a write error, such as a closed pipe, so it writes to memory.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "sorrel", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }

@@ -9,6 +9,7 @@ use super::arguments::{
     AddArguments, CreateArguments, RemoveArguments, SetRelayArguments, parse_relay_url,
 };
 use super::output::{print_line, print_note};
+use super::qr_code::print_qr_code;
 use super::syncing::{ProgressDisplay, flush_device};
 
 pub async fn create_device(arguments: CreateArguments) -> anyhow::Result<()> {
@@ -18,7 +19,11 @@ pub async fn create_device(arguments: CreateArguments) -> anyhow::Result<()> {
 
 pub async fn link_device(arguments: CreateArguments) -> anyhow::Result<()> {
     let client = initialize_device(arguments, Client::link).await?;
-    print_line(client.get_link_code())
+    let code = client.get_link_code();
+    print_line(&code)?;
+    // Last, so that the text does not scroll it off the screen.
+    print_qr_code(&code);
+    Ok(())
 }
 
 pub async fn add_device(arguments: AddArguments) -> anyhow::Result<()> {

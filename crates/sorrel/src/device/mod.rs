@@ -4,6 +4,7 @@ mod arguments;
 mod inbox;
 mod membership;
 mod output;
+mod qr_code;
 mod run;
 mod send;
 mod status;
