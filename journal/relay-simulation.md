@@ -26,7 +26,10 @@ All rates are measured with `sorrel-sim simulate-relay`.
 | 1 of 600 | A replica that had discarded a corrupt cell still completed majority reads, so `caught_up` preceded a confirmed cell. On paper, the same hole loses the cell in a move. | Persist the discarded IDs, and abstain until they are repaired. |
 | 6 of 500 | A copy cannot finish while a replica is joining. If that replica was lost, the copy used up the move budget and the replica was never replaced. | Cancel such copies. |
 | Scripted | A lagging replica with a small disk filled it during a majority read, and then failed that subscription forever. | Fetch one batch past the critical level, then redirect. |
-| Scripted | The space level flaps during a merge, whose output is counted twice. It only refuses early. | Reported to the store; not fixed here. |
+| Scripted | The space level flaps during a merge, whose output is counted twice. It only refuses early. | Count it once. |
+
+After these fixes, seeds 0 to 2,999 pass: 86 simulated hours, 134,132 faults, 9,893,812 confirmed cells and 43,101
+finished joins. That sweep preceded the last fix in the table.
 
 ## Wrong guesses
 

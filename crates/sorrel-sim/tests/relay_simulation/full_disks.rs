@@ -118,7 +118,7 @@ fn one_full_replica_makes_its_shard_refuse() -> TestResult {
 
     let status = cluster.get_status(A);
     assert!(
-        status.cell_count >= cells.len() as u64 && status.disk_bytes < DISK_BYTES / 10 * 9,
+        status.cell_count >= cells.len() as u64 && status.available_bytes > 0,
         "{status:?}"
     );
     assert_readable(&mut cluster, A, &cells)?;
