@@ -392,6 +392,10 @@ impl Simulation {
                     self.log_cells("ack", mailbox_id, &cell_ids);
                     self.oracle.record_ack(mailbox_id, &cell_ids);
                 }
+                RelayAction::ReportedRemoved(mailbox_id, cell_ids) => {
+                    self.oracle
+                        .record_reported_tombstones(mailbox_id, &cell_ids);
+                }
                 RelayAction::Released(mailbox_id, cell_ids) => {
                     self.log_cells("release", mailbox_id, &cell_ids);
                     let result = self.oracle.check_release(mailbox_id, &cell_ids);

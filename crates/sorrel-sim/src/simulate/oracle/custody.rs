@@ -34,6 +34,12 @@ impl Oracle {
         self.get_identity_mut(owner).acked.add(counts);
     }
 
+    /// A probe's answer stands for the append that it saves, which the relay would confirm. The
+    /// release alone does not count: `sent` needs an answer from the relay.
+    pub fn record_reported_tombstones(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
+        self.record_replication(mailbox_id, cell_ids);
+    }
+
     /// The two-holder rule: the owner has the record, or two other devices hold it durably.
     ///
     /// A destroyed holder still counts, because it held the record when it confirmed. A removed
@@ -44,8 +50,6 @@ impl Oracle {
         cell_ids: &[CellId],
     ) -> Result<(), Violation> {
         let owner_id = self.mailbox_owners[&mailbox_id];
-        // The relay confirms an append that meets a tombstone.
-        self.record_replication(mailbox_id, cell_ids);
         let untraced_ids = cell_ids
             .iter()
             .filter(|id| !self.traced_cells.contains_key(id));

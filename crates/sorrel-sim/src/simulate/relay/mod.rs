@@ -68,6 +68,8 @@ pub(super) enum RelayAction {
     Acked(MailboxId, Vec<CellId>),
     /// A release removed these cells, or left tombstones that keep them out.
     Released(MailboxId, Vec<CellId>),
+    /// A probe has found the tombstones of these cells.
+    ReportedRemoved(MailboxId, Vec<CellId>),
 }
 
 /// Work that the relay has deferred.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use sorrel_wire::channel::{ChannelHeader, Context, Sealed};
 use sorrel_wire::frame::{DownstreamBody, Failure, Tag};
-use sorrel_wire::mailbox::{WriteOperation, WriteRequest, WriteResponse};
+use sorrel_wire::mailbox::{CellState, WriteOperation, WriteRequest, WriteResponse};
 use sorrel_wire::{Cell, CellId, MailboxId};
 
 use super::{ModelRelay, PendingWrite, RelayAction, RelayTask, Update, UpdateFault};
@@ -67,9 +67,13 @@ impl ModelRelay {
         let outcome = match write.request.operation {
             WriteOperation::Probe { cell_ids } => {
                 self.probed_cell_count += cell_ids.len() as u64;
-                let states = cell_ids.into_iter();
-                let states = states.map(|cell_id| self.mailboxes.get_state(mailbox_id, cell_id));
-                Some(Ok(WriteResponse::Probed(states.collect())))
+                let get_state = |cell_id: &CellId| self.mailboxes.get_state(mailbox_id, *cell_id);
+                let states = cell_ids.iter().map(get_state).collect();
+                let removed_ids = (cell_ids.into_iter())
+                    .filter(|cell_id| get_state(cell_id) == CellState::Removed);
+                let action = RelayAction::ReportedRemoved(mailbox_id, removed_ids.collect());
+                self.actions.push_back(action);
+                Some(Ok(WriteResponse::Probed(states)))
             }
             WriteOperation::Update { append, release } => {
                 let released_ids = release.iter().map(|key| key.derive_cell_id(&mailbox_id));
