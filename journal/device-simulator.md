@@ -34,6 +34,7 @@ schedules that failed when the defect was found.
 | Breaking a cycle of roster entries voided removals that only depended on the cycle. | 2 in 700 with churn | Only a strongly connected component is decided. |
 | A device held the only copy of its own removal, and the members waited for it forever. | 1 in 700 with churn | It answers a status with its roster. |
 | A restored device never learned who held the records that it fetched back. | 1 in 5,000 | It polls every member afterwards. |
+| A device restored from before it joined acked cells that it could not decrypt. Their tombstones expired before each probe, so the author uploaded them forever. | 1 in 6,000 | An unknown cell also leads to a poll with the roster. |
 | A peer whose removal turned out void wrote to a mailbox that was no longer read. | 1 in 5,000 | Readmission keeps the announced generation. |
 
 For the leak, a signed list of excluded devices in the record header was the alternative. It is

@@ -1,6 +1,8 @@
 //! Restores, clones, full disks, wrong clocks, shared storage and poison cells.
 
-use sorrel_sim::simulate::{DAY, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sim::simulate::{
+    DAY, FaultRates, HOUR, MINUTE, Presence, RelayLimits, SECOND, Simulation,
+};
 use sorrel_sync::{BlobState, DeviceError, Event, Forgery, StorageError};
 
 use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent};
@@ -84,6 +86,26 @@ fn a_device_restored_from_before_all_its_peers_were_replaced_is_found_again() {
     let restored = simulation.restore_backup(&backup);
     let blobs = send_until_sent(&mut simulation, new_peer, 3);
     simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(restored), blobs);
+}
+
+#[test]
+fn introduces_the_group_again_to_a_device_restored_from_before_it_joined() {
+    let mut simulation = Simulation::from_seed(11);
+    let [author, _] = simulation.create_group();
+    let original = simulation.add_device(author);
+    let backup = simulation.take_backup(original);
+    simulation.run_sessions(DAY, 2);
+    simulation.destroy(original);
+
+    // The restored device acks cells that it cannot decrypt, and they leave no trace.
+    simulation.set_relay_limits(RelayLimits {
+        tombstone_lifetime: SECOND,
+        ..RelayLimits::default()
+    });
+    let restored = simulation.restore_backup(&backup);
+    let blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_for(HOUR);
     assert_eq!(simulation.list_inbox(restored), blobs);
 }
 

@@ -187,14 +187,19 @@ impl<S: Storage> Device<S> {
             && !std::mem::replace(&mut peer.liveness.has_tried_home, true);
         let tries_home =
             is_long_silence || is_unread && peer.exchange.home_copy == HomeCopy::IfUnread;
-        peer.exchange.is_introduction_due |= is_status_gone || is_long_silence;
+        // An unknown cell may have been acked by a peer that cannot decrypt it, and its tombstone has
+        // expired. Uploading it again would then repeat forever.
+        let is_record_gone = record_states
+            .iter()
+            .any(|&state| state != CellState::Stored);
+        peer.exchange.is_introduction_due |=
+            is_status_gone || is_long_silence || record_states.contains(&CellState::Unknown);
         if tries_home {
             peer.exchange.home_copy = HomeCopy::Due;
         }
         // A removed record cell proves nothing, and appending it again would hit its tombstone. The
         // poll names the head, so a peer that lacks the record fetches it under fresh cell IDs.
-        if is_status_gone || tries_home || record_states.contains(&CellState::Removed) && !is_unread
-        {
+        if is_status_gone || tries_home || is_record_gone && !is_unread {
             self.poll_peer(peer_id);
         }
     }
