@@ -53,7 +53,7 @@ Each is stated in the threat model, except the last three.
 |---|---|---|
 | High | If only sleepers remain, a counter-removal voids the remover's blobs and entries that they have not read, including the removal of a second stolen device. It has no deadline for a sleeper. | A sleeper cannot order two signed entries without a trusted clock or an ordering service. |
 | Medium | A removed device that fills a sleeper's mailbox or its 4,096 deferred entries first can keep the removal out, and the sleeper accepts its later writes. | The blind relay cannot revoke a write key. |
-| Medium | A signed relay key never expires, so a gateway can serve an old one whose private half has leaked. | Devices must connect with a wrong clock. Storing the highest epoch would protect those that saw a newer key, and needs a rule for gateways that lag during a rotation. |
+| Medium | A signed relay key never expires, so a gateway can withhold its successor. A device that has seen the successor stores it and never goes back; that part was fixed after the review. | Devices must connect with a wrong clock. |
 | Medium | A member can fill storage or the roster, name false aggregates, and get a second share by asking. | Members are trusted with availability. |
 | Low | Fragments of introductions are trimmed only when a drain completes, so the holder of a link code can grow them during one long connection. | It needs a sweep that does not depend on a drain, and must not drop a sleeper's real fragments. |
 | Low | A node can withhold statuses to delay a key exchange, and replay cells to make a lost holder look alive. | It can delete the cells anyway. |

@@ -54,6 +54,10 @@ to never erase keys, to wait for a peer's reply before `sent` (which a sleeper n
 send under the identity key after a restore (exactly when a copy of that key exists). Schedules now
 leave a clone a fault-free hour; the oracle still owes its blobs.
 
+The likely form of it, an old backup, was fixed afterwards: keys are kept for `release_after`, and a
+device that has not drained for half of that sends under the identity secret until the peer answers.
+Clones that both keep connecting remain exposed, so the hour stays in the schedules.
+
 ## Wrong guesses in the oracle
 
 Each of these first looked like a protocol defect.

@@ -340,6 +340,10 @@ impl<S: Storage> Device<S> {
     fn run_protocol(&mut self) -> Result<(), StorageError> {
         let inbound = std::mem::take(&mut self.session.inbound);
         self.session.apply_overload(self.timers.now, &mut self.rng);
+        if self.session.is_established() {
+            self.store_relay_key();
+            self.expire_sending_keys();
+        }
         self.apply_responses(inbound.responses)?;
         self.receive_pushes(inbound.pushes)?;
         self.update_subscriptions(&inbound.failed_subscriptions);
@@ -352,6 +356,17 @@ impl<S: Storage> Device<S> {
         self.advance_blob_states();
         self.session.check_liveness(&self.timers);
         Ok(())
+    }
+
+    /// Keeps the newest relay key across restarts, so that no gateway can return to a retired one.
+    fn store_relay_key(&mut self) {
+        if let Some(stored_key) = self.state.core.relay_key {
+            // A stored key that does not verify is from an earlier relay URL.
+            self.session.adopt_relay_key(stored_key).ok();
+        }
+        if self.session.get_relay_key() != self.state.core.relay_key {
+            self.state.core.relay_key = self.session.get_relay_key();
+        }
     }
 
     fn is_member(&self) -> bool {

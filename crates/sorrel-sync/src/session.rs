@@ -129,6 +129,28 @@ impl Session {
         }
     }
 
+    pub fn get_relay_key(&self) -> Option<SignedRelayKey> {
+        self.relay_key.map(|(signed_key, _)| signed_key)
+    }
+
+    /// Uses `signed_key` unless a newer key is known. Nodes accept a key before any gateway sends
+    /// it, so the newer one also works through a gateway that lags during a rotation.
+    pub fn adopt_relay_key(&mut self, signed_key: SignedRelayKey) -> Result<(), CloseReason> {
+        if self.get_relay_key() != Some(signed_key) {
+            let key = signed_key
+                .verify(&self.pinned_key)
+                .ok_or(CloseReason::InvalidRelayKey)?;
+            if self
+                .relay_key
+                .is_none_or(|(_, known_key)| known_key.key_epoch < key.key_epoch)
+            {
+                self.relay_key = Some((signed_key, key));
+                self.channels.clear();
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the connection can carry requests.
     pub fn is_established(&self) -> bool {
         self.connection
@@ -334,14 +356,7 @@ impl Session {
             GatewayFrame::Pong => connection.is_ping_open = false,
             GatewayFrame::RelayKey(signed_key) => {
                 connection.has_relay_key = true;
-                if self
-                    .relay_key
-                    .is_none_or(|(known_key, _)| known_key != signed_key)
-                {
-                    let key = signed_key.verify(&self.pinned_key);
-                    self.relay_key = Some((signed_key, key.ok_or(CloseReason::InvalidRelayKey)?));
-                    self.channels.clear();
-                }
+                self.adopt_relay_key(signed_key)?;
             }
             GatewayFrame::Forward(DownstreamFrame { tag, body }) => match body {
                 DownstreamBody::Response(sealed) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sorrel_wire::relay_key::SignedRelayKey;
 
 use crate::database::{Cached, Database, Key, Table};
 use crate::identity::{Card, DeviceId, Secret};
@@ -39,6 +40,10 @@ pub(crate) struct State {
 pub(crate) struct Core {
     /// As of the last commit that wrote.
     pub clock: Clock,
+    /// When the mailbox was last drained, up to an eighth of the key retention too early.
+    pub drained_at: Instant,
+    /// The newest relay key that a gateway has sent.
+    pub relay_key: Option<SignedRelayKey>,
     /// The own blobs through here are `sent` and `delivered`. Neither decreases.
     pub sent_seq: u64,
     pub delivered_seq: u64,

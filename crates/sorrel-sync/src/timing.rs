@@ -121,9 +121,10 @@ impl Timing {
         HOUR.min(self.release_after / 8)
     }
 
-    /// Time for which a superseded link key still decrypts cells that were in flight.
+    /// Time for which a superseded link key still decrypts cells that were in flight, or that come
+    /// from a recent backup of the peer.
     pub fn get_key_retention(self) -> Duration {
-        DAY.min(self.release_after)
+        self.release_after
     }
 
     /// After a refusal. Any cell from the recipient ends the delay.

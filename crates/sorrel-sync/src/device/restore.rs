@@ -23,12 +23,23 @@ impl<S: Storage> Device<S> {
     /// could be sealed under a key that its recipient has erased, and would need a repair.
     pub fn handle_storage_copied(&mut self) -> Result<(), DeviceError> {
         self.transact(|device| {
-            for peer in device.state.peers.values_mut() {
-                peer.link.distrust_sending_key();
-            }
+            device.distrust_sending_keys();
             device.poll_all_members(HomeCopy::Due);
             Ok(())
         })
+    }
+
+    /// Stops using link keys that peers may have erased. After a long time without a drain, this
+    /// device cannot tell whether it has slept or is an old backup of one that went on to new keys.
+    pub(super) fn expire_sending_keys(&mut self) {
+        let retention = self.get_timing().get_key_retention();
+        let age = self.timers.now.duration_since(self.state.core.drained_at);
+        if age > retention / 2 {
+            self.distrust_sending_keys();
+        }
+        if age > retention / 8 && self.is_drained() {
+            self.state.core.drained_at = self.timers.now;
+        }
     }
 
     /// Tells the app of a restore that a peer's message has proven, once per process.
@@ -63,6 +74,12 @@ impl<S: Storage> Device<S> {
             self.poll_all_members(HomeCopy::IfUnread);
         }
         Ok(())
+    }
+
+    fn distrust_sending_keys(&mut self) {
+        for peer in self.state.peers.values_mut() {
+            peer.link.distrust_sending_key();
+        }
     }
 
     fn poll_all_members(&mut self, home_copy: HomeCopy) {

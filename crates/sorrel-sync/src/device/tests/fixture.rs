@@ -212,7 +212,7 @@ pub fn sign_removal(
     Entry::sign(author, Change::Remove(cutoff))
 }
 
-fn derive_pinned_key() -> SigningKey {
+pub fn derive_pinned_key() -> SigningKey {
     SigningKey::from_seed(&[7; 32])
 }
 

@@ -1,10 +1,14 @@
 //! What binds a push to its subscription, and a cell to its sender.
 
-use super::fixture::Fixture;
-use crate::CloseReason;
+use sorrel_wire::codec;
+use sorrel_wire::frame::GatewayFrame;
+use sorrel_wire::relay_key::RelayPrivateKey;
+
+use super::fixture::{Fixture, derive_pinned_key};
 use crate::identity::Card;
 use crate::identity::tests::create_identity;
 use crate::roster::{Change, Entry};
+use crate::{CloseReason, Device, RuntimeConfig, Timestamp};
 
 #[test]
 fn rejects_push_from_replayed_subscription() {
@@ -77,4 +81,23 @@ fn defers_repeated_entry_once() {
     fixture.deliver_push(subscription.tag, sealed);
     fixture.accept_subscriptions();
     assert_eq!(fixture.device.state.deferred.introduced_entries.len(), 1);
+}
+
+#[test]
+fn keeps_newer_relay_key_across_restart() {
+    let (mut fixture, _) = Fixture::join_group();
+    let storage = fixture.device.get_storage().clone();
+    let runtime = RuntimeConfig::new(derive_pinned_key().get_verifying_key(), [10; 32]);
+    fixture.device = Device::open(storage, runtime, Timestamp(0)).unwrap();
+    let retired_key = RelayPrivateKey::from_seed(0, &[6; 32]).get_public_key();
+    let frame = GatewayFrame::RelayKey(retired_key.sign(&derive_pinned_key()));
+
+    fixture.device.handle_connected();
+    fixture.device.handle_message(&codec::encode(&frame));
+
+    // The subscription opens with the fixture's relay key, of epoch 1.
+    let mut subscription = fixture.accept_subscriptions().remove(0);
+    let push = fixture.seal_push(&mut subscription, Vec::new(), true);
+    fixture.deliver_push(subscription.tag, push);
+    assert!(fixture.device.is_drained());
 }
