@@ -1,0 +1,201 @@
+//! The exported client object.
+
+use std::time::Duration;
+
+use sorrel_client::{
+    BlobState, ClientError, Cursor, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
+    RelayUrl, SendReceipt, Status,
+};
+
+use crate::error::SorrelError;
+use crate::options::{ClientOptions, DeviceConfig, convert_options};
+use crate::streams::{EventStream, ProgressWatcher};
+use crate::types::{OutgoingBlob, SyncOutcome};
+use crate::wake_barrier::run_call;
+
+/// One open device. A result is returned only after it is durable. Every call works offline except
+/// those that wait. A cancelled call may still take effect.
+#[derive(uniffi::Object)]
+pub struct Client(sorrel_client::Client);
+
+#[uniffi::export]
+impl Client {
+    /// Creates a device and a new group in `directory`, which must not hold a device.
+    #[uniffi::constructor(default(options = None))]
+    pub async fn create(
+        directory: String,
+        relay_url: RelayUrl,
+        config: DeviceConfig,
+        options: Option<ClientOptions>,
+    ) -> Result<Self, SorrelError> {
+        let options = convert_options(options)?;
+        let client = sorrel_client::Client::create(directory, &relay_url, config.into(), options);
+        Ok(Self(run_call(client).await?))
+    }
+
+    /// Creates a device in `directory` that waits until a member adds its link code.
+    #[uniffi::constructor(default(options = None))]
+    pub async fn link(
+        directory: String,
+        relay_url: RelayUrl,
+        config: DeviceConfig,
+        options: Option<ClientOptions>,
+    ) -> Result<Self, SorrelError> {
+        let options = convert_options(options)?;
+        let client = sorrel_client::Client::link(directory, &relay_url, config.into(), options);
+        Ok(Self(run_call(client).await?))
+    }
+
+    /// Opens the device in `directory` and resumes its outbox. Other processes may have it open.
+    #[uniffi::constructor(default(options = None))]
+    pub async fn open(
+        directory: String,
+        options: Option<ClientOptions>,
+    ) -> Result<Self, SorrelError> {
+        let client = sorrel_client::Client::open(directory, convert_options(options)?);
+        Ok(Self(run_call(client).await?))
+    }
+
+    /// Returns this device's ID.
+    pub fn get_device_id(&self) -> DeviceId {
+        self.0.get_device_id()
+    }
+
+    /// Returns the code with which a member adds this device. It is a secret.
+    pub fn get_link_code(&self) -> LinkCode {
+        self.0.get_link_code()
+    }
+
+    /// Adds the device that shows `link_code` to this group. Adding a member again changes nothing.
+    pub async fn add_device(&self, link_code: LinkCode) -> Result<DeviceId, SorrelError> {
+        Ok(run_call(self.0.add_device(link_code)).await?)
+    }
+
+    /// Removes a device from this group.
+    pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.remove_device(device_id)).await?)
+    }
+
+    /// Commits a blob to the outbox. If `key` was used before, nothing is sent and the receipt
+    /// describes the earlier blob.
+    #[uniffi::method(default(key = None))]
+    pub async fn send(
+        &self,
+        data: Vec<u8>,
+        key: Option<String>,
+    ) -> Result<SendReceipt, SorrelError> {
+        Ok(run_call(self.0.send(key.as_deref(), data)).await?)
+    }
+
+    /// Sends `blobs` in order with shared commits, and returns their receipts. It is not atomic:
+    /// after an error, repeat it with the same keys.
+    pub async fn send_batch(
+        &self,
+        blobs: Vec<OutgoingBlob>,
+    ) -> Result<Vec<SendReceipt>, SorrelError> {
+        // No repetition can send an oversize blob, so it must not leave half of the batch sent.
+        let mut sizes = blobs.iter().map(|blob| blob.data.len());
+        if let Some(blob_bytes) = sizes.find(|&size| size > MAX_BLOB_BYTES) {
+            return Err(ClientError::from(DeviceError::BlobTooLarge { blob_bytes }).into());
+        }
+        run_call(async {
+            let mut pending_sends = Vec::with_capacity(blobs.len());
+            for blob in blobs {
+                pending_sends.push(self.0.start_send(blob.key.as_deref(), blob.data).await?);
+            }
+            let mut receipts = Vec::with_capacity(pending_sends.len());
+            for pending_send in pending_sends {
+                receipts.push(pending_send.await?);
+            }
+            Ok(receipts)
+        })
+        .await
+    }
+
+    /// Returns the state of this device's blob `seq`, if it exists.
+    pub async fn get_blob_state(&self, seq: u64) -> Result<Option<BlobState>, SorrelError> {
+        Ok(run_call(self.0.get_blob_state(seq)).await?)
+    }
+
+    /// Returns up to `limit` inbox entries after the cursor `after`, fewer once they total about
+    /// 4 MiB. An empty result is the end.
+    #[uniffi::method(default(after = None, limit = 500))]
+    pub async fn read_inbox(
+        &self,
+        after: Option<Cursor>,
+        limit: u32,
+    ) -> Result<Vec<InboxEntry>, SorrelError> {
+        Ok(run_call(self.0.read_inbox(after, limit as usize)).await?)
+    }
+
+    /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
+    pub async fn get_status(&self) -> Result<Status, SorrelError> {
+        Ok(run_call(self.0.get_status()).await?)
+    }
+
+    /// Deletes the inbox entries up to `through`, and the records that every member has
+    /// acknowledged. Returns the number of deleted records.
+    pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, SorrelError> {
+        Ok(run_call(self.0.prune(through)).await?)
+    }
+
+    /// Returns a stream of the events from now on, which holds up to `capacity` unread ones.
+    #[uniffi::method(default(capacity = 4096))]
+    pub async fn subscribe_events(&self, capacity: u32) -> Result<EventStream, SorrelError> {
+        Ok(EventStream::new(
+            run_call(self.0.subscribe_events(capacity as usize)).await?,
+        ))
+    }
+
+    /// Returns a watcher of the connection, the missing blobs and the byte counts.
+    pub fn watch_progress(&self) -> ProgressWatcher {
+        ProgressWatcher::new(self.0.watch_progress())
+    }
+
+    /// Keeps a connection to the relay, or drops it.
+    pub async fn set_online(&self, is_online: bool) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.set_online(is_online)).await?)
+    }
+
+    /// Replaces the gateway addresses, trust anchor and access token of the same relay.
+    pub async fn set_relay_url(&self, relay_url: RelayUrl) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.set_relay_url(relay_url)).await?)
+    }
+
+    /// Waits until the mailbox is drained and the relay has confirmed or refused every upload.
+    pub async fn flush(&self) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.flush()).await?)
+    }
+
+    /// Waits until a member has added this device.
+    pub async fn wait_until_added(&self) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.wait_until_added()).await?)
+    }
+
+    /// Waits until blob `seq` is sent. Fails once only refused copies remain.
+    pub async fn wait_until_sent(&self, seq: u64) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.wait_until_sent(seq)).await?)
+    }
+
+    /// Waits until every recipient has acknowledged blob `seq`.
+    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.wait_until_delivered(seq)).await?)
+    }
+
+    /// Commits the calls made so far, disconnects and releases the directory. Call it before the
+    /// operating system suspends the process.
+    // Not `close`, which the generated Kotlin class defines to free the handle.
+    pub async fn shutdown(&self) {
+        run_call(self.0.close()).await;
+    }
+}
+
+// Only this call uses a timer. The others run on the foreign executor alone.
+#[uniffi::export(async_runtime = "tokio")]
+impl Client {
+    /// Syncs until nothing is left to do or `time_limit` has passed, as in a phone's background
+    /// task. An offline client connects for the duration of the call.
+    pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, SorrelError> {
+        Ok(run_call(self.0.sync_once(time_limit)).await?.into())
+    }
+}

@@ -1,0 +1,147 @@
+//! The one error type of the bindings.
+
+use std::fmt::Display;
+
+use sorrel_client::{ClientError, DeviceError, EventStreamError, OpenError, StorageError};
+
+/// Why a call failed. The variant says whether to retry, and `kind` names the cause.
+// The text is not called `message`, which would conflict with Kotlin's `Throwable.message`.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum SorrelError {
+    /// The same call can succeed later.
+    #[error("{detail}")]
+    Retryable { kind: ErrorKind, detail: String },
+    /// The same call will fail again.
+    #[error("{detail}")]
+    Permanent { kind: ErrorKind, detail: String },
+}
+
+/// The cause of an error.
+#[derive(Debug, Clone, Copy, uniffi::Enum)]
+pub enum ErrorKind {
+    /// A URL, link code, ID, cursor, name, key or duration is malformed or out of range.
+    InvalidArgument,
+    /// The directory already holds a device.
+    DeviceExists,
+    /// The directory holds no device.
+    DeviceNotFound,
+    /// The storage key is wrong, missing, or given for an unencrypted device.
+    WrongStorageKey,
+    /// A newer release wrote the directory.
+    UnsupportedVersion,
+    /// The disk is full, or the database has reached `max_database_bytes`.
+    StorageFull,
+    /// The database is damaged.
+    StorageCorrupt,
+    /// The directory or database is inaccessible, locked or failing.
+    StorageFailed,
+    /// No member has added this device yet.
+    NotInGroup,
+    /// This device was removed from its group.
+    Removed,
+    /// The group is full, the device to add was removed, or this device cannot make the change.
+    MembershipRejected,
+    /// The device ID is not a member's.
+    UnknownDevice,
+    /// This device has no blob with that sequence number.
+    UnknownBlob,
+    /// The cursor is from another device, or newer than the restored backup.
+    UnknownCursor,
+    /// The blob exceeds 16 MiB.
+    BlobTooLarge,
+    /// The relay has no room for a recipient's copy. The blob stays in the outbox.
+    Refused,
+    /// The replacement URL names another relay.
+    RelayKeyMismatch,
+    /// The event stream's reader fell behind. Subscribe again.
+    Overflowed,
+    /// The client was shut down.
+    Closed,
+    /// Any other cause. `detail` describes it.
+    Other,
+}
+
+impl SorrelError {
+    pub fn from_invalid_argument(parameter: &str, cause: impl Display) -> Self {
+        Self::Permanent {
+            kind: ErrorKind::InvalidArgument,
+            detail: format!("{parameter} is invalid: {cause}"),
+        }
+    }
+}
+
+impl From<ClientError> for SorrelError {
+    fn from(error: ClientError) -> Self {
+        let (kind, detail) = (classify_client_error(&error), error.to_string());
+        if error.is_retryable() {
+            Self::Retryable { kind, detail }
+        } else {
+            Self::Permanent { kind, detail }
+        }
+    }
+}
+
+impl From<EventStreamError> for SorrelError {
+    fn from(error: EventStreamError) -> Self {
+        let kind = match error {
+            EventStreamError::Overflowed => ErrorKind::Overflowed,
+            EventStreamError::Closed => ErrorKind::Closed,
+        };
+        let detail = error.to_string();
+        Self::Permanent { kind, detail }
+    }
+}
+
+fn classify_client_error(error: &ClientError) -> ErrorKind {
+    match error {
+        ClientError::Open(error) => classify_open_error(error),
+        ClientError::Device(error) => classify_device_error(error),
+        ClientError::Refused { .. } => ErrorKind::Refused,
+        ClientError::UnknownBlob { .. } => ErrorKind::UnknownBlob,
+        ClientError::RelayKeyMismatch => ErrorKind::RelayKeyMismatch,
+        ClientError::Closed => ErrorKind::Closed,
+        _ => ErrorKind::Other,
+    }
+}
+
+fn classify_open_error(error: &OpenError) -> ErrorKind {
+    match error {
+        OpenError::AlreadyExists { .. } => ErrorKind::DeviceExists,
+        OpenError::NotFound { .. } => ErrorKind::DeviceNotFound,
+        OpenError::UnsupportedSchema { .. } => ErrorKind::UnsupportedVersion,
+        OpenError::KeyMissing | OpenError::KeyMismatch | OpenError::KeyUnexpected => {
+            ErrorKind::WrongStorageKey
+        }
+        OpenError::Io { .. } => ErrorKind::StorageFailed,
+        OpenError::Storage(error) => classify_storage_error(error),
+    }
+}
+
+fn classify_device_error(error: &DeviceError) -> ErrorKind {
+    match error {
+        DeviceError::Storage(error) => classify_storage_error(error),
+        DeviceError::AlreadyInitialized => ErrorKind::DeviceExists,
+        DeviceError::NotInitialized => ErrorKind::DeviceNotFound,
+        DeviceError::UnsupportedVersion { .. } => ErrorKind::UnsupportedVersion,
+        DeviceError::NameTooLong { .. }
+        | DeviceError::InvalidReleaseAfter { .. }
+        | DeviceError::KeyTooLong { .. } => ErrorKind::InvalidArgument,
+        DeviceError::NotInGroup => ErrorKind::NotInGroup,
+        DeviceError::Removed => ErrorKind::Removed,
+        DeviceError::BlobTooLarge { .. } => ErrorKind::BlobTooLarge,
+        DeviceError::GroupFull
+        | DeviceError::TooManyRosterChanges
+        | DeviceError::DeviceWasRemoved { .. }
+        | DeviceError::SelfRemoval => ErrorKind::MembershipRejected,
+        DeviceError::UnknownDevice { .. } => ErrorKind::UnknownDevice,
+        DeviceError::UnknownCursor => ErrorKind::UnknownCursor,
+    }
+}
+
+fn classify_storage_error(error: &StorageError) -> ErrorKind {
+    match error {
+        StorageError::Full => ErrorKind::StorageFull,
+        StorageError::Corrupt(_) => ErrorKind::StorageCorrupt,
+        StorageError::Backend(_) => ErrorKind::StorageFailed,
+    }
+}

@@ -1,0 +1,122 @@
+// Tests of the Kotlin bindings against the cluster at SORREL_RELAY_URL, whose quota is 1 MiB.
+
+import java.io.File
+import java.time.Duration
+import kotlin.io.path.createTempDirectory
+import kotlin.test.*
+import kotlinx.coroutines.*
+import sorrel.*
+
+private val RELAY_URL = System.getenv("SORREL_RELAY_URL")
+private val TIMEOUT = Duration.ofSeconds(120)
+private val NOTE = "note".toByteArray()
+
+/** An online phone, and an offline laptop that has not yet received its addition. */
+private class Group(val directory: File, val phone: Client, val laptop: Client)
+
+fun main() {
+    val tests = listOf(
+        Group::deliversBlobsOnceAndInOrder,
+        Group::losesNoEventWhenWaitsAreCancelled,
+        Group::reportsProgressAndRemoval,
+        Group::succeedsAfterRetryableErrors,
+        Group::rejectsBadInput,
+        Group::reopensDevice,
+    )
+    for (test in tests) {
+        runBlocking { withTimeout(TIMEOUT.toMillis()) { runWithGroup(test) } }
+        println("${test.name} passed")
+    }
+}
+
+private suspend fun runWithGroup(test: suspend (Group) -> Unit) {
+    val directory = createTempDirectory().toFile()
+    val phone = Client.create("$directory/phone", RELAY_URL, DeviceConfig("Phone"))
+    val offline = ClientOptions(isOnline = false)
+    val laptop = Client.link("$directory/laptop", RELAY_URL, DeviceConfig("Läptop"), offline)
+    try {
+        assertEquals(laptop.getDeviceId(), phone.addDevice(laptop.getLinkCode()))
+        phone.flush()
+        test(Group(directory, phone, laptop))
+    } finally {
+        withContext(NonCancellable) { listOf(phone, laptop).forEach { it.shutdown() } }
+        directory.deleteRecursively()
+    }
+}
+
+private inline fun assertPermanent(expected: ErrorKind, call: () -> Unit) =
+    assertEquals(expected, assertFailsWith<SorrelException.Permanent>(block = call).kind)
+
+private inline fun assertRetryable(expected: ErrorKind, call: () -> Unit) =
+    assertEquals(expected, assertFailsWith<SorrelException.Retryable>(block = call).kind)
+
+private suspend fun Group.deliversBlobsOnceAndInOrder() {
+    val expected = listOf(NOTE, ByteArray(0), ByteArray(256_000) { it.toByte() })
+    assertEquals(1UL, phone.send(NOTE, key = "0").seq)
+    val receipts = phone.sendBatch(expected.mapIndexed { index, data -> OutgoingBlob(data, "$index") })
+    assertEquals(listOf(1UL to true, 2UL to false, 3UL to false), receipts.map { it.seq to it.isRepeat })
+    phone.waitUntilSent(3UL)
+    assertEquals(3UL, phone.getStatus().members.single { it.name == "Läptop" }.sentCount)
+
+    assertEquals(SyncOutcome.Synced, laptop.syncOnce(TIMEOUT))
+    val page = laptop.readInbox(limit = 2U)
+    val entries = page + laptop.readInbox(page.last().cursor)
+    assertEquals(expected.map { it.toList() }, entries.map { it.data.toList() })
+    assertEquals(setOf(phone.getDeviceId()), entries.map { it.sender }.toSet())
+    phone.waitUntilDelivered(3UL)
+    assertEquals(BlobState.DELIVERED, phone.getBlobState(3UL))
+
+    laptop.prune(page.last().cursor)
+    assertEquals(listOf(3UL), laptop.readInbox().map { it.seq })
+}
+
+private suspend fun Group.losesNoEventWhenWaitsAreCancelled() = coroutineScope {
+    phone.subscribeEvents().use { stream ->
+        repeat(200) { launch { phone.send(NOTE) } }
+        val sentSeqs = mutableListOf<ULong>()
+        while (sentSeqs.size < 200) {
+            withTimeoutOrNull(1) { stream.waitForEvents() }
+            sentSeqs += stream.takeEvents().filterIsInstance<Event.Sent>().map { it.seq }
+        }
+        assertEquals((1UL..200UL).toList(), sentSeqs)
+    }
+}
+
+private suspend fun Group.reportsProgressAndRemoval() = laptop.watchProgress().use { watcher ->
+    assertEquals(ConnectionState.Offline, watcher.getProgress().connection)
+    laptop.setOnline(true)
+    while (watcher.getProgress().phase != SyncPhase.Synced(memberCount = 2UL)) watcher.waitForChange()
+
+    phone.removeDevice(laptop.getDeviceId())
+    while (watcher.getProgress().phase != SyncPhase.Removed) watcher.waitForChange()
+    assertPermanent(ErrorKind.REMOVED) { laptop.send(NOTE) }
+}
+
+private suspend fun Group.succeedsAfterRetryableErrors() {
+    assertRetryable(ErrorKind.NOT_IN_GROUP) { laptop.send(NOTE) }
+    laptop.syncOnce(TIMEOUT)
+    assertEquals(1UL, laptop.send(NOTE).seq)
+
+    phone.send(ByteArray(2 shl 20))
+    assertRetryable(ErrorKind.REFUSED) { phone.waitUntilSent(1UL) }
+    laptop.setOnline(true)
+    phone.waitUntilDelivered(1UL)
+}
+
+private suspend fun Group.rejectsBadInput() {
+    assertPermanent(ErrorKind.INVALID_ARGUMENT) { phone.addDevice("bad") }
+    assertPermanent(ErrorKind.INVALID_ARGUMENT) { phone.readInbox("bad") }
+    assertPermanent(ErrorKind.BLOB_TOO_LARGE) { phone.send(ByteArray((16 shl 20) + 1)) }
+    assertPermanent(ErrorKind.DEVICE_NOT_FOUND) { Client.open("$directory/absent") }
+    assertNull(phone.getBlobState(1UL))
+}
+
+private suspend fun Group.reopensDevice() {
+    phone.send(NOTE, key = "note")
+    phone.shutdown()
+    assertPermanent(ErrorKind.CLOSED) { phone.getStatus() }
+    Client.open("$directory/phone").use { reopened ->
+        assertTrue(reopened.send(NOTE, key = "note").isRepeat)
+        reopened.shutdown()
+    }
+}

@@ -1,0 +1,210 @@
+"""Tests of the installed wheel against the cluster at SORREL_RELAY_URL, whose quota is 1 MiB."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import subprocess
+import sys
+import time
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from sorrel import (
+    BlobState,
+    Client,
+    ClientOptions,
+    DeviceConfig,
+    ErrorKind,
+    Event,
+    OutgoingBlob,
+    RefusalReason,
+    SorrelError,
+    SyncOutcome,
+)
+
+RELAY_URL = os.environ["SORREL_RELAY_URL"]
+TIMEOUT = timedelta(seconds=120)
+OFFLINE = ClientOptions(is_online=False)
+
+
+def run_async(test):
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        asyncio.run(asyncio.wait_for(test(**fixtures), TIMEOUT.total_seconds()))
+
+    return run_test
+
+
+@contextlib.asynccontextmanager
+async def create_pair(directory):
+    """Yields an online phone and an offline laptop that has not yet received its addition."""
+    phone = await Client.create(str(directory / "phone"), RELAY_URL, DeviceConfig(name="Phone"))
+    laptop = await Client.link(
+        str(directory / "laptop"), RELAY_URL, DeviceConfig(name="Läptop"), OFFLINE
+    )
+    try:
+        assert await phone.add_device(laptop.get_link_code()) == laptop.get_device_id()
+        await phone.flush()
+        yield phone, laptop
+    finally:
+        await phone.shutdown()
+        await laptop.shutdown()
+
+
+async def assert_fails(call, error_type, kind):
+    with pytest.raises(error_type) as caught:
+        await call
+    assert caught.value.kind == kind
+    return caught.value
+
+
+@run_async
+async def test_delivers_blobs_once_and_in_order(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        expected = [b"first", b"", bytes(range(256)) * 1000]
+        first = await phone.send(expected[0], key="0")
+        blobs = [OutgoingBlob(data=data, key=str(index)) for index, data in enumerate(expected)]
+        receipts = await phone.send_batch(blobs)
+        assert (first.seq, first.is_repeat) == (1, False)
+        assert [(r.seq, r.is_repeat) for r in receipts] == [(1, True), (2, False), (3, False)]
+        await phone.wait_until_sent(3)
+        members = {member.name: member for member in (await phone.get_status()).members}
+        assert members["Läptop"].sent_count == 3
+
+        assert await laptop.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
+        page = await laptop.read_inbox(limit=2)
+        entries = page + await laptop.read_inbox(page[-1].cursor)
+        assert [entry.data for entry in entries] == expected
+        assert {entry.sender for entry in entries} == {phone.get_device_id()}
+        await phone.wait_until_delivered(3)
+        assert await phone.get_blob_state(3) == BlobState.DELIVERED
+
+        await laptop.prune(page[-1].cursor)
+        assert [entry.seq for entry in await laptop.read_inbox()] == [3]
+
+
+@run_async
+async def test_cancelled_waits_lose_no_event(tmp_path):
+    async with create_pair(tmp_path) as (phone, _):
+        stream = await phone.subscribe_events()
+        sending = asyncio.ensure_future(asyncio.gather(*(phone.send(b"note") for _ in range(200))))
+        sent_seqs = []
+        while len(sent_seqs) < 200:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(stream.wait_for_events(), 0.0005)
+            sent_seqs += [e.seq for e in stream.take_events() if isinstance(e, Event.SENT)]
+        await sending
+        assert sent_seqs == list(range(1, 201))
+
+
+@run_async
+async def test_reports_overflow_after_queued_events(tmp_path):
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
+    stream = await client.subscribe_events(capacity=2)
+    await client.send_batch([OutgoingBlob(data=b"note")] * 5)
+    await client.shutdown()
+    await stream.wait_for_events()
+    assert len(stream.take_events()) == 2
+    await assert_fails(stream.wait_for_events(), SorrelError.Permanent, ErrorKind.OVERFLOWED)
+
+
+@run_async
+async def test_reports_progress_and_removal(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        watcher = laptop.watch_progress()
+        assert watcher.get_progress().connection.is_offline()
+        await laptop.set_online(True)
+        while not (progress := watcher.get_progress()).phase.is_synced():
+            await watcher.wait_for_change()
+        assert progress.phase.member_count == 2 and progress.downloaded_bytes > 0
+
+        await phone.remove_device(laptop.get_device_id())
+        while not watcher.get_progress().phase.is_removed():
+            await watcher.wait_for_change()
+        await assert_fails(laptop.send(b"note"), SorrelError.Permanent, ErrorKind.REMOVED)
+
+
+@run_async
+async def test_succeeds_after_retryable_errors(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        await assert_fails(laptop.send(b"note"), SorrelError.Retryable, ErrorKind.NOT_IN_GROUP)
+        await laptop.sync_once(TIMEOUT)
+        assert (await laptop.send(b"note")).seq == 1
+
+        await phone.send(bytes(2 << 20))
+        await assert_fails(phone.wait_until_sent(1), SorrelError.Retryable, ErrorKind.REFUSED)
+        refusals = [member.refusal for member in (await phone.get_status()).members]
+        assert RefusalReason.MAILBOX_QUOTA in refusals
+        await laptop.set_online(True)
+        await phone.wait_until_delivered(1)
+
+
+@run_async
+async def test_rejects_bad_input_and_sends_nothing(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        config = DeviceConfig(name="")
+        for parameter, call in [
+            ("link_code", phone.add_device("bad")),
+            ("device_id", phone.remove_device("bad")),
+            ("cursor", phone.read_inbox("bad")),
+            ("relay_url", Client.create(str(tmp_path / "new"), "bad", config)),
+            ("storage_key", Client.open(str(tmp_path), ClientOptions(storage_key=b"short"))),
+        ]:
+            error = await assert_fails(call, SorrelError.Permanent, ErrorKind.INVALID_ARGUMENT)
+            assert parameter in error.detail
+        oversize_batch = [OutgoingBlob(data=b"note"), OutgoingBlob(data=bytes((16 << 20) + 1))]
+        for kind, call in [
+            (ErrorKind.BLOB_TOO_LARGE, phone.send_batch(oversize_batch)),
+            (ErrorKind.UNKNOWN_BLOB, phone.wait_until_sent(1)),
+            (ErrorKind.DEVICE_NOT_FOUND, Client.open(str(tmp_path / "new"))),
+            (ErrorKind.DEVICE_EXISTS, Client.create(str(tmp_path / "phone"), RELAY_URL, config)),
+        ]:
+            await assert_fails(call, SorrelError.Permanent, kind)
+        await laptop.shutdown()
+        await assert_fails(laptop.get_status(), SorrelError.Permanent, ErrorKind.CLOSED)
+
+
+@run_async
+async def test_reopens_encrypted_device_only_with_its_key(tmp_path):
+    options = ClientOptions(storage_key=bytes(range(32)), is_online=False)
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), options)
+    await client.send(b"note", key="note")
+    await client.shutdown()
+
+    wrong_open = Client.open(str(tmp_path), ClientOptions(storage_key=bytes(32)))
+    await assert_fails(wrong_open, SorrelError.Permanent, ErrorKind.WRONG_STORAGE_KEY)
+    client = await Client.open(str(tmp_path), options)
+    assert (await client.send(b"note", key="note")).is_repeat
+    await client.shutdown()
+
+
+@run_async
+async def test_returns_only_after_wake_callback(tmp_path):
+    """A Rust thread that is still in a callback when the interpreter exits aborts the process."""
+    loop, active_callbacks = asyncio.get_running_loop(), []
+    schedule = loop.call_soon_threadsafe
+
+    def schedule_and_sleep(*arguments):
+        active_callbacks.append(arguments)
+        schedule(*arguments)
+        time.sleep(0.1)
+        active_callbacks.pop()
+
+    loop.call_soon_threadsafe = schedule_and_sleep
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""))
+    assert not active_callbacks
+    for call in [client.send(b"note"), client.sync_once(TIMEOUT), client.shutdown()]:
+        await call
+        assert not active_callbacks
+    del loop.call_soon_threadsafe
+
+
+def test_runs_documented_sample(tmp_path):
+    guide = (Path(__file__).parents[3] / "docs/bindings.md").read_text()
+    sample = guide.split("```python\n")[1].split("```")[0]
+    output = subprocess.check_output(
+        [sys.executable, "-c", sample], cwd=tmp_path, text=True, timeout=TIMEOUT.total_seconds()
+    )
+    assert output == "1 buy oat milk\n"
