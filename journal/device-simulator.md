@@ -35,6 +35,8 @@ schedules that failed when the defect was found.
 | A device held the only copy of its own removal, and the members waited for it forever. | 1 in 700 with churn | It answers a status with its roster. |
 | A restored device never learned who held the records that it fetched back. | 1 in 5,000 | It polls every member afterwards. |
 | A device restored from before it joined acked cells that it could not decrypt. Their tombstones expired before each probe, so the author uploaded them forever. | 1 in 6,000 | An unknown cell also leads to a poll with the roster. |
+| A device that briefly counted as removed wrote no `Keep` for a blob that it had accepted, so only it had the blob. | 2 in 10,000 | Every roster change checks the cutoffs again. |
+| A newly admitted peer got records before an earlier removal, and passed them on. | 1 in 10,000 | Records wait for the removal for new peers too. |
 | A peer whose removal turned out void wrote to a mailbox that was no longer read. | 1 in 5,000 | Readmission keeps the announced generation. |
 
 For the leak, a signed list of excluded devices in the record header was the alternative. It is

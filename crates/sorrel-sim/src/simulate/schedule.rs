@@ -28,6 +28,9 @@ use crate::workload::{SeededRng, derive_rng, generate_payload};
 /// A schedule adds no device to a group of this size.
 const MAX_GROUP_SIZE: usize = 8;
 
+/// About a hundred times those of a typical run.
+const MAX_WRITE_REQUESTS: u64 = 150_000;
+
 /// The largest error of a wall clock: ten years.
 const MAX_CLOCK_OFFSET_MS: i64 = 3650 * 86_400_000;
 
@@ -158,6 +161,7 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
             &[Duration::ZERO, HOUR, 365 * DAY, 365 * DAY, 365 * DAY],
         ),
         may_be_restored: rng.random_ratio(1, 4),
+        max_write_requests: MAX_WRITE_REQUESTS,
         seeded_bug: options.seeded_bug,
         is_tracing: options.is_tracing,
         ..SimulationConfig::from_seed(options.seed)

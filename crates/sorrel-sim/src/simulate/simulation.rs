@@ -38,6 +38,8 @@ pub struct SimulationConfig {
     /// Whether every device polls its peers when it is opened. A restored one always does. The
     /// default is off, because those polls also repair the effects of unrelated defects.
     pub may_be_restored: bool,
+    /// More write requests than this fail the run as a livelock.
+    pub max_write_requests: u64,
     /// A deliberate defect in every device, to show that the checks detect it.
     pub seeded_bug: Option<SeededBug>,
     /// Prints a trace to standard output, as does the variable `SORREL_SIM_TRACE`.
@@ -53,6 +55,7 @@ impl SimulationConfig {
             channel_lifetime: 365 * DAY,
             relay_limits: RelayLimits::default(),
             may_be_restored: false,
+            max_write_requests: u64::MAX,
             seeded_bug: None,
             is_tracing: false,
         }
@@ -212,6 +215,10 @@ impl Simulation {
             ScheduledEvent::Relay(task) => self.relay.handle_task(self.get_now(), task),
         }
         self.drain_relay_actions();
+        let write_requests = self.relay.write_request_count;
+        if write_requests > self.config.max_write_requests {
+            self.fail(format_args!("livelock: write_requests={write_requests}"));
+        }
         true
     }
 

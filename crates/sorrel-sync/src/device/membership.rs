@@ -421,7 +421,13 @@ impl<S: Storage> Device<S> {
             (marks.released_here, marks.final_seq) = (marks.released, None);
         }
         let generation = self.state.core.mailboxes.generation;
+        let has_removed_device = (self.state.roster.iterate_devices())
+            .any(|(_, membership)| membership == Membership::Removed);
         let peer = self.state.get_peer_mut(peer_id);
+        // Its adder may not have known of a removal.
+        if has_removed_device {
+            peer.exchange.removal_notice = RemovalNotice::Unsent;
+        }
         // A peer whose removal turned out void may still write to the mailbox that it last heard of.
         if std::mem::replace(&mut peer.standing, Standing::Member) == Standing::New {
             peer.exchange.announced_generation = generation;
@@ -474,9 +480,11 @@ impl<S: Storage> Device<S> {
                     missing: Some(head),
                 })
             };
-            let chains =
+            let chains: Option<Vec<_>> =
                 (membership != Membership::Member).then(|| heads.iter().map(find_chain).collect());
-            if stream.cutoffs != chains {
+            // Also for unchanged cutoffs: this device could not keep what it had accepted while it
+            // counted as removed itself, and that removal may have turned out void.
+            if stream.cutoffs != chains || chains.is_some() {
                 (stream.cutoffs, stream.has_unchecked_orphans) = (chains, true);
             }
         }

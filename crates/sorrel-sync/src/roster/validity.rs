@@ -137,7 +137,7 @@ impl<'roster> Evaluation<'roster> {
             let indexes = self.indexes_by_subject.get(subject).into_iter().flatten();
             indexes
                 .copied()
-                .filter(|&index| self.verdicts[index].is_none())
+                .filter(|&index| self.verdicts[index].is_none() && !self.keeps_only_records(index))
         };
         let list_dependencies = |&device_id: &DeviceId| {
             let (mut reached_ids, mut pending_ids) = (BTreeSet::from([device_id]), vec![device_id]);
@@ -157,6 +157,11 @@ impl<'roster> Evaluation<'roster> {
             .flatten()
             .flat_map(list_undecided)
             .collect()
+    }
+
+    /// No verdict depends on such an entry, so it is on no cycle.
+    fn keeps_only_records(&self, index: usize) -> bool {
+        matches!(&self.entries[index].change, Change::Keep(cutoff) if cutoff.entry_ids.is_empty())
     }
 
     fn is_admitted(&self, device_id: DeviceId) -> Option<bool> {
