@@ -17,8 +17,8 @@ start_process() {
     local command
     mapfile -t command < <(read_manifest "manifest['$2'][$3]['command']")
     if [[ $2 == nodes ]]; then
-        sed -i -e '/^\(worker_threads\|batch_interval_us\) /d' \
-            -e "1i worker_threads = $NODE_THREADS\nbatch_interval_us = $NODE_BATCH_INTERVAL_US" "${command[3]}"
+        sed -i -e "1i worker_threads = $NODE_THREADS\nbatch_interval_us = $NODE_BATCH_INTERVAL_US" \
+            -e '/^\(worker_threads\|batch_interval_us\) /d' "${command[3]}"
     fi
     SERVER_CPUS=$1 start_server "$2$3" "${command[@]}"
 }
