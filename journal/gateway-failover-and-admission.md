@@ -33,6 +33,18 @@ Measured with `cargo bench -p sorrel --bench gateway -- --connections 2000 --bac
 
 The medians were 8 to 10 ms in the first row and 31 to 108 ms in the second, so the second mostly measures the machine.
 
+The first threshold was later lowered from 50 to 30 ms. On an idle 8-vCPU machine, with the reference mix at about
+2,750 sends/s and `--no-drain`, in alternating runs, p99 confirm in the window of the fault was:
+
+| Threshold | Node paused, ms | Node killed, ms |
+|---|---|---|
+| 50 ms | 101, 104, 106 | 89, 87, 130 |
+| 30 ms | 84, 93, 106 | 93, 62, 108 |
+
+The gain is smaller than the 20 ms that was expected, and the second build also had 15 minutes of other commits. A kill
+needs no timeout and is about as slow, so most of the time is probably spent opening the rerouted channels and
+subscriptions on a machine that was at 70% of its capacity.
+
 A coordinator that is cut off from its peers still answers pings. Its channels would fail forever once the
 budget is empty, since they always hash to it. So a node is avoided for a second whenever another node
 completes a write that it answered with `Unavailable`.
