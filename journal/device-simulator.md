@@ -60,6 +60,12 @@ The likely form of it, an old backup, was fixed afterwards: keys are kept for `r
 device that has not drained for half of that sends under the identity secret until the peer answers.
 Clones that both keep connecting remain exposed, so the hour stays in the schedules.
 
+Two of 10,000 schedules looped before the last roster fixes. In the one that was traced, a peer
+answered `Complete` without a record that its status named. Each such status clears the answer, so
+the request was repeated once per round trip. The seeds pass now, but the loop has no backoff.
+Keeping the answer until the peer's holdings change could miss a record that the peer gains while
+its answer is in flight, so it needs a delay instead.
+
 ## Wrong guesses in the oracle
 
 Each of these first looked like a protocol defect.
