@@ -67,7 +67,7 @@ struct Answer {
 /// One side's state of a link, as part of a status.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LinkSummary {
-    /// The keys that the sender can decrypt with.
+    /// The keys that the sender can decrypt with, and is not about to erase.
     key_ids: Vec<KeyId>,
     sending_key_id: Option<KeyId>,
     offer: Option<Bytes>,
@@ -116,8 +116,10 @@ impl Link {
     }
 
     pub fn summarize(&self) -> LinkSummary {
+        // A superseded key is erased without notice, so a restored peer must not return to it.
+        let lasting_keys = self.keys.iter().filter(|key| key.superseded_at.is_none());
         LinkSummary {
-            key_ids: self.keys.iter().map(|key| key.id).collect(),
+            key_ids: lasting_keys.map(|key| key.id).collect(),
             sending_key_id: self.sending_key_id,
             offer: self.offer.as_ref().map(|offer| offer.public_key.clone()),
             answer: self.answer.clone(),
@@ -339,6 +341,19 @@ mod tests {
             initiator.get_sending_secret(),
             responder.get_sending_secret()
         );
+    }
+
+    #[test]
+    fn keeps_restored_peer_from_using_superseded_key() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let [mut initiator, mut responder] = [(); 2].map(|()| Link::new(Secret([1; 32])));
+        exchange_keys(&mut initiator, &mut responder, rng);
+        let backup = sorrel_wire::codec::encode(&initiator);
+        exchange_keys(&mut initiator, &mut responder, rng);
+
+        let mut restored: Link = sorrel_wire::codec::decode(&backup).unwrap();
+        restored.apply_summary(&responder.summarize(), Instant(0), rng);
+        assert_eq!(*restored.get_sending_secret(), restored.identity_secret);
     }
 
     #[test]

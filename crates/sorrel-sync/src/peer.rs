@@ -141,6 +141,8 @@ pub(crate) struct Repair {
     pub request: Option<OpenRepair>,
     /// The digest of the ranges that the peer last answered, and how.
     pub last_answer: Option<([u8; 16], RepairOutcome)>,
+    /// Until when a status with unchanged holdings does not clear `last_answer`.
+    pub answer_stands_until: Instant,
     /// From the peer's last status that named a record which this device lacks.
     pub holdings_digest: [u8; 16],
     /// What this device is uploading to the peer.

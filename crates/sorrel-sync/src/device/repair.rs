@@ -20,6 +20,9 @@ use crate::storage::{Storage, StorageError};
 use crate::time::Instant;
 use crate::timing::{FIRST_REPLY_TIMEOUT, REORDER_TIMEOUT, REPLY_TIMEOUT};
 
+/// Least time between two requests for the same records to a holder whose holdings are unchanged.
+const RECONSIDER_INTERVAL: Duration = Duration::from_secs(5);
+
 /// Records by which a request goes back below a fork.
 const FORK_STEP: u64 = 64;
 
@@ -118,6 +121,24 @@ impl<S: Storage> Device<S> {
             }
         }
         accepts_pruned
+    }
+
+    /// Makes a peer that names a missing record a candidate again. Unless it has gained records, that
+    /// is rate-limited: a peer that does not supply the record would be asked once per round trip.
+    pub(super) fn reconsider_holder(&mut self, peer_id: DeviceId, holdings_digest: [u8; 16]) {
+        let now = self.timers.now;
+        let repair = &mut self.state.get_peer_mut(peer_id).repair;
+        let has_gained =
+            std::mem::replace(&mut repair.holdings_digest, holdings_digest) != holdings_digest;
+        let may_retry =
+            |outcome| outcome != RepairOutcome::Pruned && now >= repair.answer_stands_until;
+        if repair
+            .last_answer
+            .take_if(|(_, outcome)| has_gained || may_retry(*outcome))
+            .is_some()
+        {
+            repair.answer_stands_until = now + RECONSIDER_INTERVAL;
+        }
     }
 
     /// Returns the authors whose gaps are overdue, and the number of records missing from them.

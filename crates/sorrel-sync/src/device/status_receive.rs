@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Device;
 use crate::identity::DeviceId;
-use crate::message::{RepairOutcome, Status};
+use crate::message::Status;
 use crate::peer::{HomeCopy, Obligation, RemovalNotice};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
@@ -54,13 +54,7 @@ impl<S: Storage> Device<S> {
             self.acknowledge_all(sender);
         }
         if has_unknown_head {
-            // Asking again for pruned records helps only if the sender has gained others since.
-            let repair = &mut self.state.get_peer_mut(sender).repair;
-            let has_gained = std::mem::replace(&mut repair.holdings_digest, status.holdings_digest)
-                != status.holdings_digest;
-            repair
-                .last_answer
-                .take_if(|(_, outcome)| has_gained || *outcome != RepairOutcome::Pruned);
+            self.reconsider_holder(sender, status.holdings_digest);
             self.state.core.owes_announcement |= status.has_released;
         }
         if (status.is_full || has_same_holdings)

@@ -4,3 +4,4 @@ mod fixture;
 mod links;
 mod pruning;
 mod removal;
+mod repair;

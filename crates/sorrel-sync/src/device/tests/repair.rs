@@ -1,0 +1,32 @@
+//! When a holder that has answered is asked again.
+
+use super::fixture::Fixture;
+use crate::message::{BranchSummary, RepairOutcome};
+use crate::record::{Position, RecordHash};
+
+#[test]
+fn asks_holder_again_at_once_only_if_its_holdings_have_changed() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let holder = &peers.founder;
+    let summary = BranchSummary {
+        author: peers.other.device_id,
+        head: Position {
+            seq: 1,
+            hash: RecordHash([1; 32]),
+        },
+        lags: None,
+    };
+    for (counter, holdings, is_expected_again) in [(1, 1, true), (2, 1, false), (3, 2, true)] {
+        let repair = &mut fixture.device.state.get_peer_mut(holder.device_id).repair;
+        repair.last_answer = Some(([0; 16], RepairOutcome::Complete));
+        let cells = fixture.seal_status(holder, |status| {
+            (status.counter, status.holdings_digest) = (counter, [holdings; 16]);
+            status.report.summaries.push(summary.clone());
+        });
+
+        fixture.deliver_cells(cells);
+
+        let repair = &fixture.device.state.peers[&holder.device_id].repair;
+        assert_eq!(repair.last_answer.is_none(), is_expected_again);
+    }
+}
