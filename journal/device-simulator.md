@@ -80,3 +80,10 @@ Each of these first looked like a protocol defect.
   sessions a week apart each step takes a week.
 - **An isolated blob always costs 100 control cells.** On links older than 30 days it also starts 49
   key exchanges. That periodic cost is measured and bounded apart.
+
+## Fresh seeds
+
+Lifecycle seeds 0 to 9,999 all passed once they had been used for debugging. The next 3,000 had two
+failures, so a clean sweep of known seeds says little. In one, a restored device chose a key that its
+peer still listed and then erased; statuses no longer list superseded keys. After that fix, seeds 10,000
+to 19,999 had three failures, which `docs/simulation.md` lists.
