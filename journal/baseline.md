@@ -1,6 +1,6 @@
 # Baseline
 
-Later versions are measured against the tag `baseline`, commit
+Later versions are measured against the baseline, commit
 `43b37f7096f2d2f66ce2498639be671bd4ff26ad`: the first version that runs end to end, with every cell going
 through fjall. Beside it is `850aac053a4a325c0b88470a204a9b43c3b99a04`, shortly after the tiered store
 replaced fjall. That commit also has the other changes made in between, so the ratio is not the store's alone.

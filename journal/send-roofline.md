@@ -86,7 +86,7 @@ CPU shows, so a smaller gain cannot be seen in one run.
 | Links yield after a large message | 2 KiB at 12,000, two runs: a p99 of 44 and 44 ms against 55 and 68, at equal CPU. Only gateway links kept it, because peer links must stay ahead under overload. That half was not timed by itself. |
 | All of these and the store's changes, three alternating runs | 512 B: 120, 121 and 120 µs at 20,480 sends/s before; 100, 89 and 91 at 26,880 to 33,600 after. 2 KiB: 246, 263 and 270 at 11,000 before; 212, 218 and 224 at 15,200 after. The higher rate is part of the gain. |
 
-Tried and dropped (tag `buffer-experiments`, commits 9f5265a to e16be81). Each ran twice at 2 KiB and 12,000 sends/s, the last three on top of the inline vectors.
+Tried and dropped; the code was not kept. Each ran twice at 2 KiB and 12,000 sends/s, the last three on top of the inline vectors.
 
 | Change | µs per send | Relative to the gateway's CPU |
 |---|---|---|

@@ -8,7 +8,7 @@ effect. Most cells are acked within milliseconds; the rest stay for up to years.
 
 | Candidate | Commit |
 |---|---|
-| A. Everything through fjall, with key-value separation and a group-commit thread | `cafdfcd`, tuned in `e6867c7`; tag `baseline` |
+| A. Everything through fjall, with key-value separation and a group-commit thread | `cafdfcd`, tuned in `e6867c7`; the baseline, `43b37f7` |
 | B. Own log, memory tier and sorted runs; merges by size ratio at random times | `c301d38`; audited at `9abed6c` |
 | C. The same, with merges on a schedule that replicas share | `60f74e9` |
 | D. C with direct I/O for bodies, and each flush merged at once | `97d3f68`, in the tree |
