@@ -3,6 +3,9 @@
 mod cold_reads;
 mod common;
 mod contract;
-mod faults;
+mod corruption;
+mod crashes;
 mod layout;
 mod node;
+mod simulation;
+mod space;

@@ -1,0 +1,253 @@
+//! The tiered store with damaged, missing and foreign files.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use sorrel_store::executor::Lane;
+use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
+use sorrel_store::{
+    CellKey, DigestKey, LogPosition, MailboxRange, MemoryStore, StorageKey, Store, StoreConfig,
+    StoreError, StoreOptions, TieredStore,
+};
+
+use crate::common::{create_config, create_mailbox_id};
+use crate::node::{Node, STORAGE_KEY, create_small_options};
+use crate::simulation::Simulation;
+
+/// Returns a node with three commits of one block each, and no checkpoint.
+fn create_node_with_log() -> Node {
+    let mut node = Node::create(create_small_options());
+    for index in 0..3 {
+        node.append_cells(0, index..index + 1).unwrap();
+        node.store.request_sync();
+        node.executor.run_task(Lane::Log);
+    }
+    node
+}
+
+#[test]
+fn tells_a_torn_log_tail_from_corruption() {
+    for offset in [0, 100, BLOCK_BYTES - 1] {
+        let reopen_with_damage = |node: Node, frame_index: usize| {
+            assert!(
+                node.disk
+                    .flip_bit("log-a", frame_index * BLOCK_BYTES + offset)
+            );
+            Node::open(node.disk, create_small_options(), 1)
+                .map(|node| node.store.get_applied_position())
+        };
+        assert_eq!(
+            reopen_with_damage(create_node_with_log(), 2).unwrap(),
+            LogPosition(2)
+        );
+        assert!(matches!(
+            reopen_with_damage(create_node_with_log(), 1),
+            Err(StoreError::Corrupt { .. })
+        ));
+
+        let mut idle_node = create_node_with_log();
+        idle_node.run_seconds(3);
+        assert!(matches!(
+            reopen_with_damage(idle_node, 2),
+            Err(StoreError::Corrupt { .. })
+        ));
+    }
+}
+
+#[test]
+fn damaged_header_is_corruption_even_after_the_largest_backlog_of_commits() {
+    let mut node = Node::create(StoreOptions::default());
+    let append_count = (0..)
+        .take_while(|index| node.append_cells(*index, 0..64).is_ok())
+        .count();
+    node.store.request_sync();
+    while node.executor.run_task(Lane::Log) {}
+    let intact_node = Node::open(node.disk.clone(), StoreOptions::default(), 1).unwrap();
+    assert_eq!(
+        intact_node.store.get_applied_position(),
+        LogPosition(append_count as u64)
+    );
+
+    assert!(node.disk.flip_bit("log-a", 0));
+    assert!(matches!(
+        Node::open(node.disk, StoreOptions::default(), 2),
+        Err(StoreError::Corrupt { .. })
+    ));
+}
+
+#[test]
+fn no_bit_flip_causes_a_wrong_answer() {
+    let mut simulation = Simulation::from_seed(5);
+    simulation.run_operations(800).unwrap();
+    simulation.node.store.write_checkpoint().unwrap();
+    let Simulation {
+        node,
+        mut model,
+        mut rng,
+        options,
+        ..
+    } = simulation;
+    let mut outcome_counts = [0; 3];
+    for (name, contents) in node
+        .disk
+        .read_files()
+        .into_iter()
+        .filter(|file| !file.1.is_empty())
+    {
+        let random_offsets: Vec<_> = (0..6)
+            .map(|_| rng.random_range(0..contents.len()))
+            .collect();
+        for offset in random_offsets.into_iter().chain([0, contents.len() - 1]) {
+            let disk = node.disk.recover_after_power_loss(0);
+            disk.flip_bit(&name, offset);
+            match Node::open(disk, options, 1)
+                .and_then(|mut node| count_corrupt_cells(&mut node.store, &mut model))
+            {
+                Ok(corrupt_count) => outcome_counts[0] += corrupt_count,
+                Err(StoreError::CorruptShard { .. }) => outcome_counts[1] += 1,
+                Err(StoreError::Corrupt { .. }) => outcome_counts[2] += 1,
+                Err(error) => panic!("file={name} offset={offset}: {error}"),
+            }
+        }
+    }
+    assert!(
+        outcome_counts.iter().all(|count| *count > 0),
+        "{outcome_counts:?}"
+    );
+}
+
+/// Checks that each cell of `model` is either read correctly or reported as corrupt.
+fn count_corrupt_cells(
+    store: &mut TieredStore,
+    model: &mut MemoryStore,
+) -> Result<usize, StoreError> {
+    let keys = model.list_cell_keys(MailboxRange::ALL, None, usize::MAX)?;
+    assert_eq!(
+        store.list_cell_keys(MailboxRange::ALL, None, usize::MAX)?,
+        keys
+    );
+    let mut corrupt_count = 0;
+    for key in keys {
+        let page = store.read_cells(&key.mailbox_id, &[key.cell_id])?;
+        if page.cells.is_empty() && page.corrupt_cell_ids == [key.cell_id] {
+            corrupt_count += 1;
+        } else {
+            assert_eq!(page, model.read_cells(&key.mailbox_id, &[key.cell_id])?);
+        }
+    }
+    Ok(corrupt_count)
+}
+
+#[test]
+fn corrupt_body_survives_a_merge_is_found_by_the_scrub_and_can_be_replaced() {
+    let mut node = Node::create(create_small_options());
+    node.append_cells(0, 0..20).unwrap();
+    node.store.write_checkpoint().unwrap();
+    assert!(node.disk.flip_bit(&node.list_run_names()[0], 10_000));
+    node.append_cells(0, 20..40).unwrap();
+    node.run_seconds(500);
+    assert_eq!(node.list_run_names().len(), 1);
+
+    let [key]: [CellKey; 1] = node.run_scrub().unwrap().corrupt_cells.try_into().unwrap();
+    node.store.discard_cell(&key).unwrap();
+    assert_eq!(
+        node.append_cells(0, 0..40)
+            .unwrap()
+            .inserted_mask
+            .count_ones(),
+        1
+    );
+    node.store.write_checkpoint().unwrap();
+    let report = node.run_scrub().unwrap();
+    // The damaged body remains as garbage until the next merge.
+    assert_eq!((report.checked_count, report.corrupt_cells), (41, vec![]));
+}
+
+#[test]
+fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
+    let layout = create_config().layout;
+    let shard = layout.get_shard(&create_mailbox_id(0));
+    let other_index = (1..)
+        .find(|index| layout.get_shard(&create_mailbox_id(*index)) != shard)
+        .unwrap();
+    let mut node = Node::create(create_small_options());
+
+    node.remove_cells(0, 0..20).unwrap();
+    node.store.write_checkpoint().unwrap();
+    assert!(node.disk.flip_bit(&node.list_run_names()[0], 0));
+    node.remove_cells(0, 20..21).unwrap();
+    node.append_cells(other_index, 0..5).unwrap();
+    node.run_seconds(200);
+    assert!(
+        matches!(node.run_scrub(), Err(StoreError::CorruptShard { shard: reported }) if reported == shard)
+    );
+    assert_eq!(
+        node.store
+            .list_cell_ids(&create_mailbox_id(other_index), None, 9)
+            .unwrap()
+            .len(),
+        5
+    );
+
+    node.store.delete_shard(shard).unwrap();
+    node.append_cells(0, 0..20).unwrap();
+    node.run_seconds(3);
+    assert_eq!(node.run_scrub().unwrap().checked_count, 25);
+}
+
+#[test]
+fn missing_file_is_corruption() {
+    let mut node = Node::create(create_small_options());
+    node.append_cells(0, 0..5).unwrap();
+    node.store.write_checkpoint().unwrap();
+    for name in node.disk.list_files().unwrap() {
+        let disk = node.disk.recover_after_power_loss(0);
+        disk.remove_file(&name).unwrap();
+        assert!(
+            matches!(
+                Node::open(disk, create_small_options(), 1),
+                Err(StoreError::Corrupt { .. })
+            ),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn refuses_a_locked_directory_another_key_and_another_configuration() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = |config, key| {
+        TieredStore::open(
+            directory.path(),
+            config,
+            key,
+            StoreOptions::default(),
+            Arc::new(|| {}),
+        )
+    };
+    let store = open_store(create_config(), STORAGE_KEY).unwrap();
+    assert!(matches!(
+        open_store(create_config(), STORAGE_KEY),
+        Err(StoreError::Io(_))
+    ));
+    drop(store);
+    let other_config = StoreConfig {
+        digest_key: DigestKey([0; 16]),
+        ..create_config()
+    };
+    for (config, key) in [
+        (other_config, STORAGE_KEY),
+        (create_config(), StorageKey([0; 32])),
+    ] {
+        assert!(matches!(
+            open_store(config, key),
+            Err(StoreError::Incompatible { .. })
+        ));
+    }
+
+    let foreign_file = directory.path().join("installer.run");
+    std::fs::write(&foreign_file, "not a run").unwrap();
+    sorrel_store::erase_store(directory.path(), &[]).unwrap();
+    open_store(other_config, STORAGE_KEY).unwrap();
+    assert!(foreign_file.exists());
+}

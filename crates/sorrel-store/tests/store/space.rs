@@ -1,0 +1,118 @@
+//! The tiered store on full and stalled disks.
+
+use std::time::Duration;
+
+use sorrel_store::executor::Lane;
+use sorrel_store::{Store, StoreError, StoreOptions, Update};
+
+use crate::common::{create_cell, create_mailbox_id};
+use crate::node::{Node, create_small_options};
+
+#[test]
+fn full_store_refuses_appends_and_frees_space_unaided() {
+    const CAPACITY_BYTES: u64 = 4 << 20;
+    let mut node = Node::create(StoreOptions::default());
+    node.disk.set_capacity(Some(CAPACITY_BYTES));
+    let fill_disk = |node: &mut Node, first_index: u32| {
+        let is_refused = |index: &u32| {
+            let result = node.append_cells(*index, 0..16);
+            node.run_seconds(1);
+            result
+                .inspect_err(|error| assert!(matches!(error, StoreError::DiskFull)))
+                .is_err()
+        };
+        (first_index..).find(is_refused).unwrap()
+    };
+    let mailbox_count = fill_disk(&mut node, 0);
+    assert!(node.store.get_usage().cell_count * 1024 > CAPACITY_BYTES / 2);
+
+    let exchange = Update {
+        remove: &[create_cell(0).id],
+        ..Update::from_appends(create_mailbox_id(0), &[])
+    };
+    node.store
+        .apply_update(Update {
+            append: &[create_cell(16)],
+            ..exchange
+        })
+        .unwrap();
+    for index in 0..mailbox_count / 2 {
+        node.remove_cells(index, 0..17).unwrap();
+    }
+    node.run_seconds(5);
+    assert!(fill_disk(&mut node, mailbox_count) > mailbox_count + mailbox_count / 3);
+}
+
+#[test]
+fn merge_in_progress_does_not_reduce_available_space() {
+    // For this interval the flushes are too large to be merged at once.
+    let mut node = Node::create(StoreOptions {
+        checkpoint_interval: Duration::from_secs(1),
+        ..StoreOptions::default()
+    });
+    node.disk.set_capacity(Some(4 << 20));
+    for first_index in [0, 64] {
+        node.append_cells(0, first_index..first_index + 64).unwrap();
+        node.store.write_checkpoint().unwrap();
+    }
+    let expected_bytes = node.store.get_usage().available_bytes;
+    while !node.executor.has_task(Lane::Merge) {
+        assert!(node.now <= StoreOptions::default().merge_interval * 2);
+        node.now += Duration::from_secs(1);
+        node.store.run_maintenance(node.now).unwrap();
+    }
+    node.executor.run_task(Lane::Merge);
+    node.store.run_maintenance(node.now).unwrap();
+    assert_eq!(node.list_run_names().len(), 3);
+    // The margin is a fraction of the measured size, which may differ by a sixteenth of the output.
+    assert!(
+        node.store
+            .get_usage()
+            .available_bytes
+            .abs_diff(expected_bytes)
+            < 16 << 10
+    );
+}
+
+#[test]
+fn disk_filled_by_another_program_delays_confirmation_and_loses_nothing() {
+    let mut node = Node::create(create_small_options());
+    let applied = node.append_cells(0, 0..10).unwrap();
+    node.disk.set_capacity(Some(0));
+    node.run_seconds(60);
+    assert!(node.store.poll_durable_position().unwrap() < applied.position);
+    assert!(matches!(
+        node.append_cells(0, 10..11),
+        Err(StoreError::DiskFull)
+    ));
+    assert!(matches!(
+        node.store.write_checkpoint(),
+        Err(StoreError::DiskFull)
+    ));
+
+    node.disk.set_capacity(None);
+    node.run_seconds(3);
+    assert_eq!(
+        node.store.poll_durable_position().unwrap(),
+        applied.position
+    );
+    let mut node = Node::open(
+        node.disk.recover_after_power_loss(0),
+        create_small_options(),
+        1,
+    )
+    .unwrap();
+    assert_eq!(node.append_cells(0, 0..11).unwrap().inserted_mask, 1 << 10);
+}
+
+#[test]
+fn stalled_disk_causes_backpressure() {
+    let mut node = Node::create(create_small_options());
+    let accepted_count = (0..1000)
+        .take_while(|index| node.append_cells(*index, 0..1).is_ok())
+        .count();
+    assert!((100..256).contains(&accepted_count), "{accepted_count}");
+    assert!(matches!(node.append_cells(0, 1..2), Err(StoreError::Busy)));
+    node.run_seconds(1);
+    node.append_cells(0, 1..2).unwrap();
+}
