@@ -5,6 +5,7 @@ mod common;
 mod contract;
 mod corruption;
 mod crashes;
+mod fixtures;
 mod layout;
 mod node;
 mod simulation;

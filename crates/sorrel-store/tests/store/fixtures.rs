@@ -1,0 +1,143 @@
+//! A stored data directory, and the functions on which replicas must agree.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use sorrel_fixtures::{Fixtures, assert_refusal, write_files};
+use sorrel_store::executor::Executor;
+use sorrel_store::{
+    CellKey, MailboxRange, MemoryStore, ShardLayout, Store, StoreError, StoreOptions, TieredStore,
+};
+use sorrel_wire::codec;
+use tempfile::TempDir;
+
+use crate::common::*;
+use crate::node::{Node, STORAGE_KEY};
+
+fn build_update(mailbox_index: u32, append: Range<u32>, remove: Range<u32>) -> Operation {
+    Operation::Update {
+        mailbox_id: create_mailbox_id(mailbox_index),
+        append: append.map(create_cell).collect(),
+        remove: remove.map(|index| create_cell(index).id).collect(),
+        max_cell_count: u64::MAX,
+    }
+}
+
+/// Returns the mutations of the stored directory: two checkpoints, and a log with each kind of record.
+fn list_operations() -> [Vec<Operation>; 3] {
+    let get_shard = |index| create_config().layout.get_shard(&create_mailbox_id(index));
+    let deleted_index = (0..).find(|index| (0..2).all(|kept| get_shard(kept) != get_shard(*index)));
+    let deleted_index = deleted_index.unwrap();
+    [
+        vec![
+            // The tombstones extend the index to a second page.
+            build_update(0, 0..6, 20..140),
+            build_update(1, 0..2, 0..0),
+            build_update(deleted_index, 0..1, 0..0),
+            Operation::SetMetadata(1, Some(b"in the manifest".into())),
+            Operation::SetMetadata(2, Some(b"deleted".into())),
+        ],
+        vec![
+            Operation::RotateTombstones(get_shard(0)),
+            build_update(0, 6..7, 0..1),
+            build_update(1, 0..0, 0..1),
+        ],
+        vec![
+            build_update(0, 7..9, 1..2),
+            build_update(1, 2..3, 9..10),
+            Operation::Discard(CellKey {
+                mailbox_id: create_mailbox_id(0),
+                cell_id: create_cell(2).id,
+            }),
+            Operation::RotateTombstones(get_shard(1)),
+            Operation::DeleteShard(get_shard(deleted_index)),
+            Operation::SetMetadata(2, None),
+            Operation::SetMetadata(3, Some(b"in the log".into())),
+        ],
+    ]
+}
+
+fn apply_operations(operations: &[Operation], store: &mut dyn Store) {
+    for operation in operations {
+        operation.apply_to(store).unwrap();
+    }
+}
+
+fn copy_stored_directory() -> TempDir {
+    Fixtures::new("store", 1).copy_directory("data", |directory| {
+        let mut node = Node::create(StoreOptions::default());
+        let [checkpoints @ .., logged] = list_operations();
+        for operations in checkpoints {
+            apply_operations(&operations, &mut node.store);
+            node.store.write_checkpoint().unwrap();
+        }
+        apply_operations(&logged, &mut node.store);
+        node.store.request_sync();
+        node.executor.wait_for_tasks();
+        let files = node.disk.read_files().into_iter();
+        write_files(
+            directory,
+            &files.map(|(name, bytes)| (name.into(), bytes)).collect(),
+        );
+    })
+}
+
+fn open_store(directory: &Path) -> Result<TieredStore, StoreError> {
+    let (config, options) = (create_config(), StoreOptions::default());
+    TieredStore::open(directory, config, STORAGE_KEY, options, Arc::new(|| {}))
+}
+
+#[test]
+fn opens_version_1_directory() {
+    let directory = copy_stored_directory();
+    let mut expected = MemoryStore::new(create_config());
+    apply_operations(&list_operations().concat(), &mut expected);
+
+    // Each round expires one generation of the stored tombstones, and writes next to the old runs.
+    for _ in 0..3 {
+        let mut store = open_store(directory.path()).unwrap();
+        assert_same_contents(&mut store, &mut expected);
+        let shards = create_config().layout.list_shards();
+        let rotations: Vec<_> = shards.map(Operation::RotateTombstones).collect();
+        apply_operations(&rotations, &mut store);
+        apply_operations(&rotations, &mut expected);
+        store.write_checkpoint().unwrap();
+    }
+}
+
+#[test]
+fn refuses_directory_of_unknown_version() {
+    let directory = copy_stored_directory();
+    let path = directory.path().join("manifest");
+    let mut bytes = fs::read(&path).unwrap();
+    let (contents, checksum) = bytes.split_last_chunk_mut().unwrap();
+    contents[b"sorrel-store".len()] = 99;
+    *checksum = *blake3::hash(contents).as_bytes();
+    fs::write(path, bytes).unwrap();
+
+    assert_refusal(directory.path(), "incompatible: format version", || {
+        open_store(directory.path())
+    });
+}
+
+#[test]
+fn computes_stored_shards_digests_and_ranges() {
+    let mailbox_id = create_mailbox_id(0);
+    let shards = [1, 4, 64, 1 << 16].map(|shard_count| {
+        ShardLayout::try_from(shard_count)
+            .unwrap()
+            .get_shard(&mailbox_id)
+    });
+    let summary = (create_config().digest_key).summarize_cell(&mailbox_id, &create_cell(0).id);
+    let ranges: Vec<_> = MailboxRange::ALL.split(2).collect();
+    Fixtures::new("store", 1).assert_vectors(
+        "derivations.txt",
+        &[
+            ("shards", &codec::encode(&shards)),
+            ("summary", &codec::encode(&summary)),
+            ("ranges", &codec::encode(&ranges)),
+        ],
+    );
+}
