@@ -4,11 +4,18 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use toml::de::DeTable;
+
+/// Version of every TOML file. People write some of them, so a file may omit [`VERSION_KEY`], and is
+/// then of version 1.
+const FORMAT_VERSION: u32 = 1;
+const VERSION_KEY: &str = "format_version";
 
 /// A hundred times the configuration of a node in a cluster of 2,000.
 const MAX_FILE_BYTES: usize = 16 << 20;
@@ -25,7 +32,8 @@ pub enum ConfigError {
         cause: io::Error,
     },
 
-    /// The file is not TOML, or a key is missing, unknown or has an invalid value.
+    /// The file is not TOML or of an unknown version, or a key is missing, unknown or has an invalid
+    /// value.
     #[error("{path:?}, line {line_number}{}: {cause}", format_key(key))]
     Invalid {
         /// The file.
@@ -39,32 +47,40 @@ pub enum ConfigError {
     },
 }
 
-/// Reads a TOML file. A byte order mark and CRLF line ends are accepted.
+/// Reads a TOML file, without its `format_version`. A byte order mark and CRLF line ends are accepted.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = read_text(path).map_err(|cause| ConfigError::Read {
         path: path.to_owned(),
         cause,
     })?;
-    let build_error = |error: &toml::de::Error, key: Option<String>| {
-        let offset = error.span().map_or(0, |span| span.start);
+    let build_error = |span: Option<Range<usize>>, key: Option<String>, message: &str| {
+        let offset = span.map_or(0, |span| span.start);
         let preceding_text = &text[..text.floor_char_boundary(offset)];
         ConfigError::Invalid {
             path: path.to_owned(),
             line_number: 1 + preceding_text.matches('\n').count(),
             key: key.or_else(|| find_key_on_last_line(preceding_text)),
-            cause: remove_misplaced_string(error.message()),
+            cause: remove_misplaced_string(message),
         }
     };
-    let document = toml::Deserializer::parse(&text).map_err(|error| build_error(&error, None))?;
-    serde_path_to_error::deserialize(document).map_err(|error| {
+    let mut document =
+        DeTable::parse(&text).map_err(|error| build_error(error.span(), None, error.message()))?;
+    if let Some(version) = document.get_mut().remove(VERSION_KEY)
+        && text[version.span()].parse() != Ok(FORMAT_VERSION)
+    {
+        let message = format!("this release supports only {VERSION_KEY}={FORMAT_VERSION}");
+        return Err(build_error(Some(version.span()), None, &message));
+    }
+    serde_path_to_error::deserialize(toml::Deserializer::from(document)).map_err(|error| {
         let key = (error.path().iter().len() > 0).then(|| error.path().to_string());
-        build_error(error.inner(), key)
+        build_error(error.inner().span(), key, error.inner().message())
     })
 }
 
-/// Writes `value` as TOML with [`write_file_atomically`].
+/// Writes `format_version` and `value` as TOML with [`write_file_atomically`].
 pub fn save_toml<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
-    write_file_atomically(path, toml::to_string(value).map_err(io::Error::other)?)
+    let text = toml::to_string(value).map_err(io::Error::other)?;
+    write_file_atomically(path, format!("{VERSION_KEY} = {FORMAT_VERSION}\n{text}"))
 }
 
 /// Creates `path` and its missing parents, accessible to the owner only (mode 0700).

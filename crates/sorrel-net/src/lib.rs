@@ -5,6 +5,8 @@ pub mod config;
 pub mod credentials;
 pub mod device;
 pub mod duration;
+#[cfg(test)]
+mod format_tests;
 mod http;
 pub mod link;
 pub mod listener;

@@ -6,6 +6,8 @@
 mod channel_cache;
 mod config;
 pub mod control;
+#[cfg(test)]
+mod format_tests;
 pub mod map;
 pub mod message;
 mod node;

@@ -14,7 +14,7 @@ use tokio_rustls::TlsConnector;
 
 use super::{MessageSocket, compute_accept_key, get_upgrade_path};
 use crate::credentials::Role;
-use crate::relay_url::{GatewayAddress, RelayUrl};
+use crate::relay_url::{AccessToken, GatewayAddress, RelayUrl};
 use crate::{http, listener, tls};
 
 /// A rejection is not authenticated, so the delay that it can impose is limited.
@@ -125,14 +125,7 @@ impl GatewayConnector {
         let stream = connect_tcp(gateway, local_address).await?;
         let mut stream = self.run_tls_handshake(stream).await?;
         let key = BASE64.encode(&rand::random::<[u8; 16]>());
-        let request = format!(
-            "GET {} HTTP/1.1\r\nHost: {}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
-             Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\n\
-             Authorization: Bearer {}\r\n\r\n",
-            get_upgrade_path(),
-            Role::Gateway.to_server_name().to_str(),
-            self.url.access_token,
-        );
+        let request = format_upgrade_request(&key, &self.url.access_token);
         stream.write_all(request.as_bytes()).await?;
         stream.flush().await?;
         let head = http::read_head(&mut stream).await?;
@@ -213,6 +206,16 @@ async fn connect_tcp(
     };
     stream.set_nodelay(true)?;
     Ok(stream)
+}
+
+pub(crate) fn format_upgrade_request(key: &str, access_token: &AccessToken) -> String {
+    format!(
+        "GET {} HTTP/1.1\r\nHost: {}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\n\
+         Authorization: Bearer {access_token}\r\n\r\n",
+        get_upgrade_path(),
+        Role::Gateway.to_server_name().to_str(),
+    )
 }
 
 fn check_upgrade_response(head: &[u8], key: &str) -> Result<(), ConnectError> {

@@ -13,6 +13,8 @@ use data_encoding::BASE64;
 use sorrel_wire::PROTOCOL_VERSION;
 
 pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
+#[cfg(test)]
+pub(crate) use connector::format_upgrade_request;
 pub use connector::{ConnectError, ConnectOptions, GatewayConnector};
 pub use socket::{CloseReason, MessageSocket, SocketError};
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use rustls::AlertDescription;
 use sorrel_wire::PROTOCOL_VERSION;
 use sorrel_wire::frame::NodeId;
 use tokio::io::{AsyncReadExt, BufReader, ReadHalf};
@@ -39,13 +40,13 @@ type LinkStream = TlsStream<BufReader<TcpStream>>;
 pub enum LinkError {
     /// A socket or TLS error, including an untrusted certificate.
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
 
     /// The TCP and TLS handshakes took too long.
     #[error("link handshake exceeded timeout={HANDSHAKE_TIMEOUT:?}")]
     HandshakeTimeout,
 
-    /// The peer negotiated no protocol version.
+    /// The peer has another protocol version, or negotiated none.
     #[error("the peer does not support protocol_version={PROTOCOL_VERSION}")]
     UnsupportedVersion,
 
@@ -250,6 +251,18 @@ impl LinkReader {
 impl Drop for LinkReader {
     fn drop(&mut self) {
         self.queue.close();
+    }
+}
+
+impl From<io::Error> for LinkError {
+    fn from(error: io::Error) -> Self {
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(
+                rustls::Error::NoApplicationProtocol
+                | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+            ) => Self::UnsupportedVersion,
+            _ => Self::Io(error),
+        }
     }
 }
 

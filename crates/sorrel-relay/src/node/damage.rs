@@ -20,7 +20,7 @@ const MISSING_KEY: &str = "relay/discarded";
 const MAX_MISSING_COUNT: usize = 1024;
 
 pub struct Damage {
-    missing: BTreeSet<CellKey>,
+    pub(super) missing: BTreeSet<CellKey>,
     /// Per shard, the last discard or change of its entry. Only later pulls prove anything.
     changed_at: BTreeMap<ShardId, Duration>,
     /// Mailboxes whose subscriptions have not been told of a discard yet.

@@ -39,7 +39,7 @@ pub struct Identity {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+pub(super) struct Record {
     incarnation: Incarnation,
     /// [`NodeOptions::directory_id`](super::NodeOptions::directory_id) when this was written.
     directory_id: u64,

@@ -7,6 +7,8 @@ mod components;
 mod context;
 mod coordinator;
 mod damage;
+#[cfg(test)]
+mod format_tests;
 mod forwarding;
 mod heartbeats;
 mod identity;

@@ -12,7 +12,7 @@ mod position_file;
 mod runtime;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -97,6 +97,15 @@ pub enum NodeError {
     /// The state of the control group could not be read or deleted.
     #[error(transparent)]
     Control(#[from] StateFileError),
+
+    /// A later release wrote the note of the log position.
+    #[error("{path:?} has format_version={version}, which this release does not support")]
+    PositionFileVersion {
+        /// The file.
+        path: PathBuf,
+        /// Its version.
+        version: u8,
+    },
 
     /// Threads or signal handlers could not be set up.
     #[error("cannot set up the process")]
@@ -280,7 +289,7 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
     Ok(NodeOptions {
         node_id: config.node_id,
         directory_id: read_birth_time(&config.data_directory),
-        noted_position: position_file::read_position(&config.credentials_directory),
+        noted_position: position_file::read_position(&config.credentials_directory)?,
         digest_key: DigestKey(derive_bytes("digest key", &[&secrets.cluster_secret.0])),
         mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,
         capacity_cells: (config.capacity.map(|size| to_cells("capacity", size))).transpose()?,

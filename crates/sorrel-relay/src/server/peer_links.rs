@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use sorrel_net::link::{Link, LinkConnector, LinkReader, LinkSender};
+use sorrel_net::link::{Link, LinkConnector, LinkError, LinkReader, LinkSender};
 use sorrel_wire::frame::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -113,7 +113,11 @@ impl PeerLinks {
             match connector.connect(address, node_id).await {
                 Ok(link) => serve_link(link, node_id, true, handle).await,
                 Err(error) => {
-                    tracing::debug!(node_id = node_id.0, %error, "cannot reach a peer");
+                    if matches!(error, LinkError::UnsupportedVersion) {
+                        tracing::warn!(node_id = node_id.0, %error, "cannot link to a peer");
+                    } else {
+                        tracing::debug!(node_id = node_id.0, %error, "cannot reach a peer");
+                    }
                     report_event(&handle, node_id, LinkEvent::DialFailed).await;
                 }
             }

@@ -14,6 +14,7 @@ use sorrel_store::LogPosition;
 use sorrel_wire::codec;
 use tokio::sync::watch;
 
+use super::NodeError;
 use crate::NodeStatus;
 use crate::map::Incarnation;
 
@@ -24,14 +25,19 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(300);
 /// Of constant length, so that one write within a sector replaces it.
 type Contents = (u8, [u8; 8], [u8; 8]);
 
-/// Returns what an earlier process noted in `directory`, if that can be read.
-pub fn read_position(directory: &Path) -> Option<(Incarnation, LogPosition)> {
-    let bytes = std::fs::read(directory.join(FILE_NAME)).ok()?;
-    let (FORMAT_VERSION, incarnation, position): Contents = codec::decode(&bytes).ok()? else {
-        return None;
+/// Returns what an earlier process noted in `directory`, if that can be read. A power loss can leave
+/// the file empty or zeroed, so only a later version is an error.
+pub fn read_position(directory: &Path) -> Result<Option<(Incarnation, LogPosition)>, NodeError> {
+    let path = directory.join(FILE_NAME);
+    let bytes = std::fs::read(&path).unwrap_or_default();
+    if let Some(&version) = bytes.first().filter(|version| **version > FORMAT_VERSION) {
+        return Err(NodeError::PositionFileVersion { path, version });
+    }
+    let Ok((FORMAT_VERSION, incarnation, position)) = codec::decode::<Contents>(&bytes) else {
+        return Ok(None);
     };
     let [incarnation, position] = [incarnation, position].map(u64::from_le_bytes);
-    Some((Incarnation(incarnation), LogPosition(position)))
+    Ok(Some((Incarnation(incarnation), LogPosition(position))))
 }
 
 /// Keeps the file in `directory` up to date until a write fails.
@@ -62,4 +68,33 @@ fn write_position(path: &Path, incarnation: Incarnation, position: LogPosition) 
     let mut options = File::options();
     let file = (options.write(true).create(true).truncate(false).mode(0o600)).open(path)?;
     file.write_all_at(&codec::encode(&contents), 0)
+}
+
+#[cfg(test)]
+mod format_tests {
+    use sorrel_fixtures::{Fixtures, assert_refusal};
+
+    use super::*;
+
+    #[test]
+    fn reads_version_1_file() {
+        let (incarnation, position) = (Incarnation(0x0102), LogPosition(0x0304));
+        let directory = Fixtures::new("log-position", 1).copy_directory("credentials", |path| {
+            write_position(&path.join(FILE_NAME), incarnation, position).unwrap();
+        });
+        let noted = read_position(directory.path()).unwrap();
+        assert_eq!(noted, Some((incarnation, position)));
+    }
+
+    #[test]
+    fn ignores_unsynced_file_and_refuses_unknown_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        for bytes in [&[][..], &[0; 17]] {
+            std::fs::write(directory.join(FILE_NAME), bytes).unwrap();
+            assert_eq!(read_position(directory).unwrap(), None);
+        }
+        std::fs::write(directory.join(FILE_NAME), [99]).unwrap();
+        assert_refusal(directory, "format_version=99", || read_position(directory));
+    }
 }

@@ -30,7 +30,6 @@ pub(super) const SUMMARY_FILE_NAME: &str = "cluster.toml";
 pub(super) const TLS_FILE_NAME: &str = "tls.pem";
 const DATA_DIRECTORY_NAME: &str = "data";
 pub(super) const CREDENTIALS_DIRECTORY_NAME: &str = "credentials";
-const FORMAT_VERSION: u32 = 1;
 
 pub(super) struct Layout {
     directory: PathBuf,
@@ -45,7 +44,6 @@ pub(super) struct Addresses {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
-    format_version: u32,
     /// It lists the gateways by number.
     pub url: RelayUrl,
     pub replica_count: usize,
@@ -60,7 +58,6 @@ impl Layout {
         Self {
             directory: directory.to_owned(),
             summary: Summary {
-                format_version: FORMAT_VERSION,
                 url,
                 replica_count,
                 removed_node_ids: Vec::new(),
@@ -76,11 +73,6 @@ impl Layout {
             return Ok(None);
         }
         let summary: Summary = load_toml(&path)?;
-        let version = summary.format_version;
-        ensure!(
-            version == FORMAT_VERSION,
-            "{path:?} has format_version={version}, expected {FORMAT_VERSION}"
-        );
         ensure!(!summary.nodes.is_empty(), "{path:?} lists no nodes");
         let directory = directory.to_owned();
         Ok(Some(Self { directory, summary }))

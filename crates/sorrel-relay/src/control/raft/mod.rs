@@ -1,6 +1,8 @@
 //! Adapters between the `openraft` library and this node's disk and links.
 
 #[cfg(test)]
+mod format_tests;
+#[cfg(test)]
 mod mutation_tests;
 mod network;
 mod state_machine;

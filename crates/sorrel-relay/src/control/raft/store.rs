@@ -61,7 +61,7 @@ struct Shared {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct State {
+pub(super) struct State {
     admission: Admission,
     /// Counts the writes of vote, log and snapshot.
     write_count: u64,

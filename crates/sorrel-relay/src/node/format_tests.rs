@@ -1,0 +1,98 @@
+//! The stored fixtures of the node's values in the store's metadata.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use sorrel_fixtures::Fixtures;
+use sorrel_store::{CellKey, DigestKey, LogPosition, MemoryStore, Store, StoreConfig, StoreError};
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::{CellId, MailboxId, codec};
+
+use super::MAP_KEY;
+use super::damage::Damage;
+use super::identity::{Identity, Record};
+use super::metadata::{load_value, save_value};
+use crate::format_tests::{build_fixed_map, build_sample_map};
+use crate::map::{ClusterMap, Incarnation, MapDelta};
+use crate::message::DiskHistory;
+
+const DIRECTORY_ID: u64 = 3;
+
+const OBSERVED_HISTORY: DiskHistory = DiskHistory {
+    incarnation: Incarnation(6),
+    boot_id: 7,
+    position: LogPosition(8),
+};
+
+const MISSING_CELL: CellKey = CellKey {
+    mailbox_id: MailboxId([0xf0; 16]),
+    cell_id: CellId([0x0f; 16]),
+};
+
+fn create_store() -> MemoryStore {
+    MemoryStore::new(StoreConfig {
+        layout: build_sample_map().get_layout(),
+        digest_key: DigestKey([1; 16]),
+    })
+}
+
+fn encode_metadata() -> Vec<u8> {
+    let store = &mut create_store();
+    let record = (Incarnation(2), DIRECTORY_ID, Some(LogPosition(40)));
+    save_value(store, "relay/identity", &record).unwrap();
+    let observed = BTreeMap::from([(NodeId(5), OBSERVED_HISTORY)]);
+    save_value(store, "relay/observed", &observed).unwrap();
+    save_value(store, "relay/discarded", &BTreeSet::from([MISSING_CELL])).unwrap();
+    save_value(store, "relay/map", &build_sample_map()).unwrap();
+    let keys = ["identity", "observed", "discarded", "map"].map(|name| format!("relay/{name}"));
+    let entries = (keys.iter()).map(|key| (key, store.get_metadata(key.as_bytes()).unwrap()));
+    codec::encode(&Vec::from_iter(entries))
+}
+
+fn load_stored_metadata(edit_value: impl Fn(&mut [u8])) -> MemoryStore {
+    let bytes = Fixtures::new("node-metadata", 1).read_file("entries.bin", encode_metadata);
+    let mut store = create_store();
+    for (key, mut value) in codec::decode::<Vec<(Vec<u8>, Vec<u8>)>>(&bytes).unwrap() {
+        edit_value(&mut value);
+        store.set_metadata(&key, Some(&value)).unwrap();
+    }
+    store
+}
+
+#[test]
+fn loads_version_1_metadata() {
+    let store = &mut load_stored_metadata(|_| {});
+
+    let identity = Identity::load(store, DIRECTORY_ID, 0, Duration::ZERO).unwrap();
+    assert_eq!(identity.get_incarnation(), Incarnation(2));
+    assert_eq!(identity.get_start_position(), LogPosition(40));
+    assert_eq!(
+        identity.find_observed_history(NodeId(5)),
+        Some(OBSERVED_HISTORY)
+    );
+    assert_eq!(Damage::load(store).unwrap().missing, [MISSING_CELL].into());
+    assert_eq!(
+        load_value(store, MAP_KEY).unwrap(),
+        Some(build_sample_map())
+    );
+}
+
+#[test]
+fn refuses_metadata_of_unknown_version() {
+    let store = &mut load_stored_metadata(|value| value[0] = 99);
+    let expected_position = store.get_applied_position();
+
+    let result = Identity::load(store, DIRECTORY_ID + 1, 0, Duration::ZERO);
+
+    // After `Corrupt`, the node would erase its store.
+    assert!(matches!(result, Err(StoreError::Incompatible { .. })));
+    assert_eq!(store.get_applied_position(), expected_position);
+}
+
+#[test]
+fn decodes_stored_metadata_values() {
+    let fixtures = Fixtures::new("node-metadata", 1);
+    fixtures.assert_samples::<Record>("identity.txt");
+    fixtures.assert_samples_with::<ClusterMap>("map.txt", &[build_fixed_map()]);
+    fixtures.assert_samples::<MapDelta>("map-entries.txt");
+}
