@@ -3,6 +3,8 @@
 mod change;
 mod database;
 mod directory;
+#[cfg(test)]
+mod format_tests;
 mod notebook;
 
 use std::path::PathBuf;

@@ -1,10 +1,11 @@
 //! The group membership that the relay must not be able to learn, for scoring an audit.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
+use sorrel::json::{add_version, load_versioned};
 use sorrel_wire::MailboxId;
 
 const FILE_NAME: &str = "ground-truth.json";
@@ -19,7 +20,6 @@ pub struct GroundTruth {
 
 #[derive(Serialize, Deserialize)]
 struct GroundTruthFile {
-    version: u32,
     groups: Vec<Vec<String>>,
 }
 
@@ -29,13 +29,12 @@ impl GroundTruth {
         let encode_group =
             |group: &Vec<MailboxId>| group.iter().map(|id| HEXLOWER.encode(&id.0)).collect();
         let file = GroundTruthFile {
-            version: VERSION,
             groups: self.groups.iter().map(encode_group).collect(),
         };
         let path = run_directory.join(FILE_NAME);
         Ok(sorrel_net::config::write_file_atomically(
             &path,
-            serde_json::to_vec(&file)?,
+            serde_json::to_vec(&add_version(&file, VERSION))?,
         )?)
     }
 
@@ -47,12 +46,11 @@ impl GroundTruth {
         };
         let path = run_directory.join(FILE_NAME);
         let load = || {
-            let GroundTruthFile { version, groups } = serde_json::from_slice(&fs::read(&path)?)?;
-            ensure!(version == VERSION, "version={version} is not {VERSION}");
+            let GroundTruthFile { groups } = load_versioned(&path, VERSION)?;
             let groups = groups
                 .iter()
                 .map(|group| group.iter().map(decode_id).collect());
-            Ok(Self {
+            anyhow::Ok(Self {
                 groups: groups.collect::<anyhow::Result<_>>()?,
             })
         };

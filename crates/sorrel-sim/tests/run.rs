@@ -239,6 +239,8 @@ fn checker_detects_faults_injected_into_real_history() {
     );
     let text = fs::read_to_string(harness.get_path("history.jsonl")).unwrap();
     let records: Vec<Record> = text
+        .strip_prefix("{\"version\":1}\n")
+        .unwrap()
         .lines()
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
@@ -505,6 +507,7 @@ fn timing_audit_records_a_real_run_and_pairs_its_groups() {
         "audit-timing workload.toml --dir cluster --report run.json --timing-report timing.json",
     );
     let report = harness.read_report("timing.json");
+    sorrel_fixtures::Fixtures::new("simulator", 1).assert_json_keys("timing-report.json", &report);
     for vantage in ["node", "gateway"] {
         // A loaded machine blurs the timing, so only what was recorded is exact.
         assert_eq!(report[vantage]["endpoint_count"], 12, "{report}");

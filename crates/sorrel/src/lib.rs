@@ -4,4 +4,5 @@ pub mod cli;
 pub mod cluster;
 mod demo;
 pub mod device;
+pub mod json;
 mod server;

@@ -24,6 +24,7 @@ use self::evidence::Evidence;
 use self::scoring::{Mailboxes, Scorer};
 use crate::ground_truth::GroundTruth;
 
+const REPORT_VERSION: u32 = 1;
 const NODE_DIRECTORY_PREFIX: &str = "node-";
 const DATA_DIRECTORY_NAME: &str = "data";
 const SECRETS_PATH: &str = "credentials/secrets.toml";
@@ -143,7 +144,8 @@ impl AuditReport {
 }
 
 fn write_report(report: &impl Serialize, path: &Path) -> Result<()> {
-    std::fs::write(path, serde_json::to_vec_pretty(report)?)
+    let report = sorrel::json::add_version(report, REPORT_VERSION);
+    std::fs::write(path, serde_json::to_vec_pretty(&report)?)
         .with_context(|| format!("cannot write the report {}", path.display()))
 }
 

@@ -7,6 +7,7 @@
 //! Memory is 8 bytes per blob, plus a constant per pair of devices.
 
 mod violations;
+mod writer;
 
 use std::{
     collections::BTreeSet,
@@ -17,6 +18,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 pub use violations::{Verdict, ViolationKind, Violations};
+pub use writer::HistoryWriter;
 
 /// The identity of a payload. It detects accidental corruption, not forgery.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

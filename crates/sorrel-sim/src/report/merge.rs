@@ -2,12 +2,12 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
 use serde::Deserialize;
+use sorrel::json::load_versioned;
 
 use super::{Measurements, Period, REPORT_VERSION};
 
@@ -101,17 +101,9 @@ impl Period {
 fn read_part(path: &Path) -> anyhow::Result<Measurements> {
     #[derive(Deserialize)]
     struct PartialReport {
-        version: u32,
         measurements: Option<Measurements>,
     }
-    let PartialReport {
-        version,
-        measurements,
-    } = serde_json::from_slice(&fs::read(path)?)?;
-    ensure!(
-        version == REPORT_VERSION,
-        "version={version} is not {REPORT_VERSION}"
-    );
+    let PartialReport { measurements } = load_versioned(path, REPORT_VERSION)?;
     measurements.context("it is not the report of one partition or host of a split run")
 }
 

@@ -6,6 +6,9 @@ use anyhow::{Context, ensure};
 use plotters::{coord::Shift, prelude::*};
 use serde::Deserialize;
 use serde_json::Value;
+use sorrel::json::load_versioned;
+
+use super::REPORT_VERSION;
 
 const SIZE_PIXELS: (u32, u32) = (900, 640);
 const LATENCY_PANEL_PIXELS: u32 = 370;
@@ -82,8 +85,8 @@ pub fn plot_report(options: &PlotOptions) -> anyhow::Result<()> {
         from,
         ..
     } = options;
-    let read_report = || anyhow::Ok(serde_json::from_slice::<Report>(&fs::read(path)?)?);
-    let mut report = read_report().with_context(|| format!("cannot read report {path:?}"))?;
+    let mut report: Report = load_versioned(path, REPORT_VERSION)
+        .with_context(|| format!("cannot read report {path:?}"))?;
     let to = options.to.unwrap_or(f64::INFINITY);
     (report.windows)
         .retain(|window| (*from..to).contains(&window.start_s) && window.duration_s > 0.0);

@@ -4,7 +4,6 @@ use std::{
     collections::HashMap,
     ffi::OsStr,
     fs::File,
-    io::{BufWriter, Write},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
@@ -18,6 +17,7 @@ use anyhow::Context;
 use sysinfo::{Networks, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::recorder::{Record, Recorder};
+use crate::history::HistoryWriter;
 use crate::report::{Counter, Gauge, Latency, Measurements, SystemSample, Usage};
 
 /// Also the most CPU time per core that goes uncounted when a process is killed.
@@ -60,7 +60,7 @@ pub(super) struct MonitorHandle {
 pub(super) struct Monitor {
     inputs: Arc<MonitorInputs>,
     measurements: Measurements,
-    history_file: Option<BufWriter<File>>,
+    history_file: Option<HistoryWriter>,
     start: Instant,
     system: System,
     scope: MonitorScope,
@@ -93,7 +93,7 @@ impl Monitor {
         let monitor = Self {
             inputs,
             measurements,
-            history_file: history_file.map(BufWriter::new),
+            history_file: (history_file.map(HistoryWriter::new)).transpose()?,
             start,
             system: System::new()?,
             scope,
@@ -154,8 +154,7 @@ impl Monitor {
                     );
                 }
                 (Record::Observation { group, observation }, Some(file)) => {
-                    serde_json::to_writer(&mut *file, &(group, observation))?;
-                    file.write_all(b"\n")?;
+                    file.write_observation(group, &observation)?;
                 }
                 _ => {}
             }
@@ -165,7 +164,9 @@ impl Monitor {
             self.measurements
                 .record_system_sample(at - self.start, sample);
         }
-        self.history_file.as_mut().map_or(Ok(()), Write::flush)
+        self.history_file
+            .as_mut()
+            .map_or(Ok(()), HistoryWriter::flush)
     }
 
     fn read_usage(&mut self) -> Vec<SystemSample> {

@@ -12,6 +12,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::endpoint::Location;
 use super::rotation::{KeyStep, TokenStep};
+use crate::json::FormatArguments;
 
 /// The subcommands of `sorrel cluster`.
 #[derive(Debug, Subcommand)]
@@ -172,6 +173,9 @@ pub struct StatusArguments {
     /// Print one JSON object
     #[arg(long)]
     pub(super) json: bool,
+
+    #[command(flatten)]
+    format: FormatArguments,
 
     /// First wait, with progress, until the cluster is healthy, every active node answers and no
     /// shard move remains

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use sorrel_net::RelayUrl;
 use sorrel_net::config::write_file_atomically;
 
+use crate::json::{add_version, load_versioned};
+
 const FILE_NAME: &str = "cluster.json";
+const VERSION: u32 = 1;
 
 /// The contents of `cluster.json`. Paths are absolute.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -40,13 +43,11 @@ impl Manifest {
     /// Reads the manifest of the cluster in `directory`.
     pub fn load(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);
-        let text =
-            std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
-        serde_json::from_str(&text).with_context(|| format!("cannot parse {path:?}"))
+        load_versioned(&path, VERSION).with_context(|| format!("cannot read {path:?}"))
     }
 
     pub(super) fn save(&self, directory: &Path) -> Result<()> {
-        let text = serde_json::to_string_pretty(self)? + "\n";
+        let text = serde_json::to_string_pretty(&add_version(self, VERSION))? + "\n";
         Ok(write_file_atomically(&directory.join(FILE_NAME), text)?)
     }
 

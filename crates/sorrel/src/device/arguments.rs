@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 
 use super::job_control::suspend_on_terminal_stop;
 use super::output::print_note;
+use crate::json::FormatArguments;
 
 /// The subcommands of `sorrel device`.
 #[derive(Debug, Subcommand)]
@@ -125,6 +126,8 @@ pub struct RecvArguments {
     /// Print one JSON object a line, with the exact bytes in base64.
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub format: FormatArguments,
     /// Stop syncing when nothing has arrived for this long.
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
     #[arg(conflicts_with = "follow")]
@@ -138,6 +141,8 @@ pub struct StatusArguments {
     /// Print one JSON object.
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub format: FormatArguments,
 }
 
 #[derive(Debug, Args)]
@@ -147,6 +152,8 @@ pub struct RunArguments {
     /// Report only the inbox entries after this cursor.
     #[arg(long, value_name = "CURSOR")]
     pub after: Option<Cursor>,
+    #[command(flatten)]
+    pub format: FormatArguments,
 }
 
 #[derive(Debug, Args)]

@@ -4,6 +4,7 @@ mod checked_client;
 mod command_line;
 mod config_files;
 mod faults;
+mod fixtures;
 mod mailbox_client;
 mod membership;
 mod monitoring;

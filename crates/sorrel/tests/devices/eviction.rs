@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use sorrel_client::{BlobState, SyncOutcome};
 
+use crate::json_formats::assert_event_keys;
 use crate::support::command::*;
 use crate::support::*;
 
@@ -39,9 +40,10 @@ async fn waits_for_holder_and_then_repairs_evicted_blobs() {
     let sleeper = relay.get_path("sleeper");
 
     let mut process = DeviceProcess::start(&sleeper);
-    process
+    let event = process
         .wait_for_event(json!({"event": "waiting", "missing": 1500}))
         .await;
+    assert_event_keys(&event);
     let output = run_command("recv", &sleeper, &["--timeout", "5s"]).await;
     output.expect_failure("1500 missing blobs");
     assert_eq!(get_status(&sleeper).await["missing"], 1500);
@@ -129,6 +131,7 @@ async fn refuses_without_dropping_and_resumes_when_quota_fills_in_pair() {
     }
 
     let refusal = process.wait_for_event(json!({"event": "refused"})).await;
+    assert_event_keys(&refusal);
     assert_eq!(refusal["recipient"], sleeper_id);
     assert_eq!(refusal["reason"], "mailbox_quota");
     process

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde_json::json;
 use sorrel_client::{ClientEvent, Event};
 
+use crate::json_formats::assert_event_keys;
 use crate::support::command::*;
 use crate::support::*;
 
@@ -61,9 +62,10 @@ async fn delivers_only_earlier_blobs_of_removed_device_and_none_to_it() {
     // It learns of its removal only when it connects, with this blob already in its outbox.
     let mut lost_process = DeviceProcess::start(&lost);
     lost_process.send_blob("late", b"after").await;
-    lost_process
+    let event = lost_process
         .wait_for_event(json!({"event": "removed"}))
         .await;
+    assert_event_keys(&event);
     assert!(decode_blobs(&lost_process.finish().await).is_empty());
 
     let mut lost_process = DeviceProcess::start(&lost);
@@ -113,7 +115,8 @@ async fn recovers_after_restore_from_backup() {
             .await;
         let peer = open_client(&peer).await;
 
-        process.wait_for_event(json!({"event": "restored"})).await;
+        let event = process.wait_for_event(json!({"event": "restored"})).await;
+        assert_event_keys(&event);
         process
             .wait_for_event(json!({"event": "blob", "data": lost_events[0]["data"]}))
             .await;

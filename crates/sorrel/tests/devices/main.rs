@@ -8,6 +8,7 @@ mod command_line;
 mod durability;
 mod eviction;
 mod inspection;
+mod json_formats;
 mod lifecycle;
 #[path = "../cluster/mailbox_client.rs"]
 mod mailbox_client;

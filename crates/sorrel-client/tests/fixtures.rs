@@ -1,0 +1,72 @@
+//! Stored SQLite databases. The fixtures of `sorrel-sync` cover the entries in them.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use sorrel_client::{SqliteStorage, StorageKey, StorageOptions};
+use sorrel_fixtures::{Fixtures, assert_refusal, read_files, write_files};
+use sorrel_sync::Storage;
+use tempfile::TempDir;
+
+const RELAY_URL: &str = "the relay URL";
+
+fn list_entries() -> Vec<(Vec<u8>, Bytes)> {
+    let values = [Vec::new(), vec![7; 5000], b"in the write-ahead log".into()];
+    Vec::from_iter(
+        (1..)
+            .zip(values)
+            .map(|(key, value)| (vec![key], value.into())),
+    )
+}
+
+/// The directory is that of a killed process: the last entry is only in the write-ahead log.
+fn copy_stored_directory(name: &str, options: &StorageOptions) -> TempDir {
+    Fixtures::new("device-database", 1).copy_directory(name, |directory| {
+        let original = tempfile::tempdir().unwrap();
+        let mut storage = SqliteStorage::create(original.path(), RELAY_URL, options).unwrap();
+        storage.commit().unwrap();
+        for (key, value) in list_entries() {
+            storage.truncate_wal().unwrap();
+            storage.begin().unwrap();
+            storage.put(&key, value).unwrap();
+            storage.commit().unwrap();
+        }
+        let mut files = read_files(original.path());
+        // It is an index of the log in the byte order of the machine, and SQLite rebuilds it.
+        files.remove(Path::new("device.sqlite-shm"));
+        write_files(directory, &files);
+    })
+}
+
+#[test]
+fn opens_version_1_databases() {
+    for (name, key) in [
+        ("plain", None),
+        ("encrypted", Some(StorageKey::new([1; 32]))),
+    ] {
+        let options = StorageOptions {
+            key,
+            ..StorageOptions::default()
+        };
+        let directory = copy_stored_directory(name, &options);
+        let mut storage = SqliteStorage::open(directory.path(), &options).unwrap();
+        storage.begin().unwrap();
+        assert_eq!(storage.read_relay_url().unwrap(), RELAY_URL);
+        assert_eq!(storage.scan(&[], &[u8::MAX], 100).unwrap(), list_entries());
+    }
+}
+
+#[test]
+fn refuses_database_of_unknown_version() {
+    let options = StorageOptions::default();
+    let directory = copy_stored_directory("plain", &options);
+    let connection = rusqlite::Connection::open(directory.path().join("device.sqlite"));
+    (connection
+        .unwrap()
+        .execute_batch("PRAGMA user_version = 99"))
+    .unwrap();
+
+    assert_refusal(directory.path(), "schema_version=99", || {
+        SqliteStorage::open(directory.path(), &options)
+    });
+}
