@@ -40,7 +40,7 @@ struct MessageBuffer {
 
 /// The stored progress of an incomplete message.
 #[derive(Serialize, Deserialize)]
-struct Partial {
+pub(super) struct Partial {
     sender: DeviceId,
     /// One bit per fragment.
     received_bits: Vec<u8>,

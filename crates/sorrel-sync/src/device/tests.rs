@@ -2,6 +2,7 @@
 
 mod backlog;
 mod fixture;
+mod formats;
 mod links;
 mod pruning;
 mod removal;

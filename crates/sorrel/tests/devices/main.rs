@@ -7,6 +7,7 @@ mod clock;
 mod command_line;
 mod durability;
 mod eviction;
+mod fixtures;
 mod inspection;
 mod json_formats;
 mod lifecycle;

@@ -43,15 +43,6 @@ fn seal_backlog(fixture: &mut Fixture, author: &Identity) -> (Vec<Cell>, Vec<Pos
     (cells, positions)
 }
 
-/// Reconnects, and commits one push.
-fn push_cells(fixture: &mut Fixture, cells: &[Cell], is_caught_up: bool) {
-    fixture.connect();
-    let subscription = &mut fixture.accept_subscriptions()[0];
-    let sealed = fixture.seal_push(subscription, cells.to_vec(), is_caught_up);
-    fixture.deliver_push(subscription.tag, sealed);
-    fixture.accept_subscriptions();
-}
-
 fn assert_inbox_has(fixture: &mut Fixture, blob_count: u64) {
     let mut entries = Vec::<crate::InboxEntry>::new();
     while let cursor = entries.last().map(|entry| entry.cursor)
@@ -69,7 +60,7 @@ fn applies_shuffled_backlog_in_steps_once_and_in_order() {
     let (mut cells, _) = seal_backlog(&mut fixture, &peers.founder);
     cells.extend(fixture.seal_status(&peers.founder, |status| status.is_full = true));
     for cells in cells.chunks(700) {
-        push_cells(&mut fixture, cells, false);
+        fixture.push_cells(cells, false);
     }
     assert_inbox_has(&mut fixture, 0);
     let is_synced = |fixture: &mut Fixture| {
@@ -79,7 +70,7 @@ fn applies_shuffled_backlog_in_steps_once_and_in_order() {
 
     // Two connections end with the spool partly applied.
     for _ in 0..2 {
-        push_cells(&mut fixture, &[], true);
+        fixture.push_cells(&[], true);
         assert!(!is_synced(&mut fixture) && !fixture.device.is_idle());
     }
     assert!((1..BLOB_COUNT).contains(&fixture.device.get_status().unwrap().inbox_count));
@@ -105,7 +96,7 @@ fn applies_only_records_that_removal_in_same_backlog_keeps() {
     });
     cells.extend(fixture.seal_introduction(&[removal]));
     for cells in cells.chunks(700) {
-        push_cells(&mut fixture, cells, false);
+        fixture.push_cells(cells, false);
     }
 
     fixture.deliver_cells(Vec::new());
@@ -152,10 +143,10 @@ fn applies_blob_that_follows_its_pruned_record_in_backlog() {
         .derive_shared_secret(fixture.get_card())
         .unwrap();
     let pruned_cells = fixture.seal_message(&secret, MessageKind::Records, batch);
-    push_cells(&mut fixture, &pruned_cells, false);
+    fixture.push_cells(&pruned_cells, false);
     let (cells, _) = fixture.seal_successor(author, author, Position::default(), &blob);
 
-    push_cells(&mut fixture, &cells, true);
+    fixture.push_cells(&cells, true);
 
     assert_inbox_has(&mut fixture, 1);
 }

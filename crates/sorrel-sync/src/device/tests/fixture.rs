@@ -21,7 +21,7 @@ use crate::message::{MailboxAddress, PayloadCopy, Report, Status};
 use crate::parcel::Parcel;
 use crate::record::{Position, RecordHeader, compute_payload_hash};
 use crate::roster::{Change, Cutoff, Entry};
-use crate::{Device, DeviceConfig, MemoryStorage, RuntimeConfig, Timestamp};
+use crate::{Device, DeviceConfig, DeviceError, MemoryStorage, RuntimeConfig, Timestamp};
 
 const NOW: Timestamp = Timestamp(1000);
 
@@ -49,7 +49,7 @@ pub struct Subscription {
 impl Fixture {
     /// Returns a device that has joined a group of three.
     pub fn join_group() -> (Self, Peers) {
-        let runtime = RuntimeConfig::new(derive_pinned_key().get_verifying_key(), [9; 32]);
+        let runtime = build_runtime_config();
         let storage = MemoryStorage::default();
         let device = Device::link(storage, DeviceConfig::default(), runtime, NOW).unwrap();
         let (founder, other) = (create_identity(1), create_identity(2));
@@ -72,6 +72,12 @@ impl Fixture {
         (fixture, peers)
     }
 
+    pub fn open(storage: MemoryStorage) -> Result<Self, DeviceError> {
+        let device = Device::open(storage, build_runtime_config(), NOW)?;
+        let rng = StdRng::seed_from_u64(1);
+        Ok(Self { device, rng })
+    }
+
     pub fn get_card(&self) -> &Card {
         &self.device.identity.card
     }
@@ -86,6 +92,15 @@ impl Fixture {
             }
         }
         assert!(self.device.is_drained());
+    }
+
+    /// Reconnects, and commits one push.
+    pub fn push_cells(&mut self, cells: &[Cell], is_caught_up: bool) {
+        self.connect();
+        let subscription = &mut self.accept_subscriptions()[0];
+        let sealed = self.seal_push(subscription, cells.to_vec(), is_caught_up);
+        self.deliver_push(subscription.tag, sealed);
+        self.accept_subscriptions();
     }
 
     pub fn connect(&mut self) {
@@ -234,6 +249,10 @@ pub fn sign_removal(
 
 pub fn derive_pinned_key() -> SigningKey {
     SigningKey::from_seed(&[7; 32])
+}
+
+fn build_runtime_config() -> RuntimeConfig {
+    RuntimeConfig::new(derive_pinned_key().get_verifying_key(), [9; 32])
 }
 
 fn derive_relay_key() -> RelayPrivateKey {
