@@ -2,11 +2,13 @@
 
 use std::io::Write;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
 
 use crate::cluster::ClusterCommand;
 use crate::device::DeviceCommand;
+use crate::output::OUTPUT_ERROR;
 pub use crate::server::ServerCommand;
 
 const FIRST_STEPS: &str = "\
@@ -70,5 +72,5 @@ fn print_completions(shell: Shell) -> anyhow::Result<()> {
     // `generate` panics on a write error, such as a closed pipe, so it writes to memory.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "sorrel", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    std::io::stdout().write_all(&script).context(OUTPUT_ERROR)
 }

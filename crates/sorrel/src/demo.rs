@@ -4,7 +4,6 @@
 //! `release_after` is shortened. Every claim that the demo prints is checked first.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,6 +14,7 @@ use sorrel_net::process::listen_for_shutdown;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{ClusterOptions, LocalCluster, ProcessId};
+use crate::output::print_line;
 
 const RELEASE_AFTER: Duration = Duration::from_secs(3);
 const STEP_TIMEOUT: Duration = Duration::from_secs(90);
@@ -45,11 +45,11 @@ async fn play_story(directory: &Path) -> anyhow::Result<()> {
     let [phone, tablet, desktop, laptop] = story.create_family().await?;
     let laptop_id = laptop.get_device_id();
     laptop.close().await;
-    story.narrate("Solveig's laptop goes into a drawer.")?;
+    story.print_step("Solveig's laptop goes into a drawer.")?;
 
     story.send_notes(&phone, NOTE_COUNT).await?;
     let peak_cell_count = story.count_stored_cells().await?;
-    story.narrate(&format!(
+    story.print_step(&format!(
         "Astrid's phone sends {NOTE_COUNT} notes. The relay stores {peak_cell_count} cells of \
          ciphertext, counting every replica."
     ))?;
@@ -64,7 +64,7 @@ async fn play_story(directory: &Path) -> anyhow::Result<()> {
         }
     };
     let cell_count = run_step("eviction", eviction).await?;
-    story.narrate(&format!(
+    story.print_step(&format!(
         "The laptop stays away for longer than release_after ({RELEASE_AFTER:?} here, 7 days by \
          default). Two devices prove that they hold the notes, and the relay evicts the laptop's \
          copies: {cell_count} cells are left."
@@ -75,13 +75,13 @@ async fn play_story(directory: &Path) -> anyhow::Result<()> {
     }
     phone.close().await;
     std::fs::remove_dir_all(story.get_device_directory("phone"))?;
-    story.narrate("Astrid's phone is destroyed.")?;
+    story.print_step("Astrid's phone is destroyed.")?;
 
     desktop.close().await;
     story.cluster.kill(ProcessId::Node(0)).await?;
     story.send_notes(&tablet, LATE_NOTE_COUNT).await?;
     tablet.close().await;
-    story.narrate(&format!(
+    story.print_step(&format!(
         "A relay node is killed. The other two confirm {LATE_NOTE_COUNT} more notes from the \
          tablet. Then every device goes offline."
     ))?;
@@ -91,15 +91,15 @@ async fn play_story(directory: &Path) -> anyhow::Result<()> {
     let is_waiting = |phase| matches!(phase, SyncPhase::Waiting { .. });
     wait_for_phase(&laptop, is_waiting).await?;
     let missing_count = laptop.get_status().await?.missing_count;
-    story.narrate(&format!(
+    story.print_step(&format!(
         "The laptop wakes. It knows that {missing_count} notes are missing, and waits for a peer."
     ))?;
 
     let tablet = story.open_device("tablet").await?;
     let note_count = story.verify_inbox(&laptop).await?;
     wait_for_phase(&laptop, |phase| matches!(phase, SyncPhase::Synced { .. })).await?;
-    story.narrate("The tablet comes online and sends them again through the relay.")?;
-    story.narrate(&format!(
+    story.print_step("The tablet comes online and sends them again through the relay.")?;
+    story.print_step(&format!(
         "Verified: the laptop has all {note_count} notes, byte for byte, each once and in order."
     ))?;
 
@@ -126,7 +126,7 @@ impl Story {
             sent_notes: Notes::new(),
             start_time,
         };
-        story.narrate("A relay of three nodes and a gateway starts, one process each.")?;
+        story.print_step("A relay of three nodes and a gateway starts, one process each.")?;
         Ok(story)
     }
 
@@ -158,7 +158,7 @@ impl Story {
             })
             .await?;
         }
-        self.narrate("A family links a phone, a tablet, a desktop and a laptop.")?;
+        self.print_step("A family links a phone, a tablet, a desktop and a laptop.")?;
         Ok(family)
     }
 
@@ -230,10 +230,9 @@ impl Story {
         self.directory.join(name)
     }
 
-    fn narrate(&self, text: &str) -> anyhow::Result<()> {
+    fn print_step(&self, text: &str) -> anyhow::Result<()> {
         let elapsed_s = self.start_time.elapsed().as_secs_f64();
-        writeln!(io::stdout(), "{elapsed_s:5.1}s  {text}")
-            .context("cannot write to standard output")
+        print_line(format_args!("{elapsed_s:5.1}s  {text}"))
     }
 }
 

@@ -1,8 +1,11 @@
 //! The `sorrel` command line, as a library so that other executables can embed its commands.
 
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 pub mod cli;
 pub mod cluster;
 mod demo;
 pub mod device;
 pub mod json;
+pub mod output;
 mod server;

@@ -1,6 +1,5 @@
 //! The `sorrel` executable.
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -12,8 +11,7 @@ fn main() -> ExitCode {
     match sorrel::cli::Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            // Unlike `eprintln!`, it does not panic if standard error is closed.
-            let _ = writeln!(std::io::stderr(), "error: {error:#}");
+            sorrel::output::print_note(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -1,7 +1,7 @@
 //! `sorrel node` and `sorrel gateway`.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,6 +13,8 @@ use sorrel_relay::{NodeConfig, NodeError, check_node_config};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
+
+use crate::output::print_line;
 
 /// The commands that run a server process.
 #[derive(Debug, Subcommand)]
@@ -57,7 +59,7 @@ impl ServerCommand {
             Self::Gateway(_) => check_gateway(&arguments.config)?,
         };
         if arguments.check {
-            return Ok(write!(io::stdout(), "{settings}")?);
+            return print_line(settings.to_string().trim_end());
         }
         if !arguments.cpus.is_empty() {
             set_affinity(&arguments.cpus)
@@ -139,7 +141,11 @@ fn install_logger(log_file: Option<&Path>) -> Result<()> {
     let filter = Targets::new()
         .with_default(LevelFilter::INFO)
         .with_target("openraft", LevelFilter::OFF);
-    let builder = tracing_subscriber::fmt().with_ansi(false);
+    // By default a failed write is reported with `eprintln!`, which panics if standard error is the
+    // same closed pipe or is on the same full disk.
+    let builder = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_ansi(false);
     builder.with_writer(writer).finish().with(filter).init();
     Ok(())
 }

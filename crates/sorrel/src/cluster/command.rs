@@ -1,8 +1,6 @@
 //! Runs the subcommands of `sorrel cluster`. Results go to standard output, and what to do next to
 //! standard error.
 
-use std::fmt::Display;
-use std::io::Write;
 use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::Duration;
@@ -11,14 +9,14 @@ use anyhow::{Context, Result, ensure};
 use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
 use sorrel_relay::ControlConfig;
 use sorrel_relay::map::NodeState;
-use sorrel_wire::CELL_BYTES;
 
 use super::arguments::*;
 use super::endpoint::{Endpoint, Location};
 use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
 use super::progress::wait_for_status;
-use super::provisioning::Shape;
+use super::provisioning::{Shape, build_size_settings};
 use super::{ClusterOptions, ClusterStatus, LocalCluster, membership, rotation};
+use crate::output::{print_line, print_note};
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -64,22 +62,24 @@ async fn run_cluster(arguments: UpArguments) -> Result<()> {
     options.replica_count = arguments.replicas;
     options.mailbox_quota = arguments.mailbox_quota;
     options.node_capacity = arguments.node_capacity;
-    eprintln!(
+    print_note(format_args!(
         "starting nodes={} gateways={}",
         options.node_count, options.gateway_count
-    );
+    ));
     let mut cluster = tokio::select! {
         result = LocalCluster::start(&arguments.directory, options) => result?,
         () = &mut shutdown => return Ok(()),
     };
     print_line(cluster.get_url())?;
-    eprintln!("ready: pass that URL as --relay, and press Ctrl-C to stop");
+    print_note("ready: pass that URL as --relay, and press Ctrl-C to stop");
     while tokio::time::timeout(REAP_INTERVAL, &mut shutdown)
         .await
         .is_err()
     {
         for (id, status) in cluster.reap_exited()? {
-            eprintln!("{id} ended ({status}); its command in cluster.json starts it again");
+            print_note(format_args!(
+                "{id} ended ({status}); its command in cluster.json starts it again"
+            ));
         }
     }
     cluster.stop().await
@@ -100,12 +100,12 @@ fn create_cluster(arguments: CreateArguments) -> Result<()> {
     };
     let settings = build_node_settings(&arguments)?;
     let layout = Layout::create(directory, &nodes, &gateways, &shape, settings)?;
-    eprintln!("{START_NODES}\n{START_GATEWAYS}");
+    print_note(format_args!("{START_NODES}\n{START_GATEWAYS}"));
     print_line(layout.get_url())
 }
 
 fn build_node_settings(arguments: &CreateArguments) -> Result<toml::Table> {
-    let mut settings = toml::Table::new();
+    let mut settings = build_size_settings(arguments.mailbox_quota, arguments.node_capacity)?;
     if let Some(path) = &arguments.data_directory {
         // A node refuses to start with its credentials inside it, and an operator may wipe it.
         ensure!(
@@ -115,20 +115,6 @@ fn build_node_settings(arguments: &CreateArguments) -> Result<toml::Table> {
             "data_directory={path:?} must name a directory that holds nothing else"
         );
         settings.insert("data_directory".to_owned(), path.as_str().into());
-    }
-    let sizes = [
-        ("mailbox_quota", arguments.mailbox_quota),
-        ("capacity", arguments.node_capacity),
-    ];
-    for (key, size) in sizes
-        .into_iter()
-        .filter_map(|(key, size)| Some((key, size?.0)))
-    {
-        ensure!(
-            size >= CELL_BYTES as u64,
-            "{key}={size} is below cell_bytes={CELL_BYTES}"
-        );
-        settings.insert(key.to_owned(), toml::Value::try_from(size)?);
     }
     if let Some(timeout) = arguments.replace_after {
         let seconds = u32::try_from(timeout.as_secs())
@@ -149,7 +135,9 @@ async fn form_cluster(arguments: FormArguments) -> Result<()> {
     let absent_ids = result.map_err(membership::explain_error)?;
     if !absent_ids.is_empty() {
         let absent_ids: Vec<_> = absent_ids.iter().map(|node_id| node_id.0).collect();
-        eprintln!("formed without node_ids={absent_ids:?}; start them later, or `remove` them");
+        print_note(format_args!(
+            "formed without node_ids={absent_ids:?}; start them later, or `remove` them"
+        ));
     }
     print_line(wait_for_status(&operator, arguments.timeout, ClusterStatus::is_settled).await?)
 }
@@ -176,7 +164,9 @@ async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
                 .display(),
         )?;
     }
-    eprintln!("{START_NODES}; `sorrel cluster status --wait` follows the shard moves");
+    print_note(format_args!(
+        "{START_NODES}; `sorrel cluster status --wait` follows the shard moves"
+    ));
     Ok(())
 }
 
@@ -184,9 +174,11 @@ async fn add_gateways(arguments: AddGatewayArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
     let endpoints = build_endpoints(&arguments.gateways, &arguments.metrics);
     for id in layout.create_gateways(&endpoints)? {
-        eprintln!("wrote {:?}", layout.get_process_directory(id));
+        print_note(format_args!("wrote {:?}", layout.get_process_directory(id)));
     }
-    eprintln!("{START_GATEWAYS}; devices use a gateway once their URL lists it");
+    print_note(format_args!(
+        "{START_GATEWAYS}; devices use a gateway once their URL lists it"
+    ));
     print_line(layout.get_url())
 }
 
@@ -198,48 +190,40 @@ async fn drain_nodes(DrainArguments { nodes, cancel }: DrainArguments) -> Result
         return result.map_err(membership::explain_error);
     }
     membership::drain_nodes(&operator, &node_ids, nodes.timeout).await?;
-    eprintln!("drained: the nodes hold no shard");
+    print_note("drained: the nodes hold no shard");
     Ok(())
 }
 
 async fn remove_nodes(arguments: RemoveArguments) -> Result<()> {
     let layout = Layout::load(&arguments.directory.path)?;
     membership::remove_nodes(&layout, &arguments.get_node_ids(), arguments.timeout).await?;
-    eprintln!("removed: stop the nodes, and delete their directories here and on their machines");
+    print_note("removed: stop the nodes, and delete their directories here and on their machines");
     Ok(())
 }
 
 async fn recover_cluster(arguments: RecoverArguments) -> Result<()> {
     let layout = Layout::load(&arguments.directory.path)?;
     membership::recover_cluster(&layout, arguments.lost_ids.into_iter().collect()).await?;
-    eprintln!(
+    print_note(
         "recovered: the lost nodes' shards move to other nodes. If too few remain, run \
-         `sorrel cluster add-node`. Then run `sorrel cluster remove` for the lost nodes"
+         `sorrel cluster add-node`. Then run `sorrel cluster remove` for the lost nodes",
     );
     Ok(())
 }
 
 async fn rotate_token(arguments: RotateTokenArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
-    eprintln!(
-        "{}",
-        rotation::rotate_token(&mut layout, arguments.step).await?
-    );
+    print_note(rotation::rotate_token(&mut layout, arguments.step).await?);
     print_line(layout.get_url())
 }
 
 async fn rotate_key(arguments: RotateKeyArguments) -> Result<()> {
     let (layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
-    eprintln!("{}", rotation::rotate_key(&layout, arguments.step).await?);
+    print_note(rotation::rotate_key(&layout, arguments.step).await?);
     Ok(())
 }
 
 fn build_endpoints(locations: &[Location], metrics: &MetricsArgument) -> Vec<Endpoint> {
     let locations = locations.iter();
     (locations.map(|location| location.to_endpoint(metrics.ip))).collect()
-}
-
-/// Unlike `println!`, it returns an error if standard output is closed.
-fn print_line(value: impl Display) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{value}")?)
 }

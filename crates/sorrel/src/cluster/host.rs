@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use sorrel_net::relay_url::GatewayAddress;
 
 use super::layout::Layout;
 use super::ports::PortReservations;
@@ -19,13 +18,8 @@ impl LocalCluster {
     pub fn start_host(directory: &Path, host: &str, executable: &Path) -> Result<Self> {
         let layout = Layout::load(&std::path::absolute(directory)?)?;
         let options = ClusterOptions::new(executable);
-        let mut addresses: Vec<GatewayAddress> = Vec::new();
-        for node in &layout.summary.nodes {
-            addresses.push(node.address.parse()?);
-        }
-        addresses.extend(layout.get_url().gateways.iter().cloned());
         let mut processes = BTreeMap::new();
-        for (id, address) in layout.list_process_ids().into_iter().zip(addresses) {
+        for (id, address) in layout.list_public_addresses()? {
             if address.host.eq_ignore_ascii_case(host) {
                 let mut process = Process::new(id, &layout, layout.load_addresses(id)?, &options)?;
                 process.spawn()?;

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
+use sorrel_net::relay_url::GatewayAddress;
 use sorrel_net::{Credentials, RelayUrl};
 use sorrel_relay::MemberConfig;
 use sorrel_relay::control::Operator;
@@ -127,6 +128,21 @@ impl Layout {
         [self.list_node_ids(), self.list_gateway_ids()].concat()
     }
 
+    /// Returns each process with the address that others dial.
+    pub fn list_public_addresses(&self) -> Result<Vec<(ProcessId, GatewayAddress)>> {
+        let mut addresses = Vec::new();
+        for node in &self.summary.nodes {
+            let (id, address) = (ProcessId::from(node.node_id), node.address.parse());
+            addresses.push((
+                id,
+                address.with_context(|| format!("invalid address of {id}"))?,
+            ));
+        }
+        let gateway_ids = self.list_gateway_ids().into_iter();
+        addresses.extend(gateway_ids.zip(self.get_url().gateways.clone()));
+        Ok(addresses)
+    }
+
     pub fn get_operator_directory(&self) -> PathBuf {
         self.directory.join("operator")
     }
@@ -143,13 +159,23 @@ impl Layout {
         self.get_process_directory(id).join("process.log")
     }
 
-    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
+    pub fn get_default_data_directory(&self, id: ProcessId) -> PathBuf {
         self.get_process_directory(id).join(DATA_DIRECTORY_NAME)
     }
 
     pub fn get_credentials_directory(&self, id: ProcessId) -> PathBuf {
         self.get_process_directory(id)
             .join(CREDENTIALS_DIRECTORY_NAME)
+    }
+
+    /// Returns the data directory in a node's configuration.
+    pub fn load_data_directory(&self, id: ProcessId) -> Result<PathBuf> {
+        #[derive(Deserialize)]
+        struct Config {
+            data_directory: PathBuf,
+        }
+        let config: Config = load_toml(&self.get_config_file(id))?;
+        Ok(self.get_process_directory(id).join(config.data_directory))
     }
 
     pub fn load_addresses(&self, id: ProcessId) -> Result<Addresses> {

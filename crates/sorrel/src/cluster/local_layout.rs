@@ -8,7 +8,7 @@ use super::ClusterOptions;
 use super::endpoint::Endpoint;
 use super::layout::{Addresses, Layout};
 use super::ports::PortReservations;
-use super::provisioning::Shape;
+use super::provisioning::{Shape, build_size_settings};
 
 const MAX_PROCESS_COUNT: usize = 2_000;
 
@@ -17,6 +17,8 @@ pub(super) fn create_or_reopen(
     options: &ClusterOptions,
     ports: &mut PortReservations,
 ) -> Result<Layout> {
+    // Before any file is written, so that a rejected size does not prevent the next start.
+    let size_settings = build_size_settings(options.mailbox_quota, options.node_capacity)?;
     let layout = match Layout::open(directory)? {
         Some(layout) => layout,
         None => {
@@ -32,25 +34,15 @@ pub(super) fn create_or_reopen(
     };
     check_layout(&layout, options)?;
     let (node_ids, gateway_ids) = (layout.list_node_ids(), layout.list_gateway_ids());
-    let [node_threads, gateway_threads] = [options.node_threads, options.gateway_threads]
-        .map(|thread_count| thread_count.map(|count| count.get() as u64));
-    // Sizes are written as integers, because their text form is rounded.
-    for (ids, key, value) in [
-        (
-            &node_ids,
-            "mailbox_quota",
-            options.mailbox_quota.map(|size| size.0),
-        ),
-        (
-            &node_ids,
-            "capacity",
-            options.node_capacity.map(|size| size.0),
-        ),
-        (&node_ids, "worker_threads", node_threads),
-        (&gateway_ids, "worker_threads", gateway_threads),
+    for (key, size) in size_settings {
+        layout.set_config_key(&node_ids, &key, size)?;
+    }
+    for (ids, thread_count) in [
+        (node_ids, options.node_threads),
+        (gateway_ids, options.gateway_threads),
     ] {
-        if let Some(value) = value {
-            layout.set_config_key(ids, key, value)?;
+        if let Some(thread_count) = thread_count {
+            layout.set_config_key(&ids, "worker_threads", thread_count)?;
         }
     }
     Ok(layout)

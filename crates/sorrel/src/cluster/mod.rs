@@ -277,7 +277,7 @@ impl LocalCluster {
             process.get_pid().is_none(),
             "cannot wipe {id} while it runs"
         );
-        let data_directory = self.layout.get_data_directory(id);
+        let data_directory = self.layout.load_data_directory(id)?;
         ignore_not_found(std::fs::remove_dir_all(&data_directory))
             .with_context(|| format!("cannot delete {data_directory:?}"))
     }

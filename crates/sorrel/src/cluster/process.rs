@@ -31,7 +31,7 @@ impl Process {
             ProcessId::Node(_) => (
                 "node",
                 &options.node_cpus,
-                Some(layout.get_data_directory(id)),
+                Some(layout.load_data_directory(id)?),
             ),
             ProcessId::Gateway(_) => ("gateway", &options.gateway_cpus, None),
         };

@@ -8,6 +8,7 @@ use sorrel_relay::control::Operator;
 use tokio::time::sleep;
 
 use super::ClusterStatus;
+use crate::output::print_note;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -43,10 +44,12 @@ pub(super) async fn wait_for_status(
         }
         let remaining_count = (status.planned_moves + status.changing_shards) as u64;
         total_count = total_count.max(remaining_count);
-        let message = describe_obstacles(&status);
+        let message = describe_pending_work(&status);
         if bar.is_hidden() && printed_at.elapsed() >= LINE_INTERVAL {
             printed_at = Instant::now();
-            eprintln!("{remaining_count} of {total_count} moves remain, {message}");
+            print_note(format_args!(
+                "{remaining_count} of {total_count} moves remain, {message}"
+            ));
         }
         bar.set_length(total_count);
         bar.set_position(total_count - remaining_count);
@@ -55,7 +58,7 @@ pub(super) async fn wait_for_status(
     }
 }
 
-fn describe_obstacles(status: &ClusterStatus) -> String {
+fn describe_pending_work(status: &ClusterStatus) -> String {
     let list_statuses = || status.nodes.iter().filter_map(|node| node.status.as_ref());
     let behind_count: usize = (list_statuses())
         .map(|status| status.shard_count - status.synced_shard_count)

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use sorrel_gateway::{Aperture, GatewayConfig, NodeAddress};
@@ -11,6 +12,7 @@ use sorrel_net::secrets::{NodeCredentials, NodeSecrets, RelayKeySeed, Secret};
 use sorrel_net::{AccessToken, CertificateAuthority, RelayUrl, Role};
 use sorrel_relay::map::{ClusterMap, Topology};
 use sorrel_relay::{ClusterConfig, FounderList, MemberConfig, NodeConfig};
+use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::relay_key::SignedRelayKey;
 use sorrel_wire::signature::SigningKey;
@@ -71,7 +73,7 @@ impl Layout {
         let mut layout = Self::new(directory, url, cluster.replication_factor);
         // New credentials would make existing data unreadable.
         for member in &cluster.nodes {
-            let data_directory = layout.get_data_directory(member.node_id.into());
+            let data_directory = layout.get_default_data_directory(member.node_id.into());
             ensure!(
                 !data_directory.exists(),
                 "{data_directory:?} exists, but {SUMMARY_FILE_NAME} is missing from {directory:?}"
@@ -296,17 +298,35 @@ impl Layout {
 
     fn check_new_ports(&self, endpoints: &[Endpoint]) -> Result<()> {
         let mut existing = Vec::new();
-        let node_addresses = self.summary.nodes.iter().map(|node| node.address.parse());
-        let addresses = node_addresses.chain(self.get_url().gateways.iter().cloned().map(Ok));
-        for (id, address) in self.list_process_ids().into_iter().zip(addresses) {
+        for (id, address) in self.list_public_addresses()? {
             existing.push(Endpoint {
-                address: address.with_context(|| format!("invalid address of {id}"))?,
+                address,
                 zone: String::new(),
                 bind: self.load_addresses(id)?,
             });
         }
         check_ports(existing.iter().chain(endpoints))
     }
+}
+
+/// Returns the keys of a node's configuration for the sizes that are given.
+pub(super) fn build_size_settings(
+    mailbox_quota: Option<ByteSize>,
+    capacity: Option<ByteSize>,
+) -> Result<toml::Table> {
+    let mut settings = toml::Table::new();
+    for (key, size) in [("mailbox_quota", mailbox_quota), ("capacity", capacity)] {
+        // Sizes are written as integers, because their text form is rounded.
+        if let Some(ByteSize(size)) = size {
+            ensure!(
+                size >= CELL_BYTES as u64,
+                "{key}={size} is below cell_bytes={CELL_BYTES}; a number without a unit counts bytes"
+            );
+            let value = toml::Value::try_from(size).with_context(|| format!("invalid {key}"))?;
+            settings.insert(key.to_owned(), value);
+        }
+    }
+    Ok(settings)
 }
 
 pub(super) fn generate_relay_key(key_epoch: u32) -> RelayKeySeed {

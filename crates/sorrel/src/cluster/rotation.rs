@@ -13,6 +13,7 @@ use sorrel_wire::frame::{GatewayFrame, decode_frames};
 
 use super::layout::Layout;
 use super::provisioning::generate_relay_key;
+use crate::output::print_note;
 
 const RELOAD_GATEWAYS: &str =
     "copy each gateway-N/config.toml to its machine and send the gateway SIGHUP";
@@ -136,7 +137,9 @@ async fn check_nodes_have_key(layout: &Layout, key_epoch: u32) -> Result<()> {
                 node.key_epochs.contains(&key_epoch),
                 "node-{node_id} has not loaded key_epoch={key_epoch}; {RESTART_NODES}"
             ),
-            None => eprintln!("warning: node-{node_id} is unreachable; update it before it starts"),
+            None => print_note(format_args!(
+                "warning: node-{node_id} is unreachable; update it before it starts"
+            )),
         }
     }
     Ok(())

@@ -1,5 +1,7 @@
 //! The arguments of `sorrel device`. Doc comments here are the `--help` text.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,8 +14,11 @@ use sorrel_net::duration::parse_duration;
 use zeroize::Zeroizing;
 
 use super::job_control::suspend_on_terminal_stop;
-use super::output::print_note;
 use crate::json::FormatArguments;
+use crate::output::print_note;
+
+/// No more of `--storage-key-file` is read, because a mistaken path may have no end.
+const MAX_KEY_FILE_BYTES: usize = 1024;
 
 /// The subcommands of `sorrel device`.
 #[derive(Debug, Subcommand)]
@@ -215,7 +220,9 @@ pub fn parse_relay_url(text: &str) -> anyhow::Result<RelayUrl> {
 }
 
 fn read_storage_key(path: &Path) -> anyhow::Result<StorageKey> {
-    let text = Zeroizing::new(std::fs::read_to_string(path)?);
+    let mut content = Zeroizing::new(Vec::with_capacity(MAX_KEY_FILE_BYTES));
+    (File::open(path)?.take(MAX_KEY_FILE_BYTES as u64)).read_to_end(&mut content)?;
+    let text = str::from_utf8(&content).unwrap_or_default();
     let digits = text.trim_start_matches('\u{feff}').trim();
     let key = data_encoding::HEXLOWER_PERMISSIVE.decode(digits.as_bytes());
     let key = Zeroizing::new(key.unwrap_or_default());

@@ -12,11 +12,12 @@ use sorrel_client::{
 use tokio::time::{sleep, timeout};
 
 use super::arguments::{PruneArguments, RecvArguments};
-use super::output::{escape_text, print_line, write_blob_event};
-use super::send::EXIT_FLUSH_TIMEOUT;
+use super::formatting::{escape_text, write_blob_event};
 use super::syncing::{
-    ProgressDisplay, explain_timeout, flush_device, is_unreachable, wait_for_connect_error,
+    EXIT_FLUSH_TIMEOUT, ProgressDisplay, explain_timeout, flush_device, is_unreachable,
+    report_faults, wait_for_connect_error,
 };
+use crate::output::{OUTPUT_ERROR, print_line};
 
 const PAGE_ENTRY_COUNT: usize = 1024;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -134,6 +135,9 @@ async fn follow_inbox(
     is_json: bool,
 ) -> anyhow::Result<()> {
     let client = inbox.client;
+    if display.is_hidden() {
+        tokio::spawn(report_faults(client.clone()));
+    }
     client.set_online(true).await?;
     loop {
         // A subscription per round cannot stay behind a slow reader: an overflow starts the next.
@@ -182,7 +186,7 @@ async fn print_entries(
             }
             output.flush()
         };
-        (display.suspend(write_page)).context("cannot write to standard output")?;
+        (display.suspend(write_page)).context(OUTPUT_ERROR)?;
     }
 }
 

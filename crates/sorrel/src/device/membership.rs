@@ -8,9 +8,9 @@ use sorrel_client::{Client, ClientError, DeviceConfig, DeviceError, LinkCode};
 use super::arguments::{
     AddArguments, CreateArguments, RemoveArguments, SetRelayArguments, parse_relay_url,
 };
-use super::output::{print_line, print_note};
 use super::qr_code::print_qr_code;
 use super::syncing::{ProgressDisplay, flush_device};
+use crate::output::{print_line, print_note};
 
 pub async fn create_device(arguments: CreateArguments) -> anyhow::Result<()> {
     let client = initialize_device(arguments, Client::create).await?;

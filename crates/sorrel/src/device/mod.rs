@@ -1,10 +1,10 @@
 //! `sorrel device`: one device in a directory, driven from the command line.
 
 mod arguments;
+mod formatting;
 mod inbox;
 mod job_control;
 mod membership;
-mod output;
 mod qr_code;
 mod run;
 mod send;

@@ -4,7 +4,7 @@ use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use sorrel_client::LinkCode;
 
-use super::output::print_note;
+use crate::output::print_note;
 
 /// Draws `code` on standard error, if that is a terminal.
 pub fn print_qr_code(code: &LinkCode) {

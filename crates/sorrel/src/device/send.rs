@@ -11,14 +11,13 @@ use sorrel_client::{Client, ConnectError, MAX_BLOB_BYTES};
 
 use super::arguments::SendArguments;
 use super::membership::call_with_current_roster;
-use super::output::print_line;
-use super::syncing::{ProgressDisplay, explain_timeout, flush_device, wait_for_connect_error};
+use super::syncing::{
+    EXIT_FLUSH_TIMEOUT, ProgressDisplay, explain_timeout, flush_device, wait_for_connect_error,
+};
+use crate::output::print_line;
 
 /// The default timeout, and its increase per MiB, which allows for one copy at 0.5 Mbit/s.
 const TIMEOUT_STEP: Duration = Duration::from_secs(20);
-
-/// How long a finished command waits to upload its acknowledgments.
-pub const EXIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {

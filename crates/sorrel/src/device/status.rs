@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use sorrel_client::{Client, Status};
 
 use super::arguments::StatusArguments;
-use super::output::{escape_text, write_json_line};
+use super::formatting::{escape_text, write_json_line};
+use crate::output::OUTPUT_ERROR;
 
 pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
@@ -25,7 +26,7 @@ pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<()> {
         } else {
             write_table(&mut output, &status)
         };
-        result.context("cannot write to standard output")
+        result.context(OUTPUT_ERROR)
     };
     arguments.device.run_with_client(command).await
 }

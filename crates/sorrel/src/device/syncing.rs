@@ -7,6 +7,11 @@ use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use sorrel_client::{Client, ConnectError, ConnectionError, Progress, SyncPhase};
 use tokio::task::JoinHandle;
 
+use crate::output::print_note;
+
+/// How long a finished command waits to upload its acknowledgments.
+pub const EXIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Drains the mailbox and uploads everything pending, acknowledgments included. Fails with the
@@ -58,8 +63,21 @@ pub fn explain_timeout(client: &Client, timeout: Duration) -> String {
     format!("timeout after {timeout}: {cause}")
 }
 
+/// Writes each new reason for not syncing to standard error.
+pub async fn report_faults(client: Client) {
+    let mut progress = client.watch_progress();
+    let mut reported_fault = None;
+    while progress.changed().await.is_ok() {
+        let fault = describe_fault(&progress.borrow_and_update());
+        if let Some(fault) = fault.as_ref().filter(|_| fault != reported_fault) {
+            print_note(format_args!("warning: {fault}; retrying"));
+        }
+        reported_fault = fault;
+    }
+}
+
 /// Describes what keeps the client from syncing, if anything does.
-pub fn describe_fault(progress: &Progress) -> Option<String> {
+fn describe_fault(progress: &Progress) -> Option<String> {
     let storage_error = progress.storage_error.as_ref().map(ToString::to_string);
     storage_error.or_else(|| progress.connection.get_error().map(ToString::to_string))
 }
@@ -84,6 +102,11 @@ impl ProgressDisplay {
             }
         });
         Self { bar, task }
+    }
+
+    /// Returns whether it shows nothing, because standard error is not a terminal.
+    pub fn is_hidden(&self) -> bool {
+        self.bar.is_hidden()
     }
 
     /// Hides the bar while `write_output` runs.

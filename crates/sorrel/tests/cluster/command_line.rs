@@ -36,6 +36,13 @@ pub async fn start_cluster(directory: &Path, arguments: &[&str]) -> (Child, Mani
     (child, manifest)
 }
 
+/// Sends SIGTERM, and expects a successful exit.
+pub async fn stop_process(mut child: Child) {
+    kill_process(convert_pid(child.id().unwrap()), Signal::TERM).unwrap();
+    let status = with_timeout(child.wait()).await.unwrap();
+    assert!(status.success(), "{status}");
+}
+
 pub async fn get_failure_message(mut command: Command) -> String {
     let output = with_timeout(command.output()).await.unwrap();
     assert!(!output.status.success());
@@ -126,6 +133,34 @@ async fn command_in_the_manifest_restarts_a_killed_node() {
         .kill_on_drop(true);
     let _node = command.spawn().unwrap();
     wait_until(async || is_healthy(directory.path()).await).await;
+}
+
+#[tokio::test]
+async fn rejected_size_leaves_the_cluster_usable() {
+    let directory = tempfile::tempdir().unwrap();
+    stop_process(start_cluster(directory.path(), &["--nodes", "1"]).await.0).await;
+    for option in ["--mailbox-quota", "--node-capacity"] {
+        let command = create_command("up", directory.path(), &[option, "64"]);
+        let message = get_failure_message(command).await;
+        assert!(message.contains("counts bytes"), "{message}");
+    }
+    stop_process(start_cluster(directory.path(), &[]).await.0).await;
+}
+
+#[tokio::test]
+async fn manifest_names_the_configured_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().canonicalize().unwrap();
+    stop_process(start_cluster(&root, &["--nodes", "1"]).await.0).await;
+    let (config_file, expected) = (root.join("node-0/config.toml"), root.join("node-0/moved"));
+    let mut config: sorrel_relay::NodeConfig = sorrel_net::config::load_toml(&config_file).unwrap();
+    config.data_directory = "moved".into();
+    sorrel_net::config::save_toml(&config_file, &config).unwrap();
+    std::fs::rename(root.join("node-0/data"), &expected).unwrap();
+
+    let (_child, manifest) = start_cluster(&root, &[]).await;
+
+    assert_eq!(manifest.nodes[0].data_dir, Some(expected));
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Tests of `sorrel cluster` and `LocalCluster` with real node and gateway processes.
 
 mod checked_client;
+mod closed_output;
 mod command_line;
 mod config_files;
 mod faults;

@@ -291,6 +291,26 @@ async fn opens_encrypted_device_only_with_its_key() {
         let output = run_command("status", &device, &key_arguments).await;
         output.expect_failure(expected_cause);
     }
+
+    // A pipe that stays open stands for a file without an end, such as `/dev/urandom`.
+    let mut command = build_command("status", &device, &["--storage-key-file", "/dev/stdin"]);
+    let mut process = DeviceProcess::spawn(command.stderr(Stdio::piped()));
+    process.write_input([0xff; 4096]).await;
+    let line = process.read_error_line().await;
+    assert!(line.contains("64 hexadecimal digits"), "{line}");
+}
+
+#[tokio::test]
+async fn follower_without_terminal_reports_unreachable_relay() {
+    let mut relay = TestRelay::start().await;
+    let [device] = relay.create_closed_group(["a"], LONG_RELEASE_AFTER).await;
+    relay.cluster.kill(ProcessId::Gateway(0)).await.unwrap();
+
+    let mut command = build_command("recv", &device, &["--follow"]);
+    let mut process = DeviceProcess::spawn(command.stderr(Stdio::piped()));
+
+    let line = process.read_error_line().await;
+    assert!(line.contains("cannot connect"), "{line}");
 }
 
 #[tokio::test]

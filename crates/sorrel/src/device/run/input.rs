@@ -11,8 +11,7 @@ use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-use crate::device::send::EXIT_FLUSH_TIMEOUT;
-use crate::device::syncing::flush_device;
+use crate::device::syncing::{EXIT_FLUSH_TIMEOUT, flush_device};
 
 /// Leaves room for the base64 of a blob that is somewhat too large, whose error then has its key.
 const MAX_LINE_BYTES: usize = 2 * MAX_BLOB_BYTES;

@@ -14,13 +14,12 @@ use sorrel_client::{BlobState, Client, ClientEvent, Event, EventStream};
 
 use self::input::LineOutcome;
 use super::arguments::RunArguments;
+use super::formatting::{write_blob_event, write_json_line};
 use super::inbox::InboxReader;
-use super::output::{print_note, write_blob_event, write_json_line};
-use super::send::EXIT_FLUSH_TIMEOUT;
-use super::syncing::{describe_fault, flush_device};
+use super::syncing::{EXIT_FLUSH_TIMEOUT, flush_device, report_faults};
+use crate::output::OUTPUT_ERROR;
 
 const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
-const OUTPUT_ERROR: &str = "cannot write to standard output";
 
 pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
@@ -170,18 +169,5 @@ impl Reporter<'_> {
 
     fn write_line(&mut self, line: &Value) -> anyhow::Result<()> {
         write_json_line(&mut self.output, line).context(OUTPUT_ERROR)
-    }
-}
-
-/// Writes each new reason for not syncing to standard error.
-async fn report_faults(client: Client) {
-    let mut progress = client.watch_progress();
-    let mut reported_fault = None;
-    while progress.changed().await.is_ok() {
-        let fault = describe_fault(&progress.borrow_and_update());
-        if let Some(fault) = fault.as_ref().filter(|_| fault != reported_fault) {
-            print_note(format_args!("warning: {fault}; retrying"));
-        }
-        reported_fault = fault;
     }
 }

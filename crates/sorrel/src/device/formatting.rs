@@ -1,4 +1,4 @@
-//! Output of names, keys and blobs, which other people wrote and which must stay text.
+//! Formatting of names, keys and blobs, which other people wrote and which must stay text.
 
 use std::fmt::Write as _;
 use std::io::{self, Write};
@@ -47,17 +47,6 @@ pub fn write_blob_event(output: &mut impl Write, entry: &InboxEntry) -> io::Resu
     let mut encoder = EncoderWriter::new(output, &BASE64_STANDARD);
     encoder.write_all(&entry.data)?;
     encoder.finish()?.write_all(b"\"}\n")
-}
-
-/// Writes a result to standard output. Unlike `println!`, a closed pipe is an error, not a panic.
-pub fn print_line(line: impl std::fmt::Display) -> anyhow::Result<()> {
-    use anyhow::Context;
-    writeln!(io::stdout(), "{line}").context("cannot write to standard output")
-}
-
-/// Writes a diagnostic to standard error, which may be closed.
-pub fn print_note(note: impl std::fmt::Display) {
-    let _ = writeln!(io::stderr(), "{note}");
 }
 
 fn is_terminal_control(character: char) -> bool {
