@@ -50,8 +50,10 @@ impl Database {
             version <= SCHEMA_VERSION,
             "schema version={version} of {path:?} is not supported"
         );
+        // `EXTRA` equals `FULL` in WAL mode, and is durable too where SQLite silently keeps a rollback
+        // journal. On macOS, only `fullfsync` flushes the drive's cache.
         connection.execute_batch(&format!(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
              BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
         ))?;
         Ok(Self(connection))

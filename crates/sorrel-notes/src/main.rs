@@ -1,5 +1,7 @@
 //! An example app on the public client API. `docs/example-app.md` explains its design.
 
+#![deny(clippy::print_stderr)]
+
 mod change;
 mod database;
 mod directory;
@@ -7,11 +9,13 @@ mod directory;
 mod format_tests;
 mod notebook;
 
+use std::fmt::Display;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use sorrel_client::{Client, ClientOptions, DeviceError, DeviceId, SyncOutcome, SyncPhase};
 
@@ -46,7 +50,7 @@ async fn main() -> ExitCode {
     match run_with_client(&Arguments::parse()).await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }
@@ -90,9 +94,9 @@ async fn sync_device(client: &Client, time_limit: Duration) -> Result<()> {
         tokio::time::sleep(QUIET_PERIOD).await;
         let progress = client.watch_progress().borrow().clone();
         match (progress.connection.get_error(), progress.phase) {
-            (Some(error), _) => eprintln!("retrying: {error}"),
-            (None, SyncPhase::Waiting { .. }) => eprintln!("waiting for a peer to sync"),
-            (None, _) => eprintln!("syncing"),
+            (Some(error), _) => print_diagnostic(format_args!("retrying: {error}")),
+            (None, SyncPhase::Waiting { .. }) => print_diagnostic("waiting for a peer to sync"),
+            (None, _) => print_diagnostic("syncing"),
         }
         std::future::pending().await
     };
@@ -173,12 +177,22 @@ async fn send_changes(client: &Client, database: &Database, time_limit: Duration
     };
     database.save_own_blob_count(device_id, own_blob_count)?;
     sync_device(client, time_limit).await?;
-    tokio::time::timeout(time_limit, client.wait_until_sent(last_seq)).await??;
+    let confirmation = tokio::time::timeout(time_limit, client.wait_until_sent(last_seq)).await;
+    confirmation.context("the confirmation exceeded --timeout; the next run continues it")??;
     database.clear_unsent_changes()
 }
 
 fn decode_change(sender: DeviceId, seq: u64, data: &[u8]) -> Option<Change> {
     Change::decode(data)
-        .inspect_err(|error| eprintln!("ignored seq={seq} of sender={sender}: {error:#}"))
+        .inspect_err(|error| {
+            print_diagnostic(format_args!(
+                "ignored seq={seq} of sender={sender}: {error:#}"
+            ))
+        })
         .ok()
+}
+
+/// Unlike `eprintln!`, it does not panic if standard error is closed.
+fn print_diagnostic(message: impl Display) {
+    let _ = writeln!(std::io::stderr(), "{message}");
 }

@@ -147,7 +147,7 @@ impl Notebook {
 
     fn skip_file(&mut self, file: PathBuf, error: &anyhow::Error) {
         if self.skipped_files.insert(file.clone()) {
-            eprintln!("skipped {file:?}: {error:#}");
+            crate::print_diagnostic(format_args!("skipped {file:?}: {error:#}"));
         }
     }
 }

@@ -41,6 +41,7 @@ fn main() -> anyhow::Result<()> {
         recovers_own_changes_after_restore,
         keeps_deleted_note_that_new_directory_has,
         fails_on_every_run_while_change_is_refused,
+        syncs_past_malformed_blob_without_standard_error,
     ];
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit()
 }
@@ -280,6 +281,24 @@ fn fails_on_every_run_while_change_is_refused(group: &Group) {
         let errors = phone.sync_with_failure();
         assert!(errors.contains("refused"), "{errors}");
     }
+}
+
+fn syncs_past_malformed_blob_without_standard_error(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    group.runtime.block_on(async {
+        let opening = Client::open(&phone.device, ClientOptions::default());
+        let client = opening.await.unwrap();
+        client.send(None, "not a change").await.unwrap();
+        client.close().await;
+    });
+    phone.write_note("todo.md", "milk");
+    phone.sync_notes();
+
+    let closed_pipe = std::io::pipe().unwrap().1;
+    let status = laptop.build_command().stderr(closed_pipe).status();
+
+    assert!(status.unwrap().success());
+    assert_eq!(laptop.read_notes(), phone.read_notes());
 }
 
 fn encode_first_version(path: &str, content: &str) -> Vec<u8> {
