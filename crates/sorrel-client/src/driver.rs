@@ -56,7 +56,7 @@ pub struct Driver<S> {
 /// The state of a device's connection.
 #[derive(Debug, Clone, Default)]
 pub enum ConnectionState {
-    /// No connection is wanted.
+    /// No connection is requested.
     #[default]
     Offline,
     /// Connecting, or waiting for the next attempt.

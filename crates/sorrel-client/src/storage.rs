@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 use sorrel_sync::{Storage, StorageError};
 
 pub use self::cipher::StorageKey;
@@ -397,8 +397,12 @@ impl Storage for SqliteStorage {
 }
 
 fn convert_error(error: rusqlite::Error) -> StorageError {
+    let extended_code = error.sqlite_error().map(|error| error.extended_code.get());
     match error.sqlite_error_code() {
         Some(ErrorCode::DiskFull) => StorageError::Full,
+        // The first connection extends `device.sqlite-shm`, and SQLite reports a lack of space for
+        // that as an I/O error.
+        _ if extended_code == Some(ffi::SQLITE_IOERR_SHMSIZE) => StorageError::Full,
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
             StorageError::Corrupt(error.to_string())
         }
@@ -414,5 +418,25 @@ fn wrap_io_error(directory: &Path, error: io::Error) -> OpenError {
             directory: directory.to_owned(),
             error,
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_full_disk_when_shared_memory_file_cannot_grow() {
+        let convert_code =
+            |code| convert_error(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
+
+        assert!(matches!(
+            convert_code(ffi::SQLITE_IOERR_SHMSIZE),
+            StorageError::Full
+        ));
+        assert!(matches!(
+            convert_code(ffi::SQLITE_IOERR_FSYNC),
+            StorageError::Backend(_)
+        ));
     }
 }

@@ -174,15 +174,15 @@ impl Worker {
     }
 
     fn commit(&mut self) {
-        let is_connection_wanted = self.is_online || self.connection_lease_count > 0;
-        self.driver.set_online(is_connection_wanted);
+        let should_connect = self.is_online || self.connection_lease_count > 0;
+        self.driver.set_online(should_connect);
         let now = Timestamp::from_system_time((self.read_clock)());
         let result = self.driver.commit_at(now).map_err(ClientError::from);
         (self.is_commit_due, self.has_commit_failed) = (false, result.is_err());
         if let Err(error) = result {
             self.fail_uncommitted_calls(&error);
             self.progress.storage_error = Some(error);
-        } else if self.driver.is_idle() || !is_connection_wanted {
+        } else if self.driver.is_idle() || !should_connect {
             // An earlier success proves nothing: the cells that did not fit are yet to come again.
             self.progress.storage_error = None;
         }

@@ -52,5 +52,5 @@ pub enum StorageError {
 
     /// Any other failure. A retry may succeed.
     #[error("device storage failed: {0}")]
-    Backend(#[source] Box<dyn std::error::Error + Send + Sync>),
+    Backend(Box<dyn std::error::Error + Send + Sync>),
 }

@@ -212,3 +212,14 @@ async fn acknowledges_nothing_unsaved_when_storage_is_full() {
     assert_inbox_becomes(&recipient, &expected_blobs).await;
     assert_eq!(recipient.send(None, "note").await.unwrap().seq, 1);
 }
+
+#[test]
+fn error_chain_names_storage_cause_once() {
+    let cause = sorrel_client::StorageError::Backend("disk I/O error".into());
+    let error = anyhow::Error::from(ClientError::from(cause));
+
+    assert_eq!(
+        format!("{error:#}"),
+        "device storage failed: disk I/O error"
+    );
+}
