@@ -1,12 +1,13 @@
 //! Drives one process of one device, as the real client and its app do, and injects its faults.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_sync::{BlobState, Device, DeviceError, Event, RuntimeConfig};
 
 use super::disk::{Disk, ProcessStorage};
-use super::oracle::DeviceHandle;
+use super::oracle::{DeviceHandle, RosterView};
 use super::simulation::{Direction, Process, ProcessId, ScheduledEvent, Simulation};
 use super::time::SECOND;
 
@@ -92,6 +93,7 @@ impl Simulation {
         self.oracle
             .record_mailbox(device, opened_device.get_mailbox_id());
         let process = Process {
+            roster: read_roster(&opened_device),
             device: opened_device,
             connection_id: None,
             connected_at: Duration::ZERO,
@@ -129,8 +131,12 @@ impl Simulation {
 
     fn commit_process(&mut self, process_id: ProcessId) -> Result<(), DeviceError> {
         let now = self.read_clock(self.hosts[process_id.device.0].clock_offset_ms);
-        let device = &mut self.get_process(process_id).device;
+        let Process { device, roster, .. } = self.get_process(process_id);
         device.commit(now)?;
+        let known_devices = roster.0.iter().map(|(&id, &is_member)| (id, is_member));
+        if !device.iterate_known_devices().eq(known_devices) {
+            *roster = read_roster(device);
+        }
         let mailbox_id = device.get_mailbox_id();
         self.oracle.record_mailbox(process_id.device, mailbox_id);
         Ok(())
@@ -144,13 +150,13 @@ impl Simulation {
         self.run_app(process_id);
 
         let process = self.get_process(process_id);
-        let connection_id = process.connection_id;
+        let (connection_id, roster) = (process.connection_id, process.roster.clone());
         let messages: Vec<_> = std::iter::from_fn(|| process.device.poll_transmit()).collect();
         let close_reason = process.device.poll_close();
         let timeout = process.device.poll_timeout();
         let previous_timer = process.timer_event.take();
         let traces = process.device.take_cell_traces();
-        let result = self.oracle.record_cell_traces(traces);
+        let result = self.oracle.record_cell_traces(process_id.device, traces);
         self.enforce(result);
 
         self.events.cancel(previous_timer);
@@ -163,7 +169,7 @@ impl Simulation {
             return;
         };
         for message in messages {
-            self.transmit_message(connection_id, Direction::Upstream, message);
+            self.transmit_message(connection_id, Direction::Upstream(roster.clone()), message);
         }
         if let Some(reason) = close_reason {
             self.log(format_args!("{process_id} closes its connection: {reason}"));
@@ -210,7 +216,7 @@ impl Simulation {
                 "{process_id} repeated {state:?} for seq={seq}"
             ));
         }
-        let result = (self.oracle).check_report(self.get_now(), process_id.device, seq, state);
+        let result = (self.oracle).check_report(process_id.device, seq, state);
         self.enforce(result);
     }
 
@@ -247,8 +253,12 @@ impl Simulation {
                 Ok(Some(state)) => state,
                 other => self.fail(format_args!("{device:?} has {other:?} for seq={seq}")),
             };
-            let result = self.oracle.check_report(self.get_now(), device, seq, state);
+            let result = self.oracle.check_report(device, seq, state);
             self.enforce(result);
         }
     }
+}
+
+pub(super) fn read_roster(device: &SimulatedDevice) -> Rc<RosterView> {
+    Rc::new(RosterView(device.iterate_known_devices().collect()))
 }

@@ -1,5 +1,6 @@
 //! Forms a group of real devices through a fault-free model relay, for the load generator.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -122,8 +123,12 @@ impl<S: Storage + Default> LocalGroup<S> {
                 .poll_timeout()
                 .map(|delay| self.elapsed + delay);
             while let Some(message) = member.device.poll_transmit() {
-                self.relay
-                    .handle_message(self.elapsed, ConnectionId(index), &message);
+                self.relay.handle_message(
+                    self.elapsed,
+                    ConnectionId(index),
+                    &message,
+                    &Rc::default(),
+                );
             }
             while let Some(event) = member.device.poll_event() {
                 member.synced_member_count = match event {

@@ -5,8 +5,8 @@
 //!
 //! A round loses at most one of these: a device's disk, a member, or the relay's contents. The
 //! promises cover one such loss; two can take every copy of a blob. A churn round instead has
-//! any number of concurrent roster changes, also by removed devices. It is too short for a release,
-//! and one member stays, so every blob keeps a copy.
+//! any number of concurrent roster changes, also by removed devices. One member stays, and is owed
+//! every blob unless a quota forced a release and all the holders were then removed or destroyed.
 
 use std::time::Duration;
 
@@ -129,6 +129,8 @@ const CHURN_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::Restart, 4),
     (Operation::SetLink, 3),
     (Operation::Churn, 20),
+    (Operation::SetRelayLimits, 4),
+    (Operation::Destroy, 2),
 ];
 
 struct Schedule {
@@ -192,19 +194,24 @@ impl Schedule {
     fn choose_weights(&mut self, profile: Profile) -> Vec<(Operation, u32)> {
         let oracle = &self.simulation.oracle;
         let mut members = self.members.iter().copied();
-        self.permanent_member =
-            members.find(|&member| !oracle.has_removal(oracle.get_device_id(member)));
-        if profile == Profile::Lifecycle
-            && self.simulation.config.release_after > DAY
-            && self.permanent_member.is_some()
-            && self.rng.random()
-        {
-            return CHURN_WEIGHTS.to_vec();
+        let may_churn = profile == Profile::Lifecycle && self.simulation.config.release_after > DAY;
+        self.permanent_member = members
+            .find(|&member| !oracle.has_removal(oracle.get_device_id(member)))
+            .filter(|_| may_churn && self.rng.random());
+        let is_churn = self.permanent_member.is_some();
+        // The only member of a group is the only holder of the history of a device that it adds.
+        if is_churn || self.members.len() == 1 {
+            self.simulation.oracle.allow_loss_of_every_holder();
         }
-        let mut weights = DELIVERY_WEIGHTS.to_vec();
+        let mut weights = if is_churn {
+            CHURN_WEIGHTS
+        } else {
+            DELIVERY_WEIGHTS
+        }
+        .to_vec();
         // Each fault operation is absent from a third of the rounds.
         weights.retain(|(_, weight)| *weight >= 20 || self.rng.random_ratio(2, 3));
-        if profile == Profile::Lifecycle {
+        if profile == Profile::Lifecycle && !is_churn {
             weights.extend(
                 LIFECYCLE_WEIGHTS
                     .iter()
@@ -357,14 +364,17 @@ impl Schedule {
         device: DeviceHandle,
     ) -> Result<bool, DeviceError> {
         let simulation = &mut self.simulation;
+        // A group ends with its last device that has joined.
+        let has_survivor = (self.members.iter())
+            .any(|&member| member != device && !simulation.list_roster(member).is_empty());
         match operation {
             Operation::WipeRelay => simulation.wipe_relay(),
-            Operation::Destroy if self.members.len() > 2 => {
+            Operation::Destroy if has_survivor && Some(device) != self.permanent_member => {
                 simulation.destroy(device);
                 self.members.retain(|member| *member != device);
                 self.lost_devices.push(device);
             }
-            Operation::Remove if self.members.len() > 2 => {
+            Operation::Remove => {
                 let remover = choose(&mut self.rng, &self.members);
                 if remover == device {
                     return Ok(false);
@@ -376,8 +386,7 @@ impl Schedule {
                     false => self.removed_devices.push(device),
                 }
             }
-            // The only member of a group has the only copy of every blob.
-            Operation::Restore if self.members.len() > 1 => {
+            Operation::Restore if has_survivor => {
                 let backup = self
                     .backup
                     .take_if(|backup| self.members.contains(&backup.0));

@@ -10,7 +10,7 @@ use sorrel_sync::{
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 use super::disk::{Disk, ProcessStorage};
-use super::driver::SimulatedDevice;
+use super::driver::{SimulatedDevice, read_roster};
 use super::faults::FaultRates;
 use super::mailboxes::{RelayLimits, Replication};
 use super::network::LinkProperties;
@@ -65,7 +65,7 @@ impl Simulation {
         }
         self.events.schedule(
             self.config.release_after,
-            ScheduledEvent::AdderTimeout(device),
+            ScheduledEvent::RepairTimeout(device),
         );
         result.map(|()| device)
     }
@@ -119,15 +119,16 @@ impl Simulation {
     ) -> Result<BlobId, DeviceError> {
         let key = format!("{:032x}", self.rng.random::<u128>());
         let send = |device: &mut SimulatedDevice| {
-            let members = device.get_status()?.members.into_iter();
-            let mut recipients: Vec<_> = members.map(|member| member.device_id).collect();
-            recipients.retain(|device_id| *device_id != device.get_device_id());
             let seq = device.send(Some(&key), Bytes::copy_from_slice(data))?.seq;
             let record_id = device.get_blob_record_id(seq)?;
-            Ok((seq, record_id.expect("the blob is queued"), recipients))
+            Ok((
+                seq,
+                record_id.expect("the blob is queued"),
+                read_roster(device),
+            ))
         };
-        self.call_device(sender, send, |simulation, (seq, record_id, recipients)| {
-            let blob = (simulation.oracle).record_send(sender, seq, record_id, data, &recipients);
+        self.call_device(sender, send, |simulation, (seq, record_id, roster)| {
+            let blob = (simulation.oracle).record_send(sender, seq, record_id, data, roster);
             let blob_bytes = data.len();
             simulation.log(format_args!(
                 "{sender:?} sends {blob:?} seq={seq} blob_bytes={blob_bytes}"
@@ -271,6 +272,10 @@ impl Simulation {
         self.hosts[device.0].may_be_restored = true;
         let original = self.oracle.get_handle(self.oracle.get_device_id(device));
         self.log(format_args!("{device:?} is restored from {original:?}"));
+        self.events.schedule(
+            self.config.release_after,
+            ScheduledEvent::RepairTimeout(device),
+        );
         // A client notices a copied file, but not a file system that was rolled back.
         if self.rng.random() {
             self.log(format_args!("{device:?} knows that its storage is a copy"));
@@ -284,7 +289,8 @@ impl Simulation {
     pub fn set_clock_offset(&mut self, device: DeviceHandle, offset_ms: i64) {
         self.log(format_args!("{device:?} has clock offset_ms={offset_ms}"));
         self.hosts[device.0].clock_offset_ms = offset_ms;
-        self.oracle.record_adder_timeout(device);
+        self.oracle.record_clock_jump(device);
+        self.record_repair_timeout(device);
     }
 
     /// While the disk of `device` is full, every transaction that stores a value fails.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use super::disk::{Disk, ProcessStorage};
 use super::faults::FaultRates;
 use super::mailboxes::RelayLimits;
 use super::network::{ConnectionId, LinkProperties, Transmitter};
-use super::oracle::{DeviceHandle, Oracle, Violation};
+use super::oracle::{DeviceHandle, Oracle, RosterView, Violation};
 use super::relay::{Availability, ModelRelay, RelayAction, RelayTask};
 use super::time::{DAY, EventKey, EventQueue};
 use super::trace::{Trace, VirtualTime};
@@ -126,6 +127,8 @@ pub(super) struct ProcessId {
 
 pub(super) struct Process {
     pub device: Device<ProcessStorage>,
+    /// The roster as of its last commit.
+    pub roster: Rc<RosterView>,
     pub connection_id: Option<ConnectionId>,
     pub connected_at: Duration,
     pub connect_event: Option<EventKey>,
@@ -143,9 +146,9 @@ pub(super) struct Connection {
     is_stalled: bool,
 }
 
-#[derive(Clone, Copy)]
 pub(super) enum Direction {
-    Upstream,
+    /// To the relay, from a process with this roster.
+    Upstream(Rc<RosterView>),
     Downstream,
 }
 
@@ -155,7 +158,7 @@ pub(super) enum ScheduledEvent {
     Reset(ConnectionId),
     Message(ConnectionId, Direction, Bytes),
     ToggleSession(DeviceHandle),
-    AdderTimeout(DeviceHandle),
+    RepairTimeout(DeviceHandle),
     Relay(RelayTask),
 }
 
@@ -171,7 +174,10 @@ impl Simulation {
         let mut relay = ModelRelay::new(rng.random());
         relay.mailboxes.limits = config.relay_limits;
         Self {
-            oracle: Oracle::new(RuntimeConfig::new(relay.get_verifying_key(), [0; 32])),
+            oracle: Oracle::new(
+                RuntimeConfig::new(relay.get_verifying_key(), [0; 32]),
+                config.release_after,
+            ),
             trace: Trace::new(config.is_tracing),
             config,
             rng,
@@ -198,7 +204,9 @@ impl Simulation {
 
     /// Returns false, with the clock at `deadline`, if no event is due by then.
     pub(super) fn run_next_event(&mut self, deadline: Duration) -> bool {
-        let Some(event) = self.events.pop_until(deadline) else {
+        let event = self.events.pop_until(deadline);
+        self.oracle.now = self.get_now();
+        let Some(event) = event else {
             return false;
         };
         match event {
@@ -211,7 +219,7 @@ impl Simulation {
             ScheduledEvent::ToggleSession(device) => {
                 self.set_awake(device, !self.hosts[device.0].is_awake);
             }
-            ScheduledEvent::AdderTimeout(device) => self.oracle.record_adder_timeout(device),
+            ScheduledEvent::RepairTimeout(device) => self.record_repair_timeout(device),
             ScheduledEvent::Relay(task) => self.relay.handle_task(self.get_now(), task),
         }
         self.drain_relay_actions();
@@ -220,6 +228,11 @@ impl Simulation {
             self.fail(format_args!("livelock: write_requests={write_requests}"));
         }
         true
+    }
+
+    pub(super) fn record_repair_timeout(&mut self, device: DeviceHandle) {
+        let result = self.oracle.record_repair_timeout(device);
+        self.enforce(result);
     }
 
     /// Wakes or suspends the processes of `device`, and schedules its next session change.
@@ -326,7 +339,7 @@ impl Simulation {
             return;
         };
         let transmitter = match direction {
-            Direction::Upstream => {
+            Direction::Upstream(_) => {
                 self.trace.add_message(now, &message);
                 &mut connection.uplink
             }
@@ -361,7 +374,7 @@ impl Simulation {
             return self.reset_connection(connection_id);
         }
         match direction {
-            Direction::Upstream => {
+            Direction::Upstream(roster) => {
                 let host = &mut self.hosts[process_id.device.0];
                 for &recipient in &host.blocked_recipients {
                     let mailbox_ids = self.oracle.list_mailbox_ids(recipient).iter();
@@ -369,7 +382,10 @@ impl Simulation {
                     self.relay.blocked_routes.extend(routes);
                 }
                 let now = self.events.get_now();
-                if self.relay.handle_message(now, connection_id, message) {
+                if self
+                    .relay
+                    .handle_message(now, connection_id, message, &roster)
+                {
                     host.overloaded_message_count += 1;
                 }
             }
@@ -393,7 +409,8 @@ impl Simulation {
                 }
                 RelayAction::Appended(mailbox_id, cell_ids) => {
                     self.log_cells("append", mailbox_id, &cell_ids);
-                    self.oracle.record_append(mailbox_id, &cell_ids);
+                    let result = self.oracle.record_append(mailbox_id, &cell_ids);
+                    self.enforce(result);
                 }
                 RelayAction::Acked(mailbox_id, cell_ids) => {
                     self.log_cells("ack", mailbox_id, &cell_ids);
@@ -403,9 +420,9 @@ impl Simulation {
                     self.oracle
                         .record_reported_tombstones(mailbox_id, &cell_ids);
                 }
-                RelayAction::Released(mailbox_id, cell_ids) => {
+                RelayAction::Released(mailbox_id, cell_ids, roster) => {
                     self.log_cells("release", mailbox_id, &cell_ids);
-                    let result = self.oracle.check_release(mailbox_id, &cell_ids);
+                    let result = self.oracle.check_release(mailbox_id, &cell_ids, &roster);
                     self.enforce(result);
                 }
             }

@@ -119,6 +119,33 @@ impl<S: Storage> Device<S> {
         })
     }
 
+    /// Returns whether the record is part of its stream, with or without its blob.
+    pub fn has_applied_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
+        self.transact(|device| {
+            let key = Key::new(Table::Record).with_record(id);
+            Ok(device.database.get::<StoredRecord>(key)?.is_some())
+        })
+    }
+
+    /// Iterates over the devices in the roster as of the last commit, each with whether this device
+    /// treats it as a member.
+    pub fn iterate_known_devices(&self) -> impl Iterator<Item = (DeviceId, bool)> {
+        self.state.roster.iterate_devices().map(|(device_id, _)| {
+            let peer = self.state.peers.get(&device_id);
+            let is_member = self.state.roster.is_member(device_id);
+            (
+                device_id,
+                is_member && peer.is_none_or(|peer| peer.is_recipient()),
+            )
+        })
+    }
+
+    /// Returns whether the roster has an entry, valid or not, in which `author` removes `target`.
+    pub fn has_removal_entry(&self, author: DeviceId, target: DeviceId) -> bool {
+        let mut entries = self.state.roster.get_entries().iter();
+        entries.any(|entry| entry.author == author && entry.get_removed_id() == Some(target))
+    }
+
     /// Returns the record of the own blob `seq`.
     pub fn get_blob_record_id(&mut self, seq: u64) -> Result<Option<RecordId>, DeviceError> {
         self.transact(|device| {

@@ -1,39 +1,25 @@
-//! Checks of what apps see: inbox entries, and the `sent`, `delivered` and `synced` reports.
+//! The record of sends, and the checks of inbox entries against it.
 
-use std::time::Duration;
+use std::rc::Rc;
 
-use sorrel_sync::{BlobState, DeviceId, InboxEntry, RecordId};
-use sorrel_wire::CELL_BYTES;
-use sorrel_wire::aead::{NONCE_BYTES, TAG_BYTES};
-use sorrel_wire::signature::Signature;
+use sorrel_sync::{InboxEntry, RecordId};
 
-use super::{Blob, BlobId, DeviceHandle, Oracle, Violation};
+use super::{Blob, BlobId, DeviceHandle, Oracle, RosterView, Violation};
 use crate::history::{Observation, PayloadDigest};
 
 impl Oracle {
-    /// Registers a committed send. `recipients` is the author's roster without the author.
+    /// Registers a committed send. `roster` is that of the author.
     pub fn record_send(
         &mut self,
         author: DeviceHandle,
         seq: u64,
         record_id: RecordId,
         data: &[u8],
-        recipients: &[DeviceId],
+        roster: Rc<RosterView>,
     ) -> BlobId {
         let blob = BlobId(self.blobs.len());
         let digest = PayloadDigest::compute(data);
         let installation = &mut self.installations[author.0];
-        if *installation.last_recipients != *recipients {
-            let known_ids = installation
-                .last_recipients
-                .iter()
-                .chain(&*installation.removed_ids);
-            installation.removed_ids = known_ids
-                .filter(|id| !recipients.contains(id))
-                .copied()
-                .collect();
-            installation.last_recipients = recipients.into();
-        }
         installation.authored_blobs.push(blob);
         let stream_seq = installation.authored_blobs.len() as u64;
         let app = &mut installation.app;
@@ -45,8 +31,7 @@ impl Oracle {
             digest,
             blob_bytes: data.len(),
             record_id,
-            recipients: installation.last_recipients.clone(),
-            removed_ids: installation.removed_ids.clone(),
+            roster,
             sent_at: None,
             delivered_at: None,
             is_pruned_anywhere: false,
@@ -80,16 +65,7 @@ impl Oracle {
                 sender: entry.sender,
                 seq: entry.seq,
             })?;
-        // A removal whose author is removed too may be void, and then its target stays a member.
-        let mut removers = self.get_identity(recipient).removers.iter();
-        if self.blobs[blob.0]
-            .removed_ids
-            .contains(&self.get_device_id(recipient))
-            && self.has_removal(self.get_device_id(recipient))
-            && removers.all(|remover| self.is_reliable(*remover))
-        {
-            return Err(Violation::Leak { recipient, blob });
-        }
+        self.check_leak(recipient, blob)?;
         for skipped_blob in self.list_skipped_blobs(recipient, blob)? {
             let app = &mut self.installations[recipient.0].app;
             app.seen_blobs.insert(skipped_blob);
@@ -109,96 +85,31 @@ impl Oracle {
         }
     }
 
-    /// Checks the report that the blobs of `author` up to `seq` have reached `state`.
-    pub fn check_report(
-        &mut self,
-        now: Duration,
-        author: DeviceHandle,
-        seq: u64,
-        state: BlobState,
-    ) -> Result<(), Violation> {
-        if state >= BlobState::Sent {
-            let sent_through = &mut self.installations[author.0].app.sent_through;
-            let previous_seq = std::mem::replace(sent_through, seq.max(*sent_through));
-            for blob in self.list_own_blobs(author, previous_seq, seq) {
-                self.check_sent(now, blob)?;
-            }
-        }
-        if state == BlobState::Delivered {
-            let delivered_through = &mut self.installations[author.0].app.delivered_through;
-            let previous_seq = std::mem::replace(delivered_through, seq.max(*delivered_through));
-            for blob in self.list_own_blobs(author, previous_seq, seq) {
-                self.check_delivered(now, blob)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A blob that was sent before `connected_at` is in the mailbox, or a status record there
-    /// names it. So a device that has drained its mailbox has the blob or knows of the gap.
-    pub fn check_synced(
-        &mut self,
-        device: DeviceHandle,
-        connected_at: Duration,
-    ) -> Result<(), Violation> {
-        if self.has_copies(device) {
-            // Another installation may have acked the cells.
-            return Ok(());
-        }
-        let device_id = self.get_device_id(device);
-        let mut roster = None;
-        for index in 0..self.installations.len() {
-            let author = &self.installations[index];
-            let author_id = author.device_id;
-            let sent_count = author.authored_blobs.partition_point(|blob| {
-                let sent_at = self.blobs[blob.0].sent_at;
-                sent_at.is_some_and(|sent_at| sent_at < connected_at)
-            });
-            let Some(&blob) = author.authored_blobs[..sent_count].last() else {
-                continue;
-            };
-            let app = self.get_app(device);
-            if blob.0 >= self.first_intact_blob
-                && !app.seen_blobs.contains(&blob)
-                && !app.unowed_blobs.contains(&blob)
-                && self.blobs[blob.0].recipients.contains(&device_id)
-                && !self.has_removal(author_id)
-                && !self.has_removal(device_id)
-                && (roster.get_or_insert_with(|| self.list_roster(device))).contains(&author_id)
+    /// Requires an exemption for each record that `device` has applied without its blob. The inbox
+    /// reveals such a record only once it has a successor.
+    pub fn check_skipped_records(&mut self, device: DeviceHandle) -> Result<(), Violation> {
+        for blob in self.iterate_blobs() {
+            let record_id = self.blobs[blob.0].record_id;
+            if !self.get_app(device).seen_blobs.contains(&blob)
+                && !self.is_excused(device, blob)
+                && self.has_applied_record(device, record_id)
+                && !self.holds_record(device, record_id)
             {
-                return Err(Violation::PrematureSynced { device, blob });
+                return Err(Violation::SkippedBlob { device, blob });
             }
         }
         Ok(())
     }
 
-    /// Returns whether `device` may never see `blob`, although it is a member.
-    pub(super) fn is_excused(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
-        let installation = &self.installations[device.0];
-        let blob = &self.blobs[blob_id.0];
-        // An inbox shows other devices' blobs only. And what one installation has acknowledged may
-        // be pruned before another installation of the same device asks for it.
-        installation.app.unowed_blobs.contains(&blob_id)
-            || self.get_device_id(blob.author) == installation.device_id
-            || (self.has_copies(device) && blob.is_pruned_anywhere)
-            || self.is_history_lost(device, blob_id)
-    }
-
-    /// Returns whether `blob` was sent before its author knew `device`, and the adder of `device`
-    /// cannot supply it. The other members may have pruned it on the adder's acknowledgment.
-    fn is_history_lost(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
-        let blob = &self.blobs[blob_id.0];
-        let Some(adder) = self.get_identity(device).adder else {
-            return false;
-        };
-        let is_adder_gone = self.get_identity(device).may_give_up_on_adder
-            || self.is_destroyed(adder)
-            || self.has_copies(adder)
-            || self.has_removal(self.get_device_id(adder));
-        let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
-        !blob.recipients.contains(&self.get_device_id(device))
-            && (is_adder_gone && blob.is_pruned_anywhere
-                || !is_retained && self.is_excused(adder, blob_id))
+    /// Iterates from `last_blob` through its predecessors, up to one that `device` has seen.
+    pub(super) fn iterate_unseen_chain(
+        &self,
+        device: DeviceHandle,
+        last_blob: Option<BlobId>,
+    ) -> impl Iterator<Item = BlobId> {
+        let seen_blobs = &self.get_app(device).seen_blobs;
+        std::iter::successors(last_blob, |blob| self.blobs[blob.0].predecessor)
+            .take_while(|blob| !seen_blobs.contains(blob))
     }
 
     /// Returns the predecessors of `blob` that `recipient` has not seen, oldest first.
@@ -207,17 +118,13 @@ impl Oracle {
         recipient: DeviceHandle,
         blob: BlobId,
     ) -> Result<Vec<BlobId>, Violation> {
-        let seen_blobs = &self.get_app(recipient).seen_blobs;
-        let get_predecessor = |blob: &BlobId| self.blobs[blob.0].predecessor;
+        let predecessor = self.blobs[blob.0].predecessor;
         let mut skipped_blobs: Vec<BlobId> =
-            std::iter::successors(get_predecessor(&blob), get_predecessor)
-                .take_while(|predecessor| !seen_blobs.contains(predecessor))
-                .collect();
+            self.iterate_unseen_chain(recipient, predecessor).collect();
         skipped_blobs.reverse();
-        match skipped_blobs
-            .iter()
-            .find(|blob| !self.is_excused(recipient, **blob))
-        {
+        match skipped_blobs.iter().find(|&&blob| {
+            !self.is_excused(recipient, blob) && !self.is_history_unreachable(recipient, blob)
+        }) {
             None => Ok(skipped_blobs),
             Some(&predecessor) => Err(Violation::MissingPredecessor {
                 recipient,
@@ -225,57 +132,5 @@ impl Oracle {
                 predecessor,
             }),
         }
-    }
-
-    fn list_own_blobs(&self, author: DeviceHandle, after_seq: u64, last_seq: u64) -> Vec<BlobId> {
-        let blobs = self.get_app(author).outbox.range(after_seq + 1..);
-        let blobs = blobs.take_while(|(seq, _)| **seq <= last_seq);
-        blobs.map(|(_, blob)| *blob).collect()
-    }
-
-    /// Returns the recipients of `blob` that nobody has removed, and whose add record cannot be void.
-    fn list_remaining_recipients(&self, blob: BlobId) -> Vec<DeviceId> {
-        let recipients = self.blobs[blob.0].recipients.iter().copied();
-        recipients
-            .filter(|id| self.is_certain_member(*id))
-            .collect()
-    }
-
-    fn check_sent(&mut self, now: Duration, blob_id: BlobId) -> Result<(), Violation> {
-        let blob = &mut self.blobs[blob_id.0];
-        blob.sent_at.get_or_insert(now);
-        let (author, stream_seq, record_id) = (blob.author, blob.stream_seq, blob.record_id);
-        // A lower bound for any encoding of a signed record in authenticated cells.
-        let required_cells = (blob.blob_bytes + size_of::<Signature>())
-            .div_ceil(CELL_BYTES - NONCE_BYTES - TAG_BYTES);
-        if self.has_removal(self.get_device_id(author)) {
-            return Ok(());
-        }
-        let owed_count = &mut self.installations[author.0].owed_count;
-        *owed_count = stream_seq.max(*owed_count);
-        for device_id in self.list_remaining_recipients(blob_id) {
-            let replicated_cells = self.replicated_cells.get(&(device_id, record_id));
-            let replicated_cells = replicated_cells.copied().unwrap_or(0);
-            if replicated_cells < required_cells && !self.is_served(device_id, blob_id) {
-                return Err(Violation::PrematureSent {
-                    recipient: self.get_handle(device_id),
-                    blob: blob_id,
-                    replicated_cells,
-                    required_cells,
-                });
-            }
-        }
-        Ok(())
-    }
-
-    fn check_delivered(&mut self, now: Duration, blob: BlobId) -> Result<(), Violation> {
-        self.blobs[blob.0].delivered_at.get_or_insert(now);
-        for device_id in self.list_remaining_recipients(blob) {
-            if !self.is_served(device_id, blob) {
-                let recipient = self.get_handle(device_id);
-                return Err(Violation::PrematureDelivered { recipient, blob });
-            }
-        }
-        Ok(())
     }
 }

@@ -3,13 +3,18 @@
 //! The oracle never asks a running device whether it holds a record. It opens a second device on
 //! the committed state of the disk, so memory that a crash would lose counts for nothing.
 
+mod cells;
 mod completeness;
 mod custody;
+mod exemptions;
 mod inbox;
+mod membership;
+mod reports;
 #[cfg(test)]
 mod tests;
+mod violation;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,8 +22,12 @@ use std::time::Duration;
 use sorrel_sync::{Cursor, Device, DeviceId, RecordId, RuntimeConfig, Timestamp};
 use sorrel_wire::{CellId, MailboxId};
 
+pub use self::cells::CellCounts;
+use self::cells::TracedCell;
+pub(super) use self::membership::RosterView;
+pub(super) use self::violation::Violation;
 use super::disk::{Disk, ReadOnlyStorage};
-use crate::history::{GroupHistory, Observation, PayloadDigest, Verdict};
+use crate::history::{GroupHistory, Observation, PayloadDigest};
 
 /// One installation of the app: a disk, and the processes that use it. A restore or a clone makes
 /// a new installation with the same device ID.
@@ -28,81 +37,6 @@ pub struct DeviceHandle(pub(super) usize);
 /// One accepted send. IDs increase in send order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlobId(usize);
-
-/// Cells by whether they carry blob data.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct CellCounts {
-    /// Cells that carry part of a blob.
-    pub data_cells: u64,
-    /// All others: acknowledgments, status, custody shares, repair requests, roster and keys.
-    pub control_cells: u64,
-}
-
-/// A broken promise.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Violation {
-    #[error("history check failed: {0}")]
-    History(Verdict),
-    #[error("copy_count={copy_count} owed copies are missing ({example})")]
-    Incomplete { copy_count: u64, example: String },
-    #[error("{recipient:?} read seq={seq} of sender={sender}, which was never sent")]
-    UnknownBlob {
-        recipient: DeviceHandle,
-        sender: DeviceId,
-        seq: u64,
-    },
-    #[error("{recipient:?} read {blob:?} before its predecessor {predecessor:?}")]
-    MissingPredecessor {
-        recipient: DeviceHandle,
-        blob: BlobId,
-        predecessor: BlobId,
-    },
-    #[error(
-        "premature sent: {recipient:?} lacks {blob:?}, and replicated_cells={replicated_cells} is \
-         below required_cells={required_cells}"
-    )]
-    PrematureSent {
-        recipient: DeviceHandle,
-        blob: BlobId,
-        replicated_cells: usize,
-        required_cells: usize,
-    },
-    #[error("leak: {recipient:?} read {blob:?}, whose author had removed it")]
-    Leak {
-        recipient: DeviceHandle,
-        blob: BlobId,
-    },
-    #[error("premature delivered: {recipient:?} has never held {blob:?}")]
-    PrematureDelivered {
-        recipient: DeviceHandle,
-        blob: BlobId,
-    },
-    #[error("premature synced: {device:?} lacks {blob:?}, which was sent before it connected")]
-    PrematureSynced { device: DeviceHandle, blob: BlobId },
-    #[error("unsafe release: a cell of {blob:?} for {owner:?} was released with {holders:?}")]
-    UnsafeRelease {
-        owner: DeviceHandle,
-        blob: Option<BlobId>,
-        holders: Vec<DeviceHandle>,
-    },
-    #[error("early prune: {device:?} deleted {blob:?}, which {member:?} has never held")]
-    EarlyPrune {
-        device: DeviceHandle,
-        blob: BlobId,
-        member: DeviceHandle,
-    },
-    #[error("{device:?} has roster={roster:?}, expected {expectation}")]
-    Roster {
-        device: DeviceHandle,
-        roster: Vec<DeviceHandle>,
-        expectation: String,
-    },
-    #[error("{device:?} has not settled: {status}")]
-    Unsettled {
-        device: DeviceHandle,
-        status: String,
-    },
-}
 
 /// What the app of one installation stores. A backup includes it.
 #[derive(Clone, Default)]
@@ -118,7 +52,7 @@ pub(super) struct AppState {
     seen_blobs: BTreeSet<BlobId>,
     /// Seen or recovered blobs whose record has not been pruned.
     retained_blobs: BTreeSet<BlobId>,
-    /// Blobs that were pruned before this device was added, so that it is not owed them.
+    /// Blobs that it has pruned, or that others had pruned when it was added or restored.
     unowed_blobs: BTreeSet<BlobId>,
 }
 
@@ -133,10 +67,8 @@ pub(super) struct Blob {
     digest: PayloadDigest,
     blob_bytes: usize,
     record_id: RecordId,
-    /// The author's roster at send time, without the author.
-    recipients: Rc<[DeviceId]>,
-    /// Earlier recipients that had left that roster.
-    removed_ids: Rc<[DeviceId]>,
+    /// The author's roster at send time.
+    roster: Rc<RosterView>,
     pub sent_at: Option<Duration>,
     pub delivered_at: Option<Duration>,
     is_pruned_anywhere: bool,
@@ -149,13 +81,23 @@ struct Installation {
     /// A device opened on `disk`, and the disk version that it saw.
     inspector: Option<(u64, Device<ReadOnlyStorage>)>,
     authored_blobs: Vec<BlobId>,
-    /// How many of `authored_blobs` were reported sent before any removal of their author.
-    owed_count: u64,
-    /// `owed_count` when it removed each device.
-    owed_counts_at_removal: BTreeMap<DeviceId, u64>,
-    last_recipients: Rc<[DeviceId]>,
-    removed_ids: Rc<[DeviceId]>,
+    /// How many of `authored_blobs` were reported sent.
+    sent_count: u64,
+    /// How many were reported sent before any device called `remove_device` for their author.
+    sent_count_before_removal: u64,
+    /// The devices that it has removed, and how far its own stream was then.
+    removals: BTreeMap<DeviceId, StreamProgress>,
+    /// It is a restored backup or one of two clones, and the group has not converged since with it
+    /// as the only installation.
+    is_recovering: bool,
+    /// By its clock, `release_after` may have passed since it was added, restored or cloned.
+    has_repair_timeout: bool,
     is_destroyed: bool,
+}
+
+struct StreamProgress {
+    authored_count: u64,
+    sent_count: u64,
 }
 
 /// The roster operations that name one device ID, and its traffic.
@@ -164,23 +106,22 @@ struct Identity {
     installations: Vec<DeviceHandle>,
     /// `None` for the founder, and for a device that waits to be added.
     adder: Option<DeviceHandle>,
-    /// By its clock, `release_after` may have passed since it was added.
-    may_give_up_on_adder: bool,
     /// It was a member when the group last converged.
     is_established: bool,
     removers: Vec<DeviceHandle>,
+    /// When it was added, and when it last acked a cell of each peer, by [`Oracle::read_timer`].
+    added_at: Duration,
+    heard_at: BTreeMap<DeviceId, Duration>,
+    clock_jump_count: u32,
     mailbox_ids: Vec<MailboxId>,
     appended: CellCounts,
     acked: CellCounts,
 }
 
-#[derive(Default)]
-struct TracedCell {
-    record_ids: Vec<RecordId>,
-    is_replicated: bool,
-}
-
 pub(super) struct Oracle {
+    /// The virtual time.
+    pub now: Duration,
+    release_after: Duration,
     inspector_config: RuntimeConfig,
     history: GroupHistory<DeviceHandle>,
     installations: Vec<Installation>,
@@ -189,21 +130,29 @@ pub(super) struct Oracle {
     blobs: Vec<Blob>,
     blobs_by_seq: HashMap<(DeviceId, u64), Vec<BlobId>>,
     blobs_by_record: HashMap<RecordId, BlobId>,
+    /// The senders of the cells that have not been acked.
+    cell_senders: HashMap<CellId, DeviceId>,
     /// Cells that carry records.
     traced_cells: HashMap<CellId, TracedCell>,
     /// Released cells that may be copies which their author has not queued yet.
-    untraced_releases: HashMap<CellId, MailboxId>,
+    untraced_releases: HashMap<CellId, (MailboxId, Rc<RosterView>)>,
+    /// Copies of which a cell was released.
+    released_copies: HashSet<(DeviceId, RecordId)>,
     /// Distinct cells of each copy that have reached a majority of the replicas or their owner.
     replicated_cells: HashMap<(DeviceId, RecordId), usize>,
     /// Blobs below this index may have lost their cells to a fault beyond the relay's promise.
     first_intact_blob: usize,
+    /// Blobs below this index may have lost every holder to removals and destruction.
+    first_protected_blob: usize,
     /// Record cells that releases have named.
     pub released_cell_count: u64,
 }
 
 impl Oracle {
-    pub fn new(inspector_config: RuntimeConfig) -> Self {
+    pub fn new(inspector_config: RuntimeConfig, release_after: Duration) -> Self {
         Self {
+            now: Duration::ZERO,
+            release_after,
             inspector_config,
             history: GroupHistory::default(),
             installations: Vec::new(),
@@ -212,10 +161,13 @@ impl Oracle {
             blobs: Vec::new(),
             blobs_by_seq: HashMap::new(),
             blobs_by_record: HashMap::new(),
+            cell_senders: HashMap::new(),
             traced_cells: HashMap::new(),
             untraced_releases: HashMap::new(),
+            released_copies: HashSet::new(),
             replicated_cells: HashMap::new(),
             first_intact_blob: 0,
+            first_protected_blob: 0,
             released_cell_count: 0,
         }
     }
@@ -231,9 +183,11 @@ impl Oracle {
         let identity = self.identities.entry(device_id).or_insert(Identity {
             installations: Vec::new(),
             adder: None,
-            may_give_up_on_adder: false,
             is_established: device.0 == 0,
             removers: Vec::new(),
+            added_at: Duration::ZERO,
+            heard_at: BTreeMap::new(),
+            clock_jump_count: 0,
             mailbox_ids: Vec::new(),
             appended: CellCounts::default(),
             acked: CellCounts::default(),
@@ -252,12 +206,18 @@ impl Oracle {
             app,
             inspector: None,
             authored_blobs: Vec::new(),
-            owed_count: 0,
-            owed_counts_at_removal: BTreeMap::new(),
-            last_recipients: Rc::default(),
-            removed_ids: Rc::default(),
+            sent_count: 0,
+            sent_count_before_removal: 0,
+            removals: BTreeMap::new(),
+            is_recovering: false,
+            has_repair_timeout: false,
             is_destroyed: false,
         });
+        if self.has_copies(device) {
+            for copy in self.get_identity(device).installations.clone() {
+                self.installations[copy.0].is_recovering = true;
+            }
+        }
         device
     }
 
@@ -265,34 +225,6 @@ impl Oracle {
         let device_id = self.get_device_id(device);
         if self.mailbox_owners.insert(mailbox_id, device_id).is_none() {
             self.get_identity_mut(device).mailbox_ids.push(mailbox_id);
-        }
-    }
-
-    pub fn record_add(&mut self, adder: DeviceHandle, device: DeviceHandle) {
-        self.get_identity_mut(device).adder = Some(adder);
-        let app = self.get_app(adder);
-        let pruned_blobs = &app.seen_blobs - &app.retained_blobs;
-        self.installations[device.0].app.unowed_blobs = &pruned_blobs | &app.unowed_blobs;
-    }
-
-    /// A new device cannot wait forever for history, or a dead adder would block all later blobs.
-    pub fn record_adder_timeout(&mut self, device: DeviceHandle) {
-        self.get_identity_mut(device).may_give_up_on_adder = true;
-    }
-
-    pub fn record_removal(&mut self, remover: DeviceHandle, device: DeviceHandle) {
-        self.get_identity_mut(device).removers.push(remover);
-        let device_id = self.get_device_id(device);
-        let installation = &mut self.installations[remover.0];
-        let removed_ids = installation.removed_ids.iter().copied();
-        installation.removed_ids = removed_ids.chain([device_id]).collect();
-        (installation.owed_counts_at_removal.entry(device_id)).or_insert(installation.owed_count);
-
-        // In a mutual removal, the second remover cannot name the blobs that were no longer sent to it.
-        let remover_id = installation.device_id;
-        let target = &mut self.installations[device.0];
-        if let Some(&owed_count) = target.owed_counts_at_removal.get(&remover_id) {
-            target.owed_count = owed_count;
         }
     }
 
@@ -327,22 +259,6 @@ impl Oracle {
         &self.get_identity(device).mailbox_ids
     }
 
-    pub fn get_appended_cells(&self, owner: DeviceHandle) -> CellCounts {
-        self.get_identity(owner).appended
-    }
-
-    pub fn get_acked_cells(&self, owner: DeviceHandle) -> CellCounts {
-        self.get_identity(owner).acked
-    }
-
-    pub fn sum_appended_cells(&self) -> CellCounts {
-        let counts = self.identities.values().map(|identity| identity.appended);
-        CellCounts {
-            data_cells: counts.clone().map(|counts| counts.data_cells).sum(),
-            control_cells: counts.map(|counts| counts.control_cells).sum(),
-        }
-    }
-
     pub fn is_destroyed(&self, device: DeviceHandle) -> bool {
         self.installations[device.0].is_destroyed
     }
@@ -350,11 +266,6 @@ impl Oracle {
     /// Returns whether the device ID of `device` has had several installations.
     pub fn has_copies(&self, device: DeviceHandle) -> bool {
         self.get_identity(device).installations.len() > 1
-    }
-
-    /// Returns whether any device has called `remove_device` for `device_id`.
-    pub fn has_removal(&self, device_id: DeviceId) -> bool {
-        !self.identities[&device_id].removers.is_empty()
     }
 
     /// Returns a device that shows the committed state of the disk of `device`.
@@ -386,6 +297,11 @@ impl Oracle {
         result.expect("the disk is intact")
     }
 
+    fn has_applied_record(&mut self, device: DeviceHandle, record_id: RecordId) -> bool {
+        let result = self.inspect(device).has_applied_record(record_id);
+        result.expect("the disk is intact")
+    }
+
     /// Returns whether `device_id` holds `blob`, has held it, or is not owed it.
     fn is_served(&mut self, device_id: DeviceId, blob: BlobId) -> bool {
         let installations = self.identities[&device_id].installations.clone();
@@ -394,6 +310,14 @@ impl Oracle {
                 || self.is_excused(device, blob)
                 || self.holds_blob(device, blob)
         })
+    }
+
+    fn iterate_installations(&self) -> impl Iterator<Item = DeviceHandle> + use<> {
+        (0..self.installations.len()).map(DeviceHandle)
+    }
+
+    fn iterate_blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
+        (0..self.blobs.len()).map(BlobId)
     }
 
     fn get_identity(&self, device: DeviceHandle) -> &Identity {

@@ -27,6 +27,7 @@ use self::subscriptions::Subscription;
 use super::faults::FaultRates;
 use super::mailboxes::{Mailboxes, Replication};
 use super::network::ConnectionId;
+use super::oracle::RosterView;
 
 /// The channel cache is emptied at this size. That costs only public-key operations.
 const MAX_CACHED_CHANNELS: usize = 8192;
@@ -67,7 +68,7 @@ pub(super) enum RelayAction {
     /// The owner has acked these cells.
     Acked(MailboxId, Vec<CellId>),
     /// A release removed these cells, or left tombstones that keep them out.
-    Released(MailboxId, Vec<CellId>),
+    Released(MailboxId, Vec<CellId>, Rc<RosterView>),
     /// A probe has found the tombstones of these cells.
     ReportedRemoved(MailboxId, Vec<CellId>),
 }
@@ -87,6 +88,7 @@ pub(super) struct PendingWrite {
     channel: Rc<Channel>,
     request_nonce: Nonce,
     request: WriteRequest,
+    sender_roster: Rc<RosterView>,
 }
 
 #[derive(Clone)]
@@ -94,6 +96,7 @@ pub(super) struct Update {
     mailbox_id: MailboxId,
     append: Vec<Cell>,
     released_ids: Vec<CellId>,
+    sender_roster: Rc<RosterView>,
 }
 
 pub(super) struct ModelRelay {
@@ -163,7 +166,8 @@ impl ModelRelay {
         self.subscriptions.retain(|key, _| key.0 != connection_id);
     }
 
-    /// Returns whether a request in `message` was answered with `Overloaded`.
+    /// Returns whether a request in `message` was answered with `Overloaded`. The relay only passes
+    /// `sender_roster` on, in [`RelayAction::Released`].
     ///
     /// Panics if the device breaks the wire contract: the simulated network corrupts nothing.
     pub fn handle_message(
@@ -171,6 +175,7 @@ impl ModelRelay {
         now: Duration,
         connection_id: ConnectionId,
         message: &[u8],
+        sender_roster: &Rc<RosterView>,
     ) -> bool {
         let mut has_shed_request = false;
         assert!(message.len() <= MAX_MESSAGE_BYTES, "oversize message");
@@ -190,7 +195,7 @@ impl ModelRelay {
                         self.transmit((connection_id, frame.tag), DownstreamBody::Failure(failure));
                         has_shed_request = true;
                     } else {
-                        self.handle_frame(now, connection_id, frame);
+                        self.handle_frame(now, connection_id, frame, sender_roster);
                     }
                 }
             }
@@ -230,10 +235,18 @@ impl ModelRelay {
                 || self.rng.random_bool(self.faults.overload))
     }
 
-    fn handle_frame(&mut self, now: Duration, connection_id: ConnectionId, frame: UpstreamFrame) {
+    fn handle_frame(
+        &mut self,
+        now: Duration,
+        connection_id: ConnectionId,
+        frame: UpstreamFrame,
+        sender_roster: &Rc<RosterView>,
+    ) {
         let key = (connection_id, frame.tag);
         match frame.body {
-            UpstreamBody::Write(header, sealed) => self.accept_write(now, key, header, sealed),
+            UpstreamBody::Write(header, sealed) => {
+                self.accept_write(now, key, header, sealed, sender_roster.clone())
+            }
             UpstreamBody::Subscribe(header, sealed) => self.open_subscription(key, header, sealed),
             UpstreamBody::Ack(sealed) => self.handle_ack(now, key, sealed),
             UpstreamBody::Unsubscribe => drop(self.subscriptions.remove(&key)),

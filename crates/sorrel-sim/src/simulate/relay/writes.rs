@@ -1,6 +1,7 @@
 //! Updates and probes, and the ways in which they fail.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -12,6 +13,7 @@ use sorrel_wire::{Cell, CellId, MailboxId};
 use super::{ModelRelay, PendingWrite, RelayAction, RelayTask, Update, UpdateFault};
 use crate::simulate::mailboxes::Replication;
 use crate::simulate::network::ConnectionId;
+use crate::simulate::oracle::RosterView;
 use crate::simulate::time::MINUTE;
 
 impl ModelRelay {
@@ -21,6 +23,7 @@ impl ModelRelay {
         (connection_id, tag): (ConnectionId, Tag),
         header: ChannelHeader,
         sealed: Sealed,
+        sender_roster: Rc<RosterView>,
     ) {
         let channel = self.open_channel(header);
         let request_nonce = sealed.nonce;
@@ -37,6 +40,7 @@ impl ModelRelay {
             channel,
             request_nonce,
             request,
+            sender_roster,
         };
         if self.rng.random_bool(self.faults.lost_request) {
             return;
@@ -81,6 +85,7 @@ impl ModelRelay {
                     mailbox_id,
                     append,
                     released_ids: released_ids.collect(),
+                    sender_roster: write.sender_roster,
                 };
                 self.execute_update(now, write.connection_id, update)
             }
@@ -181,7 +186,7 @@ impl ModelRelay {
         });
         let appended_ids = update.append.iter().map(|cell| cell.id).collect();
         self.actions.extend([
-            RelayAction::Released(mailbox_id, update.released_ids),
+            RelayAction::Released(mailbox_id, update.released_ids, update.sender_roster),
             RelayAction::Appended(mailbox_id, appended_ids),
         ]);
         self.store_cells(mailbox_id, &update.append, Replication::Majority);
@@ -204,6 +209,7 @@ impl ModelRelay {
                 mailbox_id,
                 append: vec![cell],
                 released_ids: Vec::new(),
+                sender_roster: Rc::default(),
             });
             let delay = lifetime.mul_f64(self.rng.random_range(1.0..2.0));
             self.actions.push_back(RelayAction::Schedule(delay, task));

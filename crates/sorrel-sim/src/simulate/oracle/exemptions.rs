@@ -1,0 +1,187 @@
+//! Which blobs a member is not owed. Each exemption is a limit that `docs/protocol.md` or
+//! `docs/threat-model.md` states.
+
+use std::time::Duration;
+
+use sorrel_sync::DeviceId;
+
+use super::{BlobId, DeviceHandle, Oracle, Violation};
+
+/// The periods of `release_after` for which a new device waits for a silent holder of its history.
+const HISTORY_TIMEOUT_PERIODS: u32 = 3;
+
+impl Oracle {
+    /// Records that `release_after` may have passed by the clock of `device`. It may then stop
+    /// waiting for a silent holder, which would otherwise block all later blobs.
+    pub fn record_repair_timeout(&mut self, device: DeviceHandle) -> Result<(), Violation> {
+        if !self.installations[device.0].has_repair_timeout {
+            self.check_skipped_records(device)?;
+            self.installations[device.0].has_repair_timeout = true;
+        }
+        Ok(())
+    }
+
+    pub fn record_clock_jump(&mut self, device: DeviceHandle) {
+        self.get_identity_mut(device).clock_jump_count += 1;
+    }
+
+    /// Returns the virtual time, plus the one `release_after` that each clock jump may count as.
+    pub(super) fn read_timer(&self, device: DeviceHandle) -> Duration {
+        self.now + self.release_after * self.get_identity(device).clock_jump_count
+    }
+
+    /// Until the group converges, the run may remove or destroy every holder of a blob.
+    pub fn allow_loss_of_every_holder(&mut self) {
+        self.first_protected_blob = usize::MAX;
+    }
+
+    /// Ends the exemptions of a copy once the group has converged, unless a clone of it still runs.
+    pub(super) fn finish_recovery(&mut self, device: DeviceHandle) {
+        let mut copies = self.get_identity(device).installations.iter();
+        if !self.installations[device.0].is_recovering
+            || copies.any(|&copy| copy != device && !self.is_destroyed(copy))
+        {
+            return;
+        }
+        let lost_blobs: Vec<BlobId> = (self.iterate_blobs())
+            .filter(|&blob| self.is_pruned_before_recovery(device, blob))
+            .collect();
+        let installation = &mut self.installations[device.0];
+        installation.app.unowed_blobs.extend(lost_blobs);
+        installation.is_recovering = false;
+    }
+
+    /// Returns whether `device` may never see `blob_id`, although it is a member.
+    pub(super) fn is_excused(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let installation = &self.installations[device.0];
+        // An inbox shows other devices' blobs only.
+        self.get_device_id(self.blobs[blob_id.0].author) == installation.device_id
+            || installation.app.unowed_blobs.contains(&blob_id)
+            || self.is_pruned_before_recovery(device, blob_id)
+            || self.is_history_pruned(device, blob_id)
+    }
+
+    /// Returns whether `device` is a recovering copy, and every other member has pruned `blob_id` on
+    /// the acknowledgment of another installation or may have been silent for `release_after`.
+    pub(super) fn is_pruned_before_recovery(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let installation = &self.installations[device.0];
+        let mut holder_ids = self.iterate_remaining_holders(blob_id);
+        installation.is_recovering
+            && self.blobs[blob_id.0].is_pruned_anywhere
+            && (installation.has_repair_timeout
+                || holder_ids.all(|id| id == installation.device_id))
+    }
+
+    /// Returns how many blobs of `author` its `sent` reports promise to all of `members`.
+    pub(super) fn count_owed_blobs(
+        &mut self,
+        author: DeviceHandle,
+        members: &[DeviceHandle],
+    ) -> u64 {
+        let kept_count = self.count_kept_blobs(author, members);
+        let blobs = self.installations[author.0].authored_blobs.iter();
+        let owed_blobs = blobs.take(kept_count as usize).take_while(|&&blob| {
+            !members
+                .iter()
+                .any(|&member| self.has_lost_every_holder(member, blob))
+        });
+        owed_blobs.count() as u64
+    }
+
+    /// Returns how many `sent` blobs of `author` must be valid in the roster that `observers` have.
+    pub(super) fn count_kept_blobs(
+        &mut self,
+        author: DeviceHandle,
+        observers: &[DeviceHandle],
+    ) -> u64 {
+        let author_id = self.get_device_id(author);
+        if self.is_certain_member(author_id)
+            || observers
+                .iter()
+                .all(|&observer| self.list_roster(observer).contains(&author_id))
+        {
+            return self.installations[author.0].sent_count;
+        }
+        if !self.was_admitted(author_id) {
+            return 0;
+        }
+        let mut kept_count = self.installations[author.0].sent_count_before_removal;
+        // In a mutual removal, the other entry cannot name the blobs that were no longer sent to its
+        // author.
+        let removals = self.installations[author.0].removals.iter();
+        for (target_id, sent_count) in removals
+            .map(|(&id, progress)| (id, progress.sent_count))
+            .collect::<Vec<_>>()
+        {
+            if observers.iter().any(|&observer| {
+                self.inspect(observer)
+                    .has_removal_entry(target_id, author_id)
+            }) {
+                kept_count = kept_count.min(sent_count);
+            }
+        }
+        kept_count
+    }
+
+    /// Returns whether `device` needs a holder for `blob_id` or for a predecessor, and each holder has
+    /// been removed or destroyed.
+    pub(super) fn has_lost_every_holder(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let device_id = self.get_device_id(device);
+        let is_lost = |blob_id: BlobId| {
+            let blob = &self.blobs[blob_id.0];
+            let has_copy = blob.roster.is_member(device_id)
+                && !self.released_copies.contains(&(device_id, blob.record_id));
+            blob_id.0 < self.first_protected_blob
+                && !has_copy
+                && !blob.is_pruned_anywhere
+                && self.iterate_remaining_holders(blob_id).next().is_none()
+        };
+        self.iterate_unseen_chain(device, Some(blob_id))
+            .any(is_lost)
+    }
+
+    /// Returns whether `blob_id` was sent before its author knew `device`, and the adder of `device`
+    /// cannot supply it. The other members may have pruned it on the adder's acknowledgment.
+    fn is_history_pruned(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let blob = &self.blobs[blob_id.0];
+        let Some(adder) = self.get_identity(device).adder else {
+            return false;
+        };
+        let mut copies = self.get_identity(device).installations.iter();
+        let is_adder_gone = copies.any(|copy| self.installations[copy.0].has_repair_timeout)
+            || self.is_destroyed(adder)
+            || self.has_copies(adder)
+            || self.has_removal(self.get_device_id(adder));
+        let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
+        !blob.roster.is_member(self.get_device_id(device))
+            && (is_adder_gone && blob.is_pruned_anywhere
+                || !is_retained && self.is_excused(adder, blob_id))
+    }
+
+    /// Returns whether `blob_id` was sent before its author knew `device`, and each holder is
+    /// destroyed, removed or silent. The inbox may then skip it for a later blob.
+    pub(super) fn is_history_unreachable(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let identity = self.get_identity(device);
+        let is_silent = |holder_id| {
+            let heard_at = *identity
+                .heard_at
+                .get(&holder_id)
+                .unwrap_or(&identity.added_at);
+            self.read_timer(device) >= heard_at + HISTORY_TIMEOUT_PERIODS * self.release_after
+        };
+        !self.blobs[blob_id.0]
+            .roster
+            .is_member(self.get_device_id(device))
+            && self.iterate_remaining_holders(blob_id).all(is_silent)
+    }
+
+    /// Iterates over the live members that have written or read `blob_id`, and have not pruned it.
+    fn iterate_remaining_holders(&self, blob_id: BlobId) -> impl Iterator<Item = DeviceId> {
+        (self.installations.iter())
+            .filter(move |holder| {
+                !holder.is_destroyed && holder.app.retained_blobs.contains(&blob_id)
+            })
+            .map(|holder| holder.device_id)
+            .filter(|&holder_id| self.is_certain_member(holder_id))
+    }
+}
