@@ -66,7 +66,7 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let mut document =
         DeTable::parse(&text).map_err(|error| build_error(error.span(), None, error.message()))?;
     if let Some(version) = document.get_mut().remove(VERSION_KEY)
-        && text[version.span()].parse() != Ok(FORMAT_VERSION)
+        && text.get(version.span()).map(str::parse) != Some(Ok(FORMAT_VERSION))
     {
         let message = format!("this release supports only {VERSION_KEY}={FORMAT_VERSION}");
         return Err(build_error(Some(version.span()), None, &message));
