@@ -2,36 +2,31 @@
 
 use std::{
     net::IpAddr,
-    sync::{Arc, MutexGuard, atomic::Ordering},
+    sync::{Arc, MutexGuard},
     time::{Duration, Instant, SystemTime},
 };
 
 use futures_util::FutureExt;
 use rand::seq::IndexedRandom;
-use sorrel_client::{ConnectionError, ConnectionState, Driver};
+use sorrel_client::Driver;
 use sorrel_net::device::{ConnectOptions, GatewayConnector};
-use sorrel_sync::{
-    Counters, Cursor, Device, DeviceConfig, DeviceError, Event, RuntimeConfig, Timestamp,
-};
-use sorrel_wire::CELL_BYTES;
+use sorrel_sync::{Cursor, Device, DeviceConfig, DeviceError, Event, RuntimeConfig, Timestamp};
 use tokio::sync::Notify;
 
 use super::{
     group::{DueSend, GroupState, Orders, RosterChange, SharedGroup},
     monitor::MonitorInputs,
     observer::RunObserver,
+    session::Session,
     storage::{ClosedStorage, CompactStorage, build_payload},
 };
 use crate::{
     history::{Observation, PayloadDigest},
-    report::{Counter, DeviceSample, Latency, SizeClass},
+    report::{DeviceSample, Latency, SizeClass},
     workload::DeviceAddress,
 };
 
 const INBOX_BATCH_ENTRIES: usize = 256;
-
-/// The app prunes what it has read at most this often, which bounds the memory of a long run.
-const PRUNE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Closing a socket with unread data resets it, which can discard what the gateway has not read yet.
 const UNREAD_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
@@ -101,15 +96,6 @@ struct App {
     applied_changes: Vec<RosterChange>,
 }
 
-/// The state that a crash loses.
-struct Session {
-    driver: Driver<CompactStorage>,
-    reported_counters: Counters,
-    reported_state: ConnectionState,
-    pruned_at: Instant,
-    downloaded_bytes_at_prune: u64,
-}
-
 impl App {
     /// Runs until the device is destroyed. A stopped device keeps only its storage in memory.
     async fn run_lifetime(&mut self, origin: Origin) -> anyhow::Result<()> {
@@ -133,7 +119,7 @@ impl App {
     async fn run_and_close(&mut self, mut session: Box<Session>) -> anyhow::Result<ClosedStorage> {
         // Boxed, so that the task of a closed device is small.
         let result = Box::pin(self.run_session(&mut session)).await;
-        let storage = self.close_session(session);
+        let storage = session.close(&self.context.monitor_inputs);
         result?;
         Ok(storage.close()?)
     }
@@ -183,23 +169,7 @@ impl App {
             local_address,
             ..ConnectOptions::default()
         });
-        Box::new(Session {
-            driver,
-            reported_counters: Counters::default(),
-            reported_state: ConnectionState::Offline,
-            pruned_at: Instant::now(),
-            downloaded_bytes_at_prune: 0,
-        })
-    }
-
-    fn close_session(&self, session: Box<Session>) -> CompactStorage {
-        if session.reported_state.is_connected() {
-            self.context
-                .monitor_inputs
-                .connected_count
-                .fetch_sub(1, Ordering::Relaxed);
-        }
-        session.driver.into_device().into_storage()
+        Box::new(Session::new(driver))
     }
 
     /// Returns false if the device is destroyed instead.
@@ -355,16 +325,7 @@ impl App {
                 has_open_transaction |= event == Event::InboxAdvanced;
                 self.handle_event(session.driver.get_device_mut(), event)?;
             }
-            // Only a cell, which carries a blob or an acknowledgment, can make a record prunable.
-            let downloaded_bytes = session.driver.get_device().get_counters().downloaded_bytes;
-            if downloaded_bytes >= session.downloaded_bytes_at_prune + CELL_BYTES as u64
-                && session.pruned_at.elapsed() >= PRUNE_INTERVAL
-            {
-                session.downloaded_bytes_at_prune = downloaded_bytes;
-                session.driver.get_device_mut().prune(self.cursor)?;
-                session.pruned_at = Instant::now();
-                has_open_transaction = true;
-            }
+            has_open_transaction |= session.prune_if_due(self.cursor)?;
         }
         self.report_session(session)
     }
@@ -443,53 +404,7 @@ impl App {
 
     /// Publishes the changes of the counters and of the connection since the previous call.
     fn report_session(&self, session: &mut Session) -> anyhow::Result<()> {
-        let device = session.driver.get_device();
-        let (counters, state) = (device.get_counters(), session.driver.get_connection_state());
-        let previous = std::mem::replace(&mut session.reported_counters, counters);
-        let previous_state = std::mem::replace(&mut session.reported_state, state.clone());
-        let connected_count = &self.context.monitor_inputs.connected_count;
-        match (previous_state.is_connected(), state.is_connected()) {
-            (false, true) => _ = connected_count.fetch_add(1, Ordering::Relaxed),
-            (true, false) => _ = connected_count.fetch_sub(1, Ordering::Relaxed),
-            _ => {}
-        }
-        // Each failure is a new allocation, and `previous_state` keeps the previous one alive.
-        let new_error = state.get_error().filter(|error| {
-            previous_state
-                .get_error()
-                .is_none_or(|old| !std::ptr::eq(old, *error))
-        });
-        let increments = [
-            (
-                Counter::DataCells,
-                counters.data_cells_appended - previous.data_cells_appended,
-            ),
-            (
-                Counter::ControlCells,
-                counters.control_cells_appended - previous.control_cells_appended,
-            ),
-            (
-                Counter::ReleasedCells,
-                counters.cells_released - previous.cells_released,
-            ),
-            (
-                Counter::InvalidCells,
-                counters.invalid_cells - previous.invalid_cells,
-            ),
-            (
-                Counter::UploadedBytes,
-                counters.uploaded_bytes - previous.uploaded_bytes,
-            ),
-            (
-                Counter::DownloadedBytes,
-                counters.downloaded_bytes - previous.downloaded_bytes,
-            ),
-            (
-                Counter::Connections,
-                u64::from(state.is_connected() && !previous_state.is_connected()),
-            ),
-            (Counter::ConnectionFailures, u64::from(new_error.is_some())),
-        ];
+        let increments = session.collect_increments(&self.context.monitor_inputs)?;
         let now = Instant::now();
         let mut group = self.lock_group();
         for (counter, increment) in increments {
@@ -497,16 +412,11 @@ impl App {
                 .tracker
                 .record_sample(now, DeviceSample::Count(counter, increment));
         }
-        group.record_mailbox(self.member, device.get_mailbox_id());
+        group.record_mailbox(self.member, session.driver.get_device().get_mailbox_id());
         let member = group.get_member(self.member);
         member.set_idle(session.driver.is_idle());
-        member.connection_state = state.clone();
-        match new_error {
-            Some(ConnectionError::Connect(error)) if error.is_permanent() => {
-                anyhow::bail!("{error}")
-            }
-            _ => Ok(()),
-        }
+        member.connection_state = session.driver.get_connection_state().clone();
+        Ok(())
     }
 
     fn build_runtime_config(&self) -> RuntimeConfig {

@@ -22,7 +22,8 @@ use crate::{
 
 /// Groups that enrol at once, per worker thread: enough to keep it busy during fsyncs.
 const ENROLMENT_CONCURRENCY: usize = 16;
-const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(180);
+/// For one group. It covers the formation of a large cluster with absent founders.
+const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(600);
 const ENROLMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Where the devices of a group first meet.

@@ -22,6 +22,7 @@ use futures_util::future::join_all;
 use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
 use sorrel::cluster::{LocalCluster, ProcessId};
+use sorrel::output::print_note;
 use sorrel_net::{RelayUrl, relay_url::GatewayAddress};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -30,7 +31,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    ENROLLED_PREFIX, cancel_on_shutdown, load_scaled_workload,
+    ENROLLED_PREFIX, cancel_on_shutdown,
+    drain::WAVE_DEVICE_COUNT,
+    load_scaled_workload,
     monitor::{Monitor, MonitorInputs, MonitorScope},
     prepare_report_file,
     start::StartOptions,
@@ -194,11 +197,11 @@ impl<'a> Generators<'a> {
     /// Runs the generators to their end, which `stop` brings forward. Returns what went wrong.
     async fn run_all(&self, stop: &CancellationToken) -> Vec<String> {
         if self.count == 0 {
-            eprintln!("ready");
+            print_note("ready");
         }
         let results = join_all((0..self.count).map(|index| self.run_generator(index, stop))).await;
         if self.count > 0 {
-            eprintln!("finished");
+            print_note("finished");
         }
         let errors = results.into_iter().filter_map(Result::err);
         errors.map(|error| format!("{error:#}")).collect()
@@ -211,11 +214,11 @@ impl<'a> Generators<'a> {
         let mut lines = BufReader::new(child.stderr.take().expect("it is piped")).lines();
         let copy_lines = async {
             while let Some(line) = lines.next_line().await? {
-                eprintln!("generator {index}: {line}");
+                print_note(format_args!("generator {index}: {line}"));
                 if line.starts_with(ENROLLED_PREFIX)
                     && self.enrolled_count.fetch_add(1, Ordering::Relaxed) + 1 == self.count
                 {
-                    eprintln!("ready");
+                    print_note("ready");
                 }
             }
             anyhow::Ok(())
@@ -257,6 +260,8 @@ impl<'a> Generators<'a> {
             ))
             .arg(format!("--threads={thread_count}"))
             .arg(format!("--rate-scale={}", options.rate_scale))
+            // Thousands of handshakes at once time out on a small machine, and are repeated.
+            .arg(format!("--max-connections={WAVE_DEVICE_COUNT}"))
             .args([
                 "--enrolment=in-process",
                 "--suspend-offline-devices",

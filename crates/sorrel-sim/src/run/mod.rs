@@ -14,6 +14,7 @@ mod monitor;
 mod observer;
 mod options;
 mod recorder;
+mod session;
 mod start;
 mod storage;
 mod supervisor;
@@ -27,6 +28,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use sorrel::output::print_note;
 use sorrel_net::{
     device::GatewayConnector,
     process::{listen_for_shutdown, raise_open_file_limit},
@@ -127,7 +129,7 @@ pub(crate) fn run_observed_workload(
         source_addresses: options.source_address.clone(),
         monitor_inputs: monitor_inputs.clone(),
     };
-    eprintln!("enrolling {device_count} devices");
+    print_note(format_args!("enrolling {device_count} devices"));
     let enrolment_start = Instant::now();
     let enrolment = Enrolment {
         context: &Arc::new(context),
@@ -136,7 +138,10 @@ pub(crate) fn run_observed_workload(
         mode: options.enrolment,
     };
     let fleet = runtime.block_on(Fleet::enrol(enrolment, &workload, partition))?;
-    eprintln!("{ENROLLED_PREFIX} in {:.1?}", enrolment_start.elapsed());
+    print_note(format_args!(
+        "{ENROLLED_PREFIX} in {:.1?}",
+        enrolment_start.elapsed()
+    ));
 
     if let Some(observer) = &observer {
         observer.start_recording()?;

@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::Context;
+use sorrel::output::print_note;
 use sysinfo::{Networks, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::recorder::{Record, Recorder};
@@ -243,7 +244,7 @@ impl Monitor {
         while let [window, _, ..] = &windows[self.printed_window_count..] {
             let figures = window.combine_cohorts();
             let get_p99_ms = |latency| figures.combine_sizes(latency).get_quantile_ms(0.99);
-            eprintln!(
+            print_note(format_args!(
                 "{:>5} s: {} connected, {} sends, {} confirmed, {} received; p99 so far: confirm {:.1} ms, deliver {:.1} ms",
                 window.start_s + window.duration_s,
                 window.system.gauges[Gauge::ConnectedDevices].unwrap_or_default(),
@@ -252,7 +253,7 @@ impl Monitor {
                 figures.counts[Counter::Received],
                 get_p99_ms(Latency::Confirm),
                 get_p99_ms(Latency::Deliver),
-            );
+            ));
             self.printed_window_count += 1;
         }
     }

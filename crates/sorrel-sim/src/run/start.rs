@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use sorrel::output::print_note;
 
 /// Lets the monitor take its first reading before the first send.
 const START_DELAY: Duration = Duration::from_millis(200);
@@ -42,7 +43,7 @@ impl StartOptions {
         let start = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.into());
         match start.duration_since(SystemTime::now()) {
             Ok(delay) => {
-                eprintln!("starting in {delay:.1?}");
+                print_note(format_args!("starting in {delay:.1?}"));
                 Ok(Instant::now() + delay)
             }
             Err(error) => bail!(

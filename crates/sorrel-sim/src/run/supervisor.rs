@@ -11,6 +11,7 @@ use std::{
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
+use sorrel::output::print_note;
 use sorrel_net::{config::write_file_atomically, metrics::fetch_page};
 use tokio::time::{sleep_until, timeout};
 
@@ -162,7 +163,9 @@ impl Supervisor {
             if is_target {
                 let result = self.apply_action(id, action).await;
                 let (at_s, delay) = (elapsed.as_secs_f64(), (start + elapsed).elapsed());
-                eprintln!("{at_s:>5.1} s: {id}: {action:?} took {delay:.0?}");
+                print_note(format_args!(
+                    "{at_s:>5.1} s: {id}: {action:?} took {delay:.0?}"
+                ));
                 let error = result
                     .err()
                     .map(|error| format!("{id}: {action:?}: {error:#}"));
