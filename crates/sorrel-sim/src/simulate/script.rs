@@ -272,10 +272,12 @@ impl Simulation {
         self.hosts[device.0].may_be_restored = true;
         let original = self.oracle.get_handle(self.oracle.get_device_id(device));
         self.log(format_args!("{device:?} is restored from {original:?}"));
-        self.events.schedule(
-            self.config.release_after,
-            ScheduledEvent::RepairTimeout(device),
-        );
+        for copy in self.list_live_devices() {
+            if self.oracle.get_device_id(copy) == self.oracle.get_device_id(device) {
+                let event = ScheduledEvent::RepairTimeout(copy);
+                self.events.schedule(self.config.release_after, event);
+            }
+        }
         // A client notices a copied file, but not a file system that was rolled back.
         if self.rng.random() {
             self.log(format_args!("{device:?} knows that its storage is a copy"));

@@ -37,11 +37,13 @@ impl Oracle {
         for record_id in record_ids {
             let blob = self.blobs_by_record.get(&record_id).copied();
             let holder_ids = self.find_two_holders(record_id, roster);
-            // History that others pruned before the owner joined has had one holder from the start.
-            let is_pruned_history = blob
-                .map(|blob| &self.blobs[blob.0])
-                .is_some_and(|blob| blob.is_pruned_anywhere && !blob.roster.is_member(owner_id));
-            let required_count = if is_pruned_history { 1 } else { 2 };
+            let required_count = match blob.map(|blob| &self.blobs[blob.0]) {
+                // A delayed request. A holder has since learned of the removal, and has pruned.
+                Some(blob) if blob.is_pruned_anywhere && self.has_removal(owner_id) => 0,
+                // History that others pruned before the owner joined has had one holder from the start.
+                Some(blob) if blob.is_pruned_anywhere && !blob.roster.is_member(owner_id) => 1,
+                _ => 2,
+            };
             if holder_ids.len() < required_count
                 && !holder_ids.contains(&owner_id)
                 && !blob.is_some_and(|blob| self.is_served(owner_id, blob))
