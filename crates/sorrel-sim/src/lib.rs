@@ -1,6 +1,7 @@
-//! Load generator, history checker and deterministic simulator.
+//! Load generator, history checker, storage audit and deterministic simulators.
 
 pub mod audit;
+mod engine;
 pub mod ground_truth;
 pub mod history;
 pub mod report;

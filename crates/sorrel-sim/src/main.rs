@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use sorrel::cli::ServerCommand;
+use sorrel::output::{print_line, print_note};
 use sorrel_sim::audit::aged::{AgedOptions, audit_model, build_stores};
 use sorrel_sim::audit::timing::audit_timing;
 use sorrel_sim::audit::{AuditReport, audit_directory};
@@ -104,7 +105,7 @@ enum Command {
 
 fn main() -> ExitCode {
     run_command(Arguments::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        print_note(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }
@@ -113,12 +114,12 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Simulate(arguments) => simulate::run_simulate_command(&arguments),
         Command::Retention(arguments) => simulate::run_retention_command(&arguments),
-        Command::Run(options) => Ok(print_summary(&run_workload(&options)?)),
+        Command::Run(options) => print_summary(&run_workload(&options)?),
         Command::Host(options) => {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()?;
-            Ok(print_summary(&runtime.block_on(run_host(&options))?))
+            print_summary(&runtime.block_on(run_host(&options))?)
         }
         Command::Merge {
             parts,
@@ -127,7 +128,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         } => {
             let measurements = Measurements::merge_reports(&parts, allow_missing)?;
             measurements.write_report(&report)?;
-            Ok(print_summary(&measurements))
+            print_summary(&measurements)
         }
         Command::Plot(options) => plot_report(&options).map(|()| ExitCode::SUCCESS),
         Command::Server(command) => command.run().map(|()| ExitCode::SUCCESS),
@@ -141,38 +142,38 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::AuditTiming { run, timing_report } => {
             let report = audit_timing(&run)?;
             report.write_json(&timing_report)?;
-            println!("{report}");
+            print_line(report)?;
             Ok(ExitCode::SUCCESS)
         }
         Command::MeasureRepair(arguments) => simulate_relay::run_measure_repair_command(&arguments),
         Command::SimulateRelay(arguments) => simulate_relay::run_simulate_relay_command(&arguments),
         Command::Check { workload } => {
             let population = Population::generate(&Workload::load(&workload)?);
-            println!(
+            print_line(format_args!(
                 "{} devices in {} groups",
                 population.devices.len(),
                 population.groups.len()
-            );
+            ))?;
             Ok(ExitCode::SUCCESS)
         }
     }
 }
 
-fn print_summary(measurements: &Measurements) -> ExitCode {
-    println!("{measurements}");
+fn print_summary(measurements: &Measurements) -> anyhow::Result<ExitCode> {
+    print_line(measurements)?;
     if measurements.is_successful() {
-        return ExitCode::SUCCESS;
+        return Ok(ExitCode::SUCCESS);
     }
-    eprintln!(
+    print_note(format_args!(
         "error: the run had {} violations and {} other errors",
         measurements.verdict.violations.count_all(),
         measurements.errors.len()
-    );
-    ExitCode::FAILURE
+    ));
+    Ok(ExitCode::FAILURE)
 }
 
 fn publish_audit(report: &AuditReport, path: &std::path::Path) -> anyhow::Result<ExitCode> {
     report.write_json(path)?;
-    println!("{report}");
+    print_line(report)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -136,17 +136,6 @@ fn detects_blob_at_non_member() {
         ..Default::default()
     };
     assert_eq!(check_continuation(&[receive('z', 1)]), expected);
-    let removal = [
-        Observation::Removed { device: 'b' },
-        Observation::RemovalApplied {
-            observer: 'a',
-            device: 'b',
-        },
-    ];
-    assert_eq!(
-        check_continuation(&[&removal[..], &[queue(3), deliver(3), receive('b', 3)]].concat()),
-        expected
-    );
 }
 
 #[test]

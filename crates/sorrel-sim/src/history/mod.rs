@@ -44,8 +44,6 @@ pub enum Observation<D> {
     /// `device` is owed nothing more. Of its own blobs, those reported `sent` or received by a
     /// remaining member stay owed.
     Removed { device: D },
-    /// `observer` has applied the removal of `device`, so its later blobs must not reach `device`.
-    RemovalApplied { observer: D, device: D },
     /// `send` durably accepted a new blob.
     Queued {
         sender: D,
@@ -87,7 +85,6 @@ struct Member<D> {
 #[derive(Debug, Clone)]
 struct Reception {
     first_owed_seq: u64,
-    last_permitted_seq: u64,
     /// Zero until the first entry, like `highest_seq`.
     first_seq: u64,
     highest_seq: u64,
@@ -119,12 +116,6 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             Observation::Removed { device } => {
                 let index = self.get_index(device);
                 self.members[index].is_removed = true;
-            }
-            Observation::RemovalApplied { observer, device } => {
-                let (observer, device) = (self.get_index(observer), self.get_index(device));
-                let blob_count = self.members[observer].count_blobs();
-                let reception = &mut self.members[device].receptions[observer];
-                reception.last_permitted_seq = reception.last_permitted_seq.min(blob_count);
             }
             Observation::Queued {
                 sender,
@@ -330,7 +321,6 @@ impl Reception {
     fn new(first_owed_seq: u64) -> Self {
         Self {
             first_owed_seq,
-            last_permitted_seq: u64::MAX,
             first_seq: 0,
             highest_seq: 0,
             skipped_seqs: BTreeSet::new(),
@@ -354,9 +344,6 @@ impl Reception {
         let has_gap = !skipped.is_empty();
         self.skipped_seqs.extend(skipped);
         self.highest_seq = seq;
-        if seq > self.last_permitted_seq {
-            return Some(ViolationKind::Leaked);
-        }
         has_gap.then_some(ViolationKind::Gap)
     }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 use rand::RngExt;
 use sorrel_sync::{BlobState, Device, DeviceError, Event, RuntimeConfig};
 
+use super::connections::Direction;
 use super::disk::{Disk, ProcessStorage};
 use super::oracle::{DeviceHandle, RosterView};
-use super::simulation::{Direction, Process, ProcessId, ScheduledEvent, Simulation};
-use super::time::SECOND;
+use super::simulation::{Process, ProcessId, ScheduledEvent, Simulation};
+use crate::engine::time::SECOND;
 
 /// Inbox entries per read.
 const INBOX_PAGE_ENTRIES: usize = 256;

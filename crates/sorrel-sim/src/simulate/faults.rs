@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use super::time::{MINUTE, SECOND};
+use crate::engine::time::{MINUTE, SECOND};
 
 /// Each field is a probability per opportunity unless it says otherwise. The default is no fault.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]

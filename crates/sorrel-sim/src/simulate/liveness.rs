@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use super::faults::FaultRates;
-use super::mailboxes::RelayLimits;
 use super::network::LinkProperties;
-use super::relay::Availability;
+use super::relay::{Availability, RelayLimits};
 use super::simulation::{Presence, Simulation};
-use super::time::{DAY, HOUR, MINUTE, SECOND};
+use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 
 /// The virtual time after which a wait fails. It covers the slowest retry timers of a device.
 const WAIT_TIMEOUT: Duration = DAY.saturating_mul(7);

@@ -18,34 +18,30 @@
 //! ```
 
 mod command;
+mod connections;
 mod disk;
 mod driver;
 pub(crate) mod enrolment;
 mod faults;
 mod liveness;
-mod mailboxes;
 mod network;
 mod oracle;
-mod parallel;
 mod query;
 mod relay;
 mod retention;
 mod schedule;
 mod script;
 mod simulation;
-pub(crate) mod time;
-pub(crate) mod trace;
 
+pub use crate::engine::sweep::map_in_parallel;
+pub use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 pub use command::{SimulateArguments, run_simulate_command};
 pub use faults::FaultRates;
-pub use mailboxes::RelayLimits;
 pub use network::LinkProperties;
 pub use oracle::{BlobId, CellCounts, DeviceHandle};
-pub use parallel::map_in_parallel;
 pub use query::{DeviceTraffic, RelayTraffic};
-pub use relay::{Availability, UpdateFault};
+pub use relay::{Availability, RelayLimits, UpdateFault};
 pub use retention::{Retention, RetentionArguments, measure_retention, run_retention_command};
 pub use schedule::{Profile, RunSummary, ScheduleOptions, run_schedule};
 pub use script::Backup;
 pub use simulation::{Presence, Simulation, SimulationConfig};
-pub use time::{DAY, HOUR, MINUTE, SECOND};

@@ -13,12 +13,13 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
+use sorrel::output::print_line;
 use sorrel_wire::CELL_BYTES;
 
-use super::mailboxes::RelayLimits;
-use super::parallel::map_in_parallel;
+use super::relay::RelayLimits;
 use super::simulation::{Presence, Simulation, SimulationConfig};
-use super::time::{DAY, HOUR, MINUTE};
+use crate::engine::sweep::map_in_parallel;
+use crate::engine::time::{DAY, HOUR, MINUTE};
 use crate::workload::{BlobSizes, DeviceProfile, Population, Workload, derive_rng};
 
 /// The product's scale: 400 million blobs a day from 8 million devices.
@@ -103,33 +104,33 @@ pub fn run_retention_command(arguments: &RetentionArguments) -> anyhow::Result<E
     let duration = DAY * arguments.days;
     let by_size = measure_retention(&workload, duration, blobs_per_device_day, thread_count);
 
-    println!(
+    print_line(format_args!(
         "Simulated: {} devices, {} days, {blobs_per_device_day} blobs per device and day",
         arguments.devices, arguments.days
-    );
-    println!("group_size groups dormant      blobs undroppable  droppable     stored");
+    ))?;
+    print_line("group_size groups dormant      blobs undroppable  droppable     stored")?;
     let mut total = Retention::default();
     for (group_size, retention) in by_size {
-        print_row(&group_size.to_string(), retention);
+        print_row(&group_size.to_string(), retention)?;
         total += retention;
     }
-    print_row("all", total);
+    print_row("all", total)?;
     let share = total.compute_droppable_share();
-    println!(
+    print_line(format_args!(
         "stored = undroppable + {:.2}% of droppable (target: at most {:.0}%)",
         share * 100.0,
         MAX_DROPPABLE_SHARE * 100.0
-    );
+    ))?;
 
     let scale = PRODUCT_DEVICES / f64::from(arguments.devices) * divisor;
     let to_terabytes = |cells: u64| cells as f64 * scale * CELL_BYTES as f64 / 1e12;
-    println!(
+    print_line(format_args!(
         "Extrapolated to 8 million devices at full traffic, with no quota, before replication: \
          keep_everything_tb={:.0} stored_tb={:.0} undroppable_tb={:.0}",
         to_terabytes(total.undroppable_cells + total.droppable_cells),
         to_terabytes(total.stored_cells),
         to_terabytes(total.undroppable_cells),
-    );
+    ))?;
     Ok(match share <= MAX_DROPPABLE_SHARE {
         true => ExitCode::SUCCESS,
         false => ExitCode::FAILURE,
@@ -230,8 +231,8 @@ fn simulate_group(
     retention
 }
 
-fn print_row(label: &str, retention: Retention) {
-    println!(
+fn print_row(label: &str, retention: Retention) -> anyhow::Result<()> {
+    print_line(format_args!(
         "{label:>10} {:>6} {:>7} {:>10} {:>11} {:>10} {:>10}",
         retention.groups,
         retention.dormant_devices,
@@ -239,5 +240,5 @@ fn print_row(label: &str, retention: Retention) {
         retention.undroppable_cells,
         retention.droppable_cells,
         retention.stored_cells
-    );
+    ))
 }

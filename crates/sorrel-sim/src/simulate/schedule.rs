@@ -15,14 +15,13 @@ use rand::seq::IndexedRandom;
 use sorrel_sync::{DeviceError, SeededBug};
 
 use super::faults::FaultRates;
-use super::mailboxes::RelayLimits;
 use super::network::LinkProperties;
 use super::oracle::DeviceHandle;
 use super::query::RelayTraffic;
-use super::relay::Availability;
+use super::relay::{Availability, RelayLimits};
 use super::script::Backup;
 use super::simulation::{Presence, Simulation, SimulationConfig};
-use super::time::{DAY, HOUR, MINUTE, SECOND};
+use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 use crate::workload::{SeededRng, derive_rng, generate_payload};
 
 /// A schedule adds no device to a group of this size.

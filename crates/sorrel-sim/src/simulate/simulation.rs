@@ -11,14 +11,14 @@ use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, SeededBug
 use sorrel_wire::frame::MessageQueue;
 use sorrel_wire::{CellId, MailboxId};
 
+use super::connections::{Connection, Direction};
 use super::disk::{Disk, ProcessStorage};
 use super::faults::FaultRates;
-use super::mailboxes::RelayLimits;
-use super::network::{ConnectionId, LinkProperties, Transmitter};
+use super::network::{ConnectionId, LinkProperties};
 use super::oracle::{DeviceHandle, Oracle, RosterView, Violation};
-use super::relay::{Availability, ModelRelay, RelayAction, RelayTask};
-use super::time::{DAY, EventKey, EventQueue};
-use super::trace::{Trace, VirtualTime};
+use super::relay::{ModelRelay, RelayAction, RelayLimits, RelayTask};
+use crate::engine::time::{DAY, EventKey, EventQueue};
+use crate::engine::trace::{Trace, VirtualTime};
 use crate::workload::{SeededRng, derive_rng};
 
 /// A correct wall clock at the start of a simulation: 2027-01-01T00:00:00Z.
@@ -95,7 +95,7 @@ pub struct Simulation {
     /// Indexed by [`DeviceHandle`].
     pub(super) hosts: Vec<Host>,
     pub(super) connections: BTreeMap<ConnectionId, Connection>,
-    next_connection_id: u64,
+    pub(super) next_connection_id: u64,
     pub(super) in_flight_message_count: usize,
 }
 
@@ -137,19 +137,6 @@ pub(super) struct Process {
     pub is_just_opened: bool,
     /// The sequence numbers of the last `Sent` and `Delivered` events.
     pub last_reported_seqs: [u64; 2],
-}
-
-pub(super) struct Connection {
-    pub process_id: ProcessId,
-    pub uplink: Transmitter,
-    downlink: Transmitter,
-    is_stalled: bool,
-}
-
-pub(super) enum Direction {
-    /// To the relay, from a process with this roster.
-    Upstream(Rc<RosterView>),
-    Downstream,
 }
 
 pub(super) enum ScheduledEvent {
@@ -211,7 +198,7 @@ impl Simulation {
         };
         match event {
             ScheduledEvent::Timer(process_id) => self.step_process(process_id),
-            ScheduledEvent::Connect(process_id) => self.connect(process_id),
+            ScheduledEvent::Connect(process_id) => self.open_connection(process_id),
             ScheduledEvent::Reset(connection_id) => self.reset_connection(connection_id),
             ScheduledEvent::Message(connection_id, direction, message) => {
                 self.deliver_message(connection_id, direction, &message);
@@ -260,138 +247,6 @@ impl Simulation {
                     self.schedule_connect(process_id, Duration::ZERO);
                     self.step_process(process_id);
                 }
-            }
-        }
-    }
-
-    pub(super) fn schedule_connect(&mut self, process_id: ProcessId, delay: Duration) {
-        let host = &mut self.hosts[process_id.device.0];
-        let process = &mut host.processes[process_id.index];
-        self.events.cancel(process.connect_event.take());
-        if host.is_awake {
-            let event = ScheduledEvent::Connect(process_id);
-            process.connect_event = Some(self.events.schedule(delay + host.link.latency, event));
-        }
-    }
-
-    fn connect(&mut self, process_id: ProcessId) {
-        let now = self.get_now();
-        let host = &mut self.hosts[process_id.device.0];
-        host.connection_attempt_count += 1;
-        if host.presence == Presence::Offline || self.relay.availability == Availability::Down {
-            return self.notify_disconnected(process_id);
-        }
-        let connection_id = ConnectionId(self.next_connection_id);
-        self.next_connection_id += 1;
-        if let Some(lifetime) = host.link.connection_lifetime {
-            let event = ScheduledEvent::Reset(connection_id);
-            self.events.schedule(lifetime, event);
-        }
-        let process = &mut host.processes[process_id.index];
-        process.connection_id = Some(connection_id);
-        process.connected_at = now;
-        let connection = Connection {
-            process_id,
-            uplink: Transmitter::default(),
-            downlink: Transmitter::default(),
-            is_stalled: false,
-        };
-        self.connections.insert(connection_id, connection);
-        self.log(format_args!("{process_id} connected"));
-        self.relay.handle_connected(connection_id);
-        self.get_process(process_id).device.handle_connected();
-        self.step_process(process_id);
-    }
-
-    /// Closes a connection, if it is open, and tells its device.
-    pub(super) fn reset_connection(&mut self, connection_id: ConnectionId) {
-        if let Some(process_id) = self.close_connection(connection_id) {
-            self.log(format_args!("{process_id} disconnected"));
-            self.notify_disconnected(process_id);
-        }
-    }
-
-    /// Closes a connection without telling its device. Messages in flight are lost.
-    pub(super) fn close_connection(&mut self, connection_id: ConnectionId) -> Option<ProcessId> {
-        let connection = self.connections.remove(&connection_id)?;
-        self.relay.handle_disconnected(connection_id);
-        let now = self.get_now();
-        let host = &mut self.hosts[connection.process_id.device.0];
-        host.uploaded_bytes += connection.uplink.count_transmitted_bytes(now, &host.link);
-        host.processes[connection.process_id.index].connection_id = None;
-        Some(connection.process_id)
-    }
-
-    fn notify_disconnected(&mut self, process_id: ProcessId) {
-        let backoff = self.get_process(process_id).device.handle_disconnected();
-        self.schedule_connect(process_id, backoff);
-        self.step_process(process_id);
-    }
-
-    pub(super) fn transmit_message(
-        &mut self,
-        connection_id: ConnectionId,
-        direction: Direction,
-        message: Bytes,
-    ) {
-        let now = self.get_now();
-        let Some(connection) = self.connections.get_mut(&connection_id) else {
-            return;
-        };
-        let transmitter = match direction {
-            Direction::Upstream(_) => {
-                self.trace.add_message(now, &message);
-                &mut connection.uplink
-            }
-            Direction::Downstream => &mut connection.downlink,
-        };
-        let link = &self.hosts[connection.process_id.device.0].link;
-        let delay = transmitter.queue_message(now, link, message.len());
-        self.in_flight_message_count += 1;
-        let event = ScheduledEvent::Message(connection_id, direction, message);
-        self.events.schedule(delay, event);
-    }
-
-    fn deliver_message(
-        &mut self,
-        connection_id: ConnectionId,
-        direction: Direction,
-        message: &[u8],
-    ) {
-        self.in_flight_message_count -= 1;
-        let Some(connection) = self.connections.get_mut(&connection_id) else {
-            return;
-        };
-        let process_id = connection.process_id;
-        if connection.is_stalled {
-            return;
-        }
-        if self.rng.random_bool(self.faults.connection_stall) {
-            connection.is_stalled = true;
-            return self.log(format_args!("{process_id} connection stalled"));
-        }
-        if self.rng.random_bool(self.faults.connection_reset) {
-            return self.reset_connection(connection_id);
-        }
-        match direction {
-            Direction::Upstream(roster) => {
-                let host = &mut self.hosts[process_id.device.0];
-                for &recipient in &host.blocked_recipients {
-                    let mailbox_ids = self.oracle.list_mailbox_ids(recipient).iter();
-                    let routes = mailbox_ids.map(|mailbox_id| (connection_id, *mailbox_id));
-                    self.relay.blocked_routes.extend(routes);
-                }
-                let now = self.events.get_now();
-                if self
-                    .relay
-                    .handle_message(now, connection_id, message, &roster)
-                {
-                    host.overloaded_message_count += 1;
-                }
-            }
-            Direction::Downstream => {
-                self.get_process(process_id).device.handle_message(message);
-                self.step_process(process_id);
             }
         }
     }

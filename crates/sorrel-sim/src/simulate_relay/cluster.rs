@@ -226,6 +226,9 @@ impl Cluster {
 
     fn handle_tick(&mut self) {
         self.world.queue.schedule(TICK_INTERVAL, Event::Tick);
+        if self.world.options.has_position_file {
+            self.hosts.values_mut().for_each(Host::write_position_file);
+        }
         let survey = self.survey_nodes();
         self.map_service.handle_tick(&mut self.world, &survey);
         (self.gateway).handle_tick(&mut self.world, self.hosts.keys().copied());
@@ -266,7 +269,7 @@ mod tests {
     use sorrel_wire::mailbox::Push;
 
     use super::*;
-    use crate::simulate::MINUTE;
+    use crate::engine::time::MINUTE;
     use crate::simulate_relay::gateway::Write;
     use crate::simulate_relay::{MailboxIndex, ReadMode};
 

@@ -4,17 +4,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
-use sorrel_relay::map::ClusterMap;
+use sorrel_relay::map::{ClusterMap, Incarnation};
 use sorrel_store::executor::{Lane, ManualExecutor};
 use sorrel_store::fs::SimulatedFileSystem;
-use sorrel_store::{StoreError, TieredStore};
+use sorrel_store::{LogPosition, StoreError, TieredStore};
 use sorrel_wire::frame::NodeId;
 
 use super::network::Address;
 use super::process::{Arrival, Process, open_store};
 use super::violation::Violation;
 use super::world::{Event, World};
-use crate::simulate::time::EventKey;
+use crate::engine::time::EventKey;
 
 const DISK_LATENCY: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(20);
 
@@ -29,6 +29,8 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Host {
     pub node_id: NodeId,
     pub disk: SimulatedFileSystem,
+    /// The contents of the position file.
+    pub noted_position: Option<(Incarnation, LogPosition)>,
     pub process: Option<Process>,
     pub is_paused: bool,
     /// Without power a host drops packets. With power and no process it resets connections.
@@ -74,6 +76,7 @@ impl Host {
         Self {
             node_id,
             disk: SimulatedFileSystem::default(),
+            noted_position: None,
             process: None,
             is_paused: false,
             has_power: true,
@@ -110,7 +113,7 @@ impl Host {
             self.has_power = true;
             self.has_started_as_voter =
                 !self.is_damaged() && is_voter(&world.committed_map, self.node_id);
-            match Process::start(world, self.node_id, self.disk.clone()) {
+            match Process::start(world, self) {
                 Ok(process) => self.process = Some(process),
                 Err(error) => return self.handle_error(world, &error),
             }
@@ -147,6 +150,13 @@ impl Host {
                 world.reset_connection(Address::Node(self.node_id), from, packet);
             }
             (None, _) => {}
+        }
+    }
+
+    pub fn write_position_file(&mut self) {
+        if let Some(process) = self.process.as_ref().filter(|_| !self.is_paused) {
+            let status = process.node.get_status();
+            self.noted_position = Some((status.incarnation, status.log_position));
         }
     }
 

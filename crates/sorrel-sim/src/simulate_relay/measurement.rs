@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use sorrel::output::print_line;
 use sorrel_store::StoreOptions;
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
@@ -12,7 +13,7 @@ use super::gateway::ReadMode;
 use super::options::ClusterOptions;
 use super::oracle::MailboxIndex;
 use super::violation::Violation;
-use crate::simulate::{MINUTE, SECOND};
+use crate::engine::time::{MINUTE, SECOND};
 
 const CELLS_PER_MAILBOX: usize = 10;
 const ACKED_CELLS_PER_S: usize = 10;
@@ -41,15 +42,17 @@ pub fn run_measure_repair_command(arguments: &MeasureRepairArguments) -> anyhow:
         let byte_counts = measure_catch_up(stored_cells, &missed_counts)?;
         for (missed_cells, moved_bytes) in std::iter::zip(missed_counts, byte_counts) {
             let missed_bytes = missed_cells * CELL_BYTES;
-            println!(
+            print_line(format_args!(
                 "stored_cells={stored_cells} missed_bytes={missed_bytes} moved_bytes={moved_bytes}"
-            );
+            ))?;
         }
     }
     let peaks = measure_tombstones(TOMBSTONE_RETENTION, 60 * MINUTE, arguments.hours)?;
     for (hour, peak_tombstones) in std::iter::zip(1.., peaks) {
         let acked_cells = hour * 3600 * ACKED_CELLS_PER_S;
-        println!("hour={hour} acked_cells={acked_cells} peak_tombstones={peak_tombstones}");
+        print_line(format_args!(
+            "hour={hour} acked_cells={acked_cells} peak_tombstones={peak_tombstones}"
+        ))?;
     }
     Ok(ExitCode::SUCCESS)
 }

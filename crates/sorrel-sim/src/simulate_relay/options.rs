@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use sorrel_relay::map::Incarnation;
 use sorrel_relay::message::PeerMessage;
 use sorrel_relay::{ClusterConfig, ControlConfig, MemberConfig, NodeOptions};
-use sorrel_store::{DigestKey, ShardLayout, StoreConfig, StoreOptions};
+use sorrel_store::{DigestKey, LogPosition, ShardLayout, StoreConfig, StoreOptions};
 use sorrel_wire::frame::NodeId;
 
 const DIGEST_KEY: DigestKey = DigestKey([3; 16]);
@@ -36,6 +37,8 @@ pub struct ClusterOptions {
     pub repair_cells_per_s: u64,
     /// Least lifetime of a tombstone.
     pub tombstone_retention: Duration,
+    /// Nodes note their log position outside the data directory, where no rollback reaches it.
+    pub has_position_file: bool,
     /// The parameters of the planner.
     pub control: ControlConfig,
     /// The limits of each store.
@@ -61,6 +64,7 @@ impl Default for ClusterOptions {
             capacity_cells: None,
             repair_cells_per_s: 1 << 15,
             tombstone_retention: Duration::from_secs(5),
+            has_position_file: false,
             control: ControlConfig::default(),
             store_options: StoreOptions {
                 memory_tier_bytes: 512 << 10,
@@ -96,12 +100,16 @@ impl ClusterOptions {
         }
     }
 
-    pub(super) fn build_node_options(&self, node_id: NodeId) -> NodeOptions {
+    pub(super) fn build_node_options(
+        &self,
+        node_id: NodeId,
+        noted_position: Option<(Incarnation, LogPosition)>,
+    ) -> NodeOptions {
         NodeOptions {
             node_id,
             // Snapshots are taken below the file system, where nothing marks them.
             directory_id: 0,
-            noted_position: None,
+            noted_position,
             digest_key: DIGEST_KEY,
             mailbox_quota_cells: self.mailbox_quota_cells,
             capacity_cells: self.capacity_cells,

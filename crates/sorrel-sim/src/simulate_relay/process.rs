@@ -15,6 +15,7 @@ use sorrel_wire::codec;
 use sorrel_wire::frame::NodeId;
 
 use super::gateway::derive_relay_key;
+use super::host::Host;
 use super::links::{LinkEvent, Links};
 use super::map_service::COMMIT_LATENCY;
 use super::network::{Address, Packet};
@@ -62,14 +63,13 @@ pub(super) fn open_store(
 }
 
 impl Process {
-    pub fn start(
-        world: &mut World,
-        node_id: NodeId,
-        disk: SimulatedFileSystem,
-    ) -> Result<Self, StoreError> {
+    pub fn start(world: &mut World, host: &Host) -> Result<Self, StoreError> {
+        let node_id = host.node_id;
         let executor = ManualExecutor::default();
-        let store = open_store(world, disk, executor.clone())?;
-        let options = world.options.build_node_options(node_id);
+        let store = open_store(world, host.disk.clone(), executor.clone())?;
+        let options = world
+            .options
+            .build_node_options(node_id, host.noted_position);
         let map = Arc::clone(&world.initial_map);
         let channel_cache = ChannelCache::new([derive_relay_key()], world.options.mailbox_count);
         Ok(Self {

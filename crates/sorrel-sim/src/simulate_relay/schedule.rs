@@ -19,8 +19,8 @@ use super::network::Address;
 use super::options::{ClusterOptions, MessageFilter};
 use super::violation::Violation;
 use super::world::Statistics;
-use crate::simulate::SECOND;
-use crate::simulate::time::EventQueue;
+use crate::engine::time::EventQueue;
+use crate::engine::time::SECOND;
 use crate::workload::derive_rng;
 
 const ROUND_COUNT: usize = 3;
@@ -147,6 +147,7 @@ impl Schedule {
                 replace_after_s: NonZeroU32::MIN.saturating_add(rng.random_range(2..40)),
                 ..ControlConfig::default()
             },
+            has_position_file: derive_rng(options.seed, "relay position file", 0).random(),
             message_filter: options.message_filter,
             is_tracing: options.is_tracing,
             ..ClusterOptions::default()

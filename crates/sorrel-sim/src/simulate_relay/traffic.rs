@@ -13,7 +13,7 @@ use super::cluster::Cluster;
 use super::gateway::{ReadMode, Write};
 use super::oracle::{CellIndex, MailboxIndex};
 use super::world::Event;
-use crate::simulate::time::EventKey;
+use crate::engine::time::EventKey;
 
 /// Requests often overlap, and average about 40 per second.
 const REQUEST_INTERVAL: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(160);

@@ -17,8 +17,8 @@ use super::network::{Address, Network, Packet};
 use super::options::{ClusterOptions, MessageFilter};
 use super::schedule::FaultKind;
 use super::violation::Violation;
-use crate::simulate::time::EventQueue;
-use crate::simulate::trace::Trace;
+use crate::engine::time::EventQueue;
+use crate::engine::trace::Trace;
 use crate::workload::{SeededRng, derive_rng};
 
 pub(super) struct World {

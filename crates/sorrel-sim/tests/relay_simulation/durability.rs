@@ -118,6 +118,42 @@ fn rolled_back_replica_does_not_vote_with_a_lagging_peer() -> TestResult {
     Ok(())
 }
 
+/// Rolls `B` back past cells that only `A` and `B` have, and subscribes while `A` is down.
+fn subscribe_after_hidden_rollback(has_position_file: bool) -> TestResult {
+    let mut cluster = Cluster::start(ClusterOptions {
+        has_position_file,
+        ..ClusterOptions::default()
+    })?;
+    cluster.run_for(3 * SECOND)?;
+    cluster.kill_node(C);
+    let snapshot = cluster.take_snapshot(B);
+    let expected = cluster.store_cells(A, MAILBOX, 5)?;
+    cluster.run_for(SECOND)?;
+    cluster.kill_node(A);
+    cluster.roll_back_disk(B, &snapshot);
+    cluster.start_node(B);
+    cluster.start_node(C);
+    cluster.run_for(10 * SECOND)?;
+    for node_id in [B, C] {
+        cluster.open_subscription(node_id, MAILBOX, ReadMode::Observe);
+    }
+    cluster.run_for(5 * SECOND)?;
+
+    cluster.stop_faults();
+    assert_eq!(cluster.read_mailbox(B, MAILBOX)?, expected);
+    Ok(())
+}
+
+#[test]
+fn position_file_reveals_a_rollback_that_no_reachable_peer_has_witnessed() {
+    assert_eq!(subscribe_after_hidden_rollback(true), Ok(()));
+    let result = subscribe_after_hidden_rollback(false);
+    assert!(
+        matches!(result, Err(Violation::PrematureCaughtUp(..))),
+        "{result:?}"
+    );
+}
+
 #[test]
 fn anti_entropy_repairs_a_rollback_that_no_peer_can_detect() -> TestResult {
     let mut cluster = start_cluster()?;

@@ -20,6 +20,7 @@ fn delivers_blob_once_when_fifteen_confirmations_are_lost() {
     simulation.run_until(|simulation| simulation.count_pending_update_faults() == 0);
     simulation.set_presence(sender, Presence::Asleep);
     assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+    assert_eq!(simulation.count_stored_cells(recipient).data_cells, 1);
 
     // The recipient reads the blob. Its acknowledgment is lost, and the tombstone expires.
     simulation.set_presence(recipient, Presence::Online);

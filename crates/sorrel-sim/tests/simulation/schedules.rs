@@ -1,6 +1,7 @@
 //! A fixed subset of the random schedules, and proof that the checks can fail.
 
 use std::ops::Range;
+use std::process::Command;
 
 use sorrel_sim::simulate::{
     Presence, Profile, RunSummary, ScheduleOptions, Simulation, map_in_parallel, run_schedule,
@@ -73,6 +74,24 @@ fn detects_traffic_in_the_silent_period() {
     // The author keeps probing this copy.
     send_until_sent(&mut simulation, author, 1);
     simulation.assert_silence();
+}
+
+#[test]
+fn commands_report_a_closed_standard_output_without_a_panic() {
+    for subcommand in ["simulate", "simulate-relay"] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output = Command::new(env!("CARGO_BIN_EXE_sorrel-sim"))
+            .args([subcommand, "--seed", "1", "--trace"])
+            .stdout(writer)
+            .output()
+            .unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            stderr.starts_with("error: cannot write to standard output"),
+            "{stderr}"
+        );
+        assert_eq!(output.status.code(), Some(1));
+    }
 }
 
 fn run_seeds(

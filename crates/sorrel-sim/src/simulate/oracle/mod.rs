@@ -213,14 +213,15 @@ impl Oracle {
             sent_count: 0,
             sent_count_before_removal: 0,
             removals: BTreeMap::new(),
-            is_recovering: false, was_joining: false,
+            is_recovering: false,
+            was_joining: false,
             has_repair_timeout: false,
             is_destroyed: false,
         });
         if self.has_copies(device) {
             for copy in self.get_identity(device).installations.clone() {
                 let copy = &mut self.installations[copy.0];
-(copy.is_recovering, copy.was_joining) = (true, !copy.app.has_synced);
+                (copy.is_recovering, copy.was_joining) = (true, !copy.app.has_synced);
             }
         }
         device

@@ -42,7 +42,7 @@ impl Oracle {
         connected_at: Duration,
     ) -> Result<(), Violation> {
         let device_id = self.get_device_id(device);
-self.installations[device.0].app.has_synced = true;
+        self.installations[device.0].app.has_synced = true;
         // Until a copy has recovered, it may lack the key or the mailbox that a peer uses, and
         // another installation may have acked the cells.
         if self.installations[device.0].is_recovering || self.has_removal(device_id) {

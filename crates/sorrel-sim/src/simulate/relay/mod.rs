@@ -3,6 +3,7 @@
 //! It speaks the real frames and sealed channels, and may show every behavior that the wire
 //! contract permits. Like the devices it does no I/O: inputs produce [`RelayAction`]s.
 
+mod mailboxes;
 mod subscriptions;
 mod writes;
 
@@ -23,9 +24,11 @@ use sorrel_wire::relay_key::{RelayPrivateKey, SignedRelayKey};
 use sorrel_wire::signature::{SigningKey, VerifyingKey};
 use sorrel_wire::{Cell, CellId, MailboxId};
 
+use self::mailboxes::Mailboxes;
+pub use self::mailboxes::RelayLimits;
+pub(super) use self::mailboxes::Replication;
 use self::subscriptions::Subscription;
 use super::faults::FaultRates;
-use super::mailboxes::{Mailboxes, Replication};
 use super::network::ConnectionId;
 use super::oracle::RosterView;
 

@@ -10,11 +10,11 @@ use sorrel_wire::frame::{DownstreamBody, Failure, Tag};
 use sorrel_wire::mailbox::{CellState, WriteOperation, WriteRequest, WriteResponse};
 use sorrel_wire::{Cell, CellId, MailboxId};
 
+use super::mailboxes::Replication;
 use super::{ModelRelay, PendingWrite, RelayAction, RelayTask, Update, UpdateFault};
-use crate::simulate::mailboxes::Replication;
+use crate::engine::time::MINUTE;
 use crate::simulate::network::ConnectionId;
 use crate::simulate::oracle::RosterView;
-use crate::simulate::time::MINUTE;
 
 impl ModelRelay {
     pub(super) fn accept_write(

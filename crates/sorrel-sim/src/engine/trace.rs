@@ -22,7 +22,8 @@ impl Trace {
 
     pub fn print_line(&self, now: Duration, line: fmt::Arguments) {
         if self.is_printing {
-            println!("{} {line}", VirtualTime(now));
+            // The command reports a closed standard output when it prints its summary.
+            let _ = sorrel::output::print_line(format_args!("{} {line}", VirtualTime(now)));
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sorrel_wire::mailbox::{CellState, RefusalReason};
 use sorrel_wire::{Cell, CellBody, CellId, MailboxId};
 
-use super::time::HOUR;
+use crate::engine::time::HOUR;
 
 /// Above the disk watermark, a mailbox may still grow to this many cells.
 const RESERVE_CELLS: usize = 64;
@@ -34,13 +34,13 @@ impl Default for RelayLimits {
 
 /// How many replicas hold a cell.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Replication {
+pub enum Replication {
     Minority,
     Majority,
 }
 
 #[derive(Default)]
-pub(super) struct Mailboxes {
+pub struct Mailboxes {
     pub limits: RelayLimits,
     cells: BTreeMap<MailboxId, BTreeMap<CellId, (CellBody, Replication)>>,
     cell_count: usize,

@@ -1,0 +1,7 @@
+//! What a script can do to apps, to devices and to the relay.
+
+mod app;
+mod devices;
+mod relay;
+
+pub use devices::Backup;

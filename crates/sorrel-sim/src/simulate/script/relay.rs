@@ -1,0 +1,126 @@
+//! Faults of the relay and the network.
+
+use bytes::Bytes;
+use rand::RngExt;
+use sorrel_sync::Forgery;
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
+
+use crate::simulate::faults::FaultRates;
+use crate::simulate::oracle::{BlobId, DeviceHandle};
+use crate::simulate::relay::{Availability, RelayLimits, Replication, UpdateFault};
+use crate::simulate::simulation::Simulation;
+use crate::workload::generate_payload;
+
+impl Simulation {
+    /// Sets the rates of the random faults.
+    pub fn set_fault_rates(&mut self, faults: FaultRates) {
+        self.log(format_args!("{faults:?}"));
+        self.faults = faults;
+        self.relay.faults = faults;
+    }
+
+    /// Sets the limits of the relay. Stored cells stay.
+    pub fn set_relay_limits(&mut self, limits: RelayLimits) {
+        self.log(format_args!("relay has {limits:?}"));
+        self.relay.mailboxes.limits = limits;
+    }
+
+    /// Sets whether the relay serves devices. Unless it is `Up`, this resets every connection.
+    pub fn set_availability(&mut self, availability: Availability) {
+        self.log(format_args!("relay is {availability:?}"));
+        self.relay.availability = availability;
+        if availability != Availability::Up {
+            self.reset_all_connections();
+        }
+    }
+
+    /// Loses every stored cell and tombstone, which exceeds the relay's promise.
+    pub fn wipe_relay(&mut self) {
+        self.log(format_args!("relay loses all cells"));
+        self.relay.mailboxes.clear();
+        self.oracle.record_cell_loss();
+        self.reset_all_connections();
+    }
+
+    /// Applies `fault` to one of the next appends to the mailbox of `recipient`, in call order.
+    pub fn inject_update_fault(&mut self, recipient: DeviceHandle, fault: UpdateFault) {
+        let mailbox_id = self.get_mailbox_id(recipient);
+        let faults = self.relay.scripted_faults.entry(mailbox_id).or_default();
+        faults.push_back(fault);
+    }
+
+    /// Loses every write request from `sender` to the mailboxes of `recipient`.
+    pub fn drop_updates(&mut self, sender: DeviceHandle, recipient: DeviceHandle) {
+        self.hosts[sender.0].blocked_recipients.push(recipient);
+    }
+
+    /// Ends the faults of [`Self::inject_update_fault`] and [`Self::drop_updates`].
+    pub fn cancel_update_faults(&mut self) {
+        self.relay.scripted_faults.clear();
+        self.relay.blocked_routes.clear();
+        for host in &mut self.hosts {
+            host.blocked_recipients.clear();
+        }
+    }
+
+    /// Stores `cell_count` random cells in the first mailbox of `owner`, regardless of its quota.
+    /// That is the one whose write key a removed device knows, if `owner` has moved since.
+    pub fn inject_poison_cells(&mut self, owner: DeviceHandle, cell_count: usize) {
+        self.log(format_args!("{owner:?} gets {cell_count} poison cells"));
+        let generate_cell = |_| {
+            let body = generate_payload(self.rng.random(), CELL_BYTES as u32);
+            build_cell(CellId(self.rng.random()), body)
+        };
+        let cells: Vec<Cell> = (0..cell_count).map(generate_cell).collect();
+        self.store_cells(self.oracle.list_mailbox_ids(owner)[0], &cells);
+    }
+
+    /// Stores a defective record from `sender` in the mailbox of `recipient`.
+    pub fn inject_forgery(
+        &mut self,
+        sender: DeviceHandle,
+        recipient: DeviceHandle,
+        forgery: Forgery,
+    ) {
+        let recipient_id = self.oracle.get_device_id(recipient);
+        let cell = (self.hosts[sender.0].processes[0].device).forge_cell(recipient_id, forgery);
+        self.store_cells(self.get_mailbox_id(recipient), &[cell]);
+    }
+
+    /// Flips one bit in a stored cell of the copy of `blob` for `owner`.
+    pub fn damage_cell(&mut self, owner: DeviceHandle, blob: BlobId) {
+        let mailbox_id = self.get_mailbox_id(owner);
+        let mut cell_ids = self.relay.mailboxes.list_cell_ids(mailbox_id).into_iter();
+        let cell = cell_ids
+            .find(|cell_id| self.oracle.list_cell_blobs(cell_id).any(|id| id == blob))
+            .and_then(|cell_id| self.relay.mailboxes.delete(mailbox_id, cell_id))
+            .expect("the mailbox holds a cell of the blob");
+        let mut body = cell.body.as_ref().to_vec();
+        body[self.rng.random_range(0..CELL_BYTES)] ^= 1;
+        self.oracle.record_cell_loss();
+        self.store_cells(mailbox_id, &[build_cell(cell.id, body)]);
+    }
+
+    fn store_cells(&mut self, mailbox_id: MailboxId, cells: &[Cell]) {
+        self.relay
+            .store_cells(mailbox_id, cells, Replication::Majority);
+        self.drain_relay_actions();
+    }
+
+    fn reset_all_connections(&mut self) {
+        for device in self.list_live_devices() {
+            self.reset_connections(device);
+        }
+    }
+
+    fn get_mailbox_id(&self, owner: DeviceHandle) -> MailboxId {
+        let mailbox_ids = self.oracle.list_mailbox_ids(owner);
+        *mailbox_ids.last().expect("every device has a mailbox")
+    }
+}
+
+fn build_cell(id: CellId, body: Vec<u8>) -> Cell {
+    let body = Bytes::from(body).try_into();
+    let body = body.expect("the body has CELL_BYTES");
+    Cell { id, body }
+}
