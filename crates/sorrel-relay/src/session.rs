@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::de::DeserializeOwned;
 use sorrel_wire::aead::Nonce;
-use sorrel_wire::channel::{ChannelHeader, ChannelSecret, Context, Sealed};
+use sorrel_wire::channel::{ChannelHeader, ChannelSecret, Context, PushChain, Sealed};
 use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayLinkFrame, MAX_MESSAGE_BYTES, NodeLinkFrame,
     Tag, UpstreamBody, UpstreamFrame,
@@ -52,7 +52,7 @@ struct OpenSubscription {
     secret: ChannelSecret,
     request_nonce: Nonce,
     /// The nonce that the next push is chained to.
-    previous_nonce: Nonce,
+    push_chain: PushChain,
 }
 
 /// The first payload of a write or a subscription.
@@ -187,10 +187,8 @@ impl GatewaySession {
             }
             GatewayEvent::Push(tag, push) => {
                 let subscription = self.subscriptions.get_mut(&tag)?;
-                let previous_nonce = subscription.previous_nonce;
-                let context = Context::Push { previous_nonce };
-                let sealed = subscription.secret.seal(context, &push, &mut self.rng);
-                subscription.previous_nonce = sealed.nonce;
+                let sealed = (subscription.push_chain)
+                    .seal_push(|context| subscription.secret.seal(context, &push, &mut self.rng));
                 build_frame(tag, DownstreamBody::Push(sealed))
             }
             GatewayEvent::Failure(tag, failure) => {
@@ -244,7 +242,7 @@ impl GatewaySession {
         let subscription = OpenSubscription {
             secret,
             request_nonce,
-            previous_nonce: request_nonce,
+            push_chain: PushChain::new(request_nonce),
         };
         self.subscriptions.insert(tag, subscription);
         Ok(GatewayRequest::Subscribe {

@@ -10,12 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::CryptoRng;
 use sorrel_wire::aead::Nonce;
-use sorrel_wire::channel::{Channel, ChannelError, Context};
+use sorrel_wire::channel::{Channel, ChannelError, Context, PushChain};
 use sorrel_wire::frame::{
     DeviceFrame, DownstreamBody, DownstreamFrame, Failure, GatewayFrame, MAX_OPEN_REQUESTS,
     MessageQueue, Tag, UpstreamBody, UpstreamFrame, decode_frames,
 };
-use sorrel_wire::mailbox::{Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse};
+use sorrel_wire::mailbox::{SubscribeRequest, WriteOperation, WriteRequest, WriteResponse};
 use sorrel_wire::relay_key::{RelayPublicKey, SignedRelayKey};
 use sorrel_wire::signature::VerifyingKey;
 use sorrel_wire::{Cell, CellId, MailboxId, ReadKey, WriteKey};
@@ -97,7 +97,7 @@ struct Subscription {
     channel: Arc<Channel>,
     nonce: Nonce,
     /// The nonce that the next push is chained to.
-    previous_nonce: Nonce,
+    push_chain: PushChain,
     credit_cells: usize,
     is_caught_up: bool,
     pending_ack: PendingAck,
@@ -268,7 +268,7 @@ impl Session {
             let subscription = Subscription {
                 channel,
                 nonce,
-                previous_nonce: nonce,
+                push_chain: PushChain::new(nonce),
                 credit_cells: credit_cells as usize,
                 is_caught_up: false,
                 pending_ack: PendingAck::default(),
@@ -408,10 +408,8 @@ impl Session {
                 }
                 DownstreamBody::Push(sealed) => {
                     if let Some(subscription) = connection.subscriptions.get_mut(&tag) {
-                        let previous_nonce =
-                            std::mem::replace(&mut subscription.previous_nonce, sealed.nonce);
-                        let context = Context::Push { previous_nonce };
-                        let push: Push = subscription.channel.open(context, sealed)?;
+                        let push =
+                            (subscription.push_chain).open_push(&subscription.channel, sealed)?;
                         let credit_cells = subscription.credit_cells.checked_sub(push.cells.len());
                         subscription.credit_cells =
                             credit_cells.ok_or(CloseReason::CreditExceeded)?;

@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 
 use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES};
 use crate::codec::{self, DecodeError};
+use crate::mailbox::Push;
 use crate::relay_key::{Kem, RelayPrivateKey, RelayPublicKey};
 use crate::{CELL_BYTES, hpke_receiver};
 
@@ -98,6 +99,12 @@ pub struct Channel {
 /// from memory takes longer than expanding it again, so a node keeps this form.
 #[derive(Clone, zeroize::ZeroizeOnDrop)]
 pub struct ChannelSecret([u8; 32]);
+
+/// One end's position in the pushes of a subscription. Each push is bound to the one before it.
+#[derive(Clone, Copy)]
+pub struct PushChain {
+    previous_nonce: Nonce,
+}
 
 impl Channel {
     /// Creates a channel on a device. Costs two X25519 operations.
@@ -188,6 +195,31 @@ impl ChannelSecret {
         sealed: Sealed,
     ) -> Result<T, ChannelError> {
         open_payload(&AeadKey::new(&self.0), context, sealed)
+    }
+}
+
+impl PushChain {
+    /// Starts at the nonce of the subscribe request.
+    pub fn new(request_nonce: Nonce) -> Self {
+        Self {
+            previous_nonce: request_nonce,
+        }
+    }
+
+    /// Returns the next push, which `seal` encrypts in the given context.
+    pub fn seal_push(&mut self, seal: impl FnOnce(Context) -> Sealed) -> Sealed {
+        let previous_nonce = self.previous_nonce;
+        let sealed = seal(Context::Push { previous_nonce });
+        self.previous_nonce = sealed.nonce;
+        sealed
+    }
+
+    /// Opens `sealed` if it is the next push.
+    pub fn open_push(&mut self, channel: &Channel, sealed: Sealed) -> Result<Push, ChannelError> {
+        let (previous_nonce, nonce) = (self.previous_nonce, sealed.nonce);
+        let push = channel.open(Context::Push { previous_nonce }, sealed)?;
+        self.previous_nonce = nonce;
+        Ok(push)
     }
 }
 

@@ -5,12 +5,12 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use sorrel_wire::channel::{Channel, ChannelError, Context};
+use sorrel_wire::channel::{Channel, ChannelError, Context, PushChain};
 use sorrel_wire::frame::{
     DeviceFrame, GatewayFrame, MAX_MESSAGE_BYTES, MessageQueue, Tag, UpstreamBody, UpstreamFrame,
     decode_frames,
 };
-use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS, WriteOperation, WriteRequest};
+use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS, Push, WriteOperation, WriteRequest};
 use sorrel_wire::relay_key::RelayPrivateKey;
 use sorrel_wire::signature::SigningKey;
 use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, ReadKey, ReleaseKey, codec};
@@ -52,6 +52,44 @@ fn opens_payload_only_in_its_channel_and_context() {
         let result = channel.open::<WriteRequest>(context, sealed.clone());
         assert!(matches!(result, Err(ChannelError::Authentication(_))));
     }
+}
+
+#[test]
+fn opens_response_and_ack_only_for_their_request() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let (device_end, node_end) = create_channel_pair(&mut rng);
+    let contexts = [[1; 12], [2; 12]].map(|request_nonce| {
+        [
+            Context::Response { request_nonce },
+            Context::Ack { request_nonce },
+        ]
+    });
+    for &context in contexts.as_flattened() {
+        let sealed = node_end.seal(context, &7_u8, &mut rng);
+        for &other in contexts.as_flattened() {
+            let result = device_end.open::<u8>(other, sealed.clone());
+            assert_eq!(result.is_ok(), other == context);
+        }
+    }
+}
+
+#[test]
+fn opens_pushes_only_once_and_in_order() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let (device_end, node_end) = create_channel_pair(&mut rng);
+    let [mut device_chain, mut node_chain] = [PushChain::new([1; 12]); 2];
+    let push = Push {
+        cells: Vec::new(),
+        is_caught_up: false,
+    };
+    let pushes =
+        [(); 3].map(|()| node_chain.seal_push(|context| node_end.seal(context, &push, &mut rng)));
+    let opened_indexes = [1, 2, 0, 0, 2, 1, 0, 2].into_iter().filter(|&index| {
+        device_chain
+            .open_push(&device_end, pushes[index].clone())
+            .is_ok()
+    });
+    assert_eq!(opened_indexes.collect::<Vec<_>>(), [0, 1, 2]);
 }
 
 #[test]

@@ -5,14 +5,12 @@ use std::thread::JoinHandle;
 
 use sorrel_net::link::{LinkReader, LinkSender};
 use sorrel_relay::serve_node;
-use sorrel_wire::channel::{Channel, Context};
+use sorrel_wire::channel::{Channel, Context, PushChain};
 use sorrel_wire::frame::{
     DownstreamBody, Failure, GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame,
     decode_frames,
 };
-use sorrel_wire::mailbox::{
-    Ack, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
-};
+use sorrel_wire::mailbox::{Ack, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse};
 use sorrel_wire::{Cell, ReadKey};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -122,14 +120,12 @@ impl Gateway {
         self.send_request(UpstreamBody::Subscribe(self.channel.get_header(), sealed))
             .await;
         let mut cells = Vec::new();
-        let mut previous_nonce = request_nonce;
+        let mut push_chain = PushChain::new(request_nonce);
         loop {
             let DownstreamBody::Push(sealed) = self.receive_body().await else {
                 panic!("expected a push");
             };
-            let context = Context::Push { previous_nonce };
-            previous_nonce = sealed.nonce;
-            let push: Push = self.channel.open(context, sealed).unwrap();
+            let push = push_chain.open_push(&self.channel, sealed).unwrap();
             let ack = Ack {
                 cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
                 credit_cells: push.cells.len() as u32,

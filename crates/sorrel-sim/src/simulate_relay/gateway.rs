@@ -7,14 +7,14 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use serde::Serialize;
 use sorrel_wire::aead::Nonce;
-use sorrel_wire::channel::{Channel, Context, Sealed};
+use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
 use sorrel_wire::codec;
 use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayLinkFrame, NodeId, NodeLinkFrame, Tag,
     UpstreamBody, UpstreamFrame,
 };
 use sorrel_wire::mailbox::{
-    Ack, CellState, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
+    Ack, CellState, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
 };
 use sorrel_wire::relay_key::RelayPrivateKey;
 
@@ -100,7 +100,7 @@ enum ExchangeKind {
     Write(Write),
     Subscription {
         mode: ReadMode,
-        last_push_nonce: Option<Nonce>,
+        push_chain: Option<PushChain>,
     },
 }
 
@@ -183,7 +183,7 @@ impl Gateway {
         };
         let kind = ExchangeKind::Subscription {
             mode,
-            last_push_nonce: None,
+            push_chain: None,
         };
         self.start_exchange(world, node_id, mailbox, kind, &request)
     }
@@ -348,24 +348,16 @@ impl Gateway {
             node_id,
             mailbox,
             request_nonce,
-            kind:
-                ExchangeKind::Subscription {
-                    mode,
-                    last_push_nonce,
-                },
+            kind: ExchangeKind::Subscription { mode, push_chain },
             ..
         }) = self.exchanges.get_mut(&tag)
         else {
             return;
         };
         let (node_id, request_nonce, mode) = (*node_id, *request_nonce, *mode);
-        let context = Context::Push {
-            previous_nonce: last_push_nonce
-                .replace(sealed.nonce)
-                .unwrap_or(request_nonce),
-        };
         let channel = &self.channels[mailbox.0];
-        let push: Push = channel.open(context, sealed).expect("a push opens");
+        let push_chain = push_chain.get_or_insert(PushChain::new(request_nonce));
+        let push = push_chain.open_push(channel, sealed).expect("a push opens");
         let cells = match self.oracle.check_push(tag, &push) {
             Ok(cells) => cells,
             Err(violation) => return world.report_violation(violation),

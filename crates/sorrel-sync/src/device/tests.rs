@@ -4,6 +4,7 @@ mod backlog;
 mod fixture;
 mod formats;
 mod links;
+mod mailboxes;
 mod pruning;
 mod removal;
 mod repair;

@@ -3,7 +3,7 @@
 use rand::{CryptoRng, RngExt};
 use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector, MessageSocket};
 use sorrel_wire::aead::Nonce;
-use sorrel_wire::channel::{Channel, Context, Sealed};
+use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
 use sorrel_wire::frame::*;
 use sorrel_wire::mailbox::*;
 use sorrel_wire::relay_key::RelayPublicKey;
@@ -19,7 +19,7 @@ pub struct Mailbox {
 pub struct Subscription {
     pub tag: Tag,
     request_nonce: Nonce,
-    previous_nonce: Nonce,
+    push_chain: PushChain,
 }
 
 /// Connects, waiting as long as the gateway asks for, and returns the verified relay key.
@@ -123,7 +123,7 @@ impl Mailbox {
         let subscription = Subscription {
             tag,
             request_nonce: sealed.nonce,
-            previous_nonce: sealed.nonce,
+            push_chain: PushChain::new(sealed.nonce),
         };
         let body = UpstreamBody::Subscribe(self.channel.get_header(), sealed);
         (UpstreamFrame { tag, body }, subscription)
@@ -137,10 +137,10 @@ impl Mailbox {
         rng: &mut impl CryptoRng,
     ) -> (Push, UpstreamFrame) {
         let request_nonce = subscription.request_nonce;
-        let context = Context::Push {
-            previous_nonce: std::mem::replace(&mut subscription.previous_nonce, sealed.nonce),
-        };
-        let push: Push = self.channel.open(context, sealed).unwrap();
+        let push = subscription
+            .push_chain
+            .open_push(&self.channel, sealed)
+            .unwrap();
         let ack = Ack {
             cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
             credit_cells: push.cells.len() as u32,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_wire::aead::Nonce;
-use sorrel_wire::channel::{Channel, ChannelHeader, Context, Sealed};
+use sorrel_wire::channel::{Channel, ChannelHeader, Context, PushChain, Sealed};
 use sorrel_wire::frame::{DownstreamBody, MAX_OPEN_SUBSCRIPTIONS, Tag};
 use sorrel_wire::mailbox::{
     Ack, MAX_BATCH_CELLS, MAX_BATCH_IDS, MAX_CREDIT_CELLS, Push, SubscribeRequest,
@@ -19,7 +19,7 @@ pub(super) struct Subscription {
     mailbox_id: MailboxId,
     channel: Rc<Channel>,
     request_nonce: Nonce,
-    previous_nonce: Nonce,
+    push_chain: PushChain,
     credit_cells: u32,
     /// Cells to push. It is drained in random order.
     pending_ids: Vec<CellId>,
@@ -43,7 +43,7 @@ impl ModelRelay {
             mailbox_id,
             channel,
             request_nonce,
-            previous_nonce: request_nonce,
+            push_chain: PushChain::new(request_nonce),
             credit_cells: request.credit_cells.min(MAX_CREDIT_CELLS),
             pending_ids: self.mailboxes.list_cell_ids(mailbox_id),
             is_caught_up: false,
@@ -106,15 +106,12 @@ impl ModelRelay {
                 return;
             }
             subscription.is_caught_up |= is_caught_up;
-            let context = Context::Push {
-                previous_nonce: subscription.previous_nonce,
-            };
             let push = Push {
                 cells,
                 is_caught_up,
             };
-            let sealed = subscription.channel.seal(context, &push, &mut self.rng);
-            subscription.previous_nonce = sealed.nonce;
+            let sealed = (subscription.push_chain)
+                .seal_push(|context| subscription.channel.seal(context, &push, &mut self.rng));
             self.actions
                 .push_back(build_transmit(key, DownstreamBody::Push(sealed)));
         }

@@ -2,8 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use sorrel_wire::aead::Nonce;
-use sorrel_wire::channel::{Channel, Context, Sealed};
+use sorrel_wire::channel::{Channel, PushChain, Sealed};
 use sorrel_wire::frame::{
     DeviceFrame, DownstreamBody, DownstreamFrame, GatewayFrame, Tag, UpstreamBody, decode_frames,
 };
@@ -43,7 +42,7 @@ pub struct Fixture {
 pub struct Subscription {
     pub tag: Tag,
     channel: std::rc::Rc<Channel>,
-    previous_nonce: Nonce,
+    push_chain: PushChain,
 }
 
 impl Fixture {
@@ -122,7 +121,7 @@ impl Fixture {
                     subscriptions.push(Subscription {
                         tag: frame.tag,
                         channel: Channel::accept(header, &derive_relay_key()).unwrap().into(),
-                        previous_nonce: sealed.nonce,
+                        push_chain: PushChain::new(sealed.nonce),
                     });
                 }
             }
@@ -136,16 +135,12 @@ impl Fixture {
         cells: Vec<Cell>,
         is_caught_up: bool,
     ) -> Sealed {
-        let context = Context::Push {
-            previous_nonce: subscription.previous_nonce,
-        };
         let push = Push {
             cells,
             is_caught_up,
         };
-        let sealed = subscription.channel.seal(context, &push, &mut self.rng);
-        subscription.previous_nonce = sealed.nonce;
-        sealed
+        (subscription.push_chain)
+            .seal_push(|context| subscription.channel.seal(context, &push, &mut self.rng))
     }
 
     pub fn deliver_push(&mut self, tag: Tag, sealed: Sealed) {
