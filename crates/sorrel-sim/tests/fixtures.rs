@@ -126,7 +126,7 @@ fn refuses_files_of_unknown_version() {
 #[test]
 fn writes_and_parses_stored_history() {
     let digest = serde_json::from_str("7").unwrap();
-    let (device, observer, sender, recipient, seq) = (1u16, 2, 3, 4, 5);
+    let (device, sender, recipient, seq) = (1u16, 3, 4, 5);
     let first = Observation::Joined {
         device,
         is_owed_history: true,
@@ -134,8 +134,7 @@ fn writes_and_parses_stored_history() {
     // The match is exhaustive, so a new variant must be added to the sequence.
     let observations = std::iter::successors(Some(first), |observation| match observation {
         Observation::Joined { .. } => Some(Observation::Removed { device }),
-        Observation::Removed { .. } => Some(Observation::RemovalApplied { observer, device }),
-        Observation::RemovalApplied { .. } => Some(Observation::Queued {
+        Observation::Removed { .. } => Some(Observation::Queued {
             sender,
             seq,
             digest,
