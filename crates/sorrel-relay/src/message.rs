@@ -53,6 +53,8 @@ pub enum PeerMessage {
     },
     /// Part of a tunnel, through which a node passes requests for another pod.
     Tunnel(Box<TunnelMessage>),
+    /// Asks for the complete map, because a `Map` did not continue the history of the sender's.
+    MapRequest,
 }
 
 /// One message of a tunnel. The node that opens it acts as a gateway of the other.
@@ -249,7 +251,7 @@ impl PeerMessage {
     /// Returns whether this is a heartbeat, a map or a ping, which also flow without any request.
     pub fn is_control(&self) -> bool {
         match self {
-            Self::Heartbeat(_) | Self::Map(_) => true,
+            Self::Heartbeat(_) | Self::Map(_) | Self::MapRequest => true,
             Self::Tunnel(message) => matches!(
                 **message,
                 TunnelMessage::Request {

@@ -150,7 +150,9 @@ impl Client {
         while !targets.is_empty() {
             asked.extend(targets.iter().cloned());
             reports.extend(self.collect_reports(targets).await);
-            let known_version = map.as_ref().map_or(MapVersion(0), |map| map.get_version());
+            let known_version = map
+                .as_ref()
+                .map_or(MapVersion::NONE, |map| map.get_version());
             while let Some((node_id, _)) = (reports.iter())
                 .filter(|(_, report)| report.status.map_version > known_version)
                 .max_by_key(|(_, report)| report.status.map_version)

@@ -50,7 +50,7 @@ impl Hints {
 
 impl ControlPlane {
     pub(super) async fn rebalance_shards(&self) -> Infallible {
-        let mut checked_version = MapVersion(0);
+        let mut checked_version = MapVersion::NONE;
         let mut has_work = false;
         let mut surveyed_at = Instant::now();
         let mut delay = Duration::ZERO;

@@ -4,11 +4,12 @@
 //! which is deterministic. Nodes spread the resulting versions to each other as [`MapDelta`]s.
 
 mod change;
-mod decoding;
+mod delta;
 mod group;
 mod placement;
 mod pods;
 mod topology;
+mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,7 @@ use sorrel_store::{ShardId, ShardLayout};
 use sorrel_wire::frame::NodeId;
 
 pub use change::{ChangeError, MapChange};
+pub use delta::MapDelta;
 pub use group::{ControlGroup, GroupId};
 pub use placement::ClusterConfigError;
 pub use pods::{MAX_POD_COUNT, PodId};
@@ -114,17 +116,10 @@ pub enum MovePhase {
     Joining,
 }
 
-/// The entries that changed after `base_version`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MapDelta {
-    base_version: MapVersion,
-    version: MapVersion,
-    nodes: Vec<(NodeId, NodeEntry)>,
-    shards: Vec<(ShardId, ShardEntry)>,
-    group: Option<ControlGroup>,
-}
-
 impl MapVersion {
+    /// Precedes every map, so the delta from it is the complete map.
+    pub const NONE: Self = Self(0);
+
     /// The version that the configuration determines.
     pub const INITIAL: Self = Self(1);
 }
@@ -195,45 +190,6 @@ impl ClusterMap {
     /// Returns whether an operator has declared that the disk of `node_id` is gone for good.
     pub fn is_lost(&self, node_id: NodeId) -> bool {
         (self.find_node(node_id)).is_some_and(|node| node.incarnation == Incarnation::LOST)
-    }
-
-    /// Returns what a holder of `base_version` or later needs to reach this version.
-    pub fn compute_delta(&self, base_version: MapVersion) -> MapDelta {
-        let nodes = self.nodes.iter();
-        MapDelta {
-            base_version,
-            version: self.version,
-            nodes: nodes
-                .filter(|(_, node)| node.changed_in > base_version)
-                .map(|(node_id, node)| (*node_id, node.clone()))
-                .collect(),
-            shards: self
-                .list_shards()
-                .filter(|(_, entry)| entry.changed_in > base_version)
-                .map(|(shard, entry)| (shard, entry.clone()))
-                .collect(),
-            group: self.group.clone(),
-        }
-    }
-
-    /// Returns the newer map that `delta` leads to, or `None` if it is stale, needs a newer base or
-    /// does not fit this cluster.
-    pub fn merge_delta(&self, delta: MapDelta) -> Option<Self> {
-        if !(delta.base_version..delta.version).contains(&self.version) {
-            return None;
-        }
-        let mut map = self.clone();
-        map.version = delta.version;
-        map.group = delta.group;
-        map.nodes.extend(delta.nodes);
-        for (shard, entry) in delta.shards {
-            let slot = map.shards.get_mut(usize::from(shard.0))?;
-            if entry.replicas.len() != slot.replicas.len() {
-                return None;
-            }
-            *slot = entry;
-        }
-        Some(map)
     }
 }
 

@@ -19,7 +19,7 @@ use super::subscriptions::{SubscriptionId, Subscriptions};
 use super::sync::{self, PullResult, Pulls, Purpose};
 use super::transfers::{PROPOSAL_INTERVAL, Transfers};
 use super::{MAP_KEY, metadata, replica};
-use crate::map::{ClusterMap, MapChange, Topology};
+use crate::map::{ClusterMap, MapChange, MapDelta, MapVersion, Topology};
 use crate::message::PeerMessage;
 
 /// The resolution of every timeout. There is no timer per request.
@@ -206,11 +206,10 @@ impl Components {
             PeerMessage::Tunnel(message) => {
                 self.handle_tunnel_message(context, node_id, *message)?
             }
-            PeerMessage::Map(delta) => {
-                if let Some(map) = context.map.merge_delta(*delta) {
-                    context.peers.get_peer(node_id).map_version = Some(map.get_version());
-                    self.install_map(context, Arc::new(map))?;
-                }
+            PeerMessage::Map(delta) => self.handle_map_delta(context, node_id, *delta)?,
+            PeerMessage::MapRequest => {
+                context.peers.get_peer(node_id).map_version = Some(MapVersion::NONE);
+                context.share_map(node_id);
             }
             PeerMessage::Heartbeat(heartbeat) => {
                 match heartbeats::handle_heartbeat(context, node_id, &heartbeat) {
@@ -223,6 +222,25 @@ impl Components {
                     self.anti_entropy.handle_summary(context, node_id, summary);
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn handle_map_delta(
+        &mut self,
+        context: &mut Context,
+        node_id: NodeId,
+        delta: MapDelta,
+    ) -> Result<(), StoreError> {
+        if !delta.is_applicable_to(context.map.get_version()) {
+            return Ok(());
+        }
+        let is_complete = delta.is_complete();
+        if let Some(map) = context.map.merge_delta(delta) {
+            context.peers.get_peer(node_id).map_version = Some(map.get_version());
+            self.install_map(context, Arc::new(map))?;
+        } else if !is_complete {
+            context.send_message(node_id, PeerMessage::MapRequest);
         }
         Ok(())
     }

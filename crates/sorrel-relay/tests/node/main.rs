@@ -1,6 +1,7 @@
 //! Directed tests of the node's state machine, in virtual time.
 
 mod cluster;
+mod gossip;
 mod malformed;
 mod map;
 mod membership;

@@ -1,5 +1,5 @@
-//! Rejects a decoded map that no sequence of changes can produce, because its users index by shard
-//! and by node without checking.
+//! Rejects a decoded or merged map that no sequence of changes can produce, because its users index
+//! by shard and by node without checking.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -16,11 +16,7 @@ impl Serialize for ClusterMap {
 impl<'de> Deserialize<'de> for ClusterMap {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let map = Self::deserialize(deserializer)?;
-        let is_consistent = (1..=MAX_REPLICA_COUNT).contains(&map.replication_factor)
-            && map.pod_size >= map.replication_factor
-            && map.shards.len() == map.layout.list_shards().count()
-            && map.shards.iter().all(|entry| map.is_valid_entry(entry));
-        match is_consistent {
+        match map.is_consistent() {
             true => Ok(map),
             false => Err(D::Error::custom("the cluster map is inconsistent")),
         }
@@ -28,6 +24,13 @@ impl<'de> Deserialize<'de> for ClusterMap {
 }
 
 impl ClusterMap {
+    pub(super) fn is_consistent(&self) -> bool {
+        (1..=MAX_REPLICA_COUNT).contains(&self.replication_factor)
+            && self.pod_size >= self.replication_factor
+            && self.shards.len() == self.layout.get_shard_count()
+            && self.shards.iter().all(|entry| self.is_valid_entry(entry))
+    }
+
     fn is_valid_entry(&self, entry: &ShardEntry) -> bool {
         let is_replica = |node_id| entry.replicas.contains(&node_id);
         let is_move_valid = entry.shard_move.is_none_or(|shard_move| {
