@@ -70,8 +70,8 @@ pub enum StoreError {
         detail: String,
     },
 
-    /// A read, write or fsync failed. The node must stop: after a failed fsync the state of the
-    /// page cache is unknown.
+    /// A system call failed. The node must stop: after a failed fsync the state of the page cache
+    /// is unknown. In an open store, an unreadable block of a run is reported as damage instead.
     #[error("storage I/O failed: {0}")]
     Io(#[from] io::Error),
 }

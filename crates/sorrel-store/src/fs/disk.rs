@@ -144,6 +144,8 @@ impl File for fs::File {
                 // A read that is cached in part is short.
                 Ok(byte_count) => return Ok(byte_count == buffer.len()),
                 Err(Errno::AGAIN | Errno::INTR) => return Ok(false),
+                // The blocking read that follows tells which blocks are affected.
+                Err(errno) if super::is_unreadable(&errno.into()) => return Ok(false),
                 // The file system or the kernel cannot tell, so the read may block.
                 Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
                 Err(errno) => return Err(errno.into()),

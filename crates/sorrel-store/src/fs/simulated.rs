@@ -38,6 +38,7 @@ struct Inode {
     unsynced_ranges: Vec<std::ops::Range<usize>>,
     /// The page cache. Only reads fill it, so that the first read of every block misses.
     cached_blocks: BTreeSet<usize>,
+    unreadable_blocks: BTreeSet<usize>,
     /// The file has been synced. Until then a durable name does not make it exist.
     is_durable: bool,
 }
@@ -140,6 +141,13 @@ impl SimulatedFileSystem {
         flip_in(&mut inode.contents).is_some()
     }
 
+    /// Makes every read of the block at `offset` fail with `EIO`, until the next power loss.
+    pub fn fail_block_reads(&self, name: &str, offset: usize) -> io::Result<()> {
+        let inode = lock_mutex(&self.0).find_inode(name)?;
+        (lock_mutex(&inode).unreadable_blocks).insert(offset / BLOCK_BYTES);
+        Ok(())
+    }
+
     fn create_handle(&self, inode: SharedInode, is_direct: bool) -> Arc<dyn File> {
         Arc::new(Handle {
             disk: self.0.clone(),
@@ -205,6 +213,9 @@ impl DirectoryChange {
 
 impl Inode {
     fn read_contents(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if list_blocks(offset, buffer.len()).any(|block| self.unreadable_blocks.contains(&block)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let bytes = (self.contents).get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -196,6 +196,53 @@ fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
 }
 
 #[test]
+fn unreadable_block_of_bodies_damages_only_its_cells() {
+    // The larger run is merged and scrubbed with direct I/O.
+    for batch_count in [1, 10] {
+        let mut node = Node::create(StoreOptions::default());
+        for index in 0..batch_count {
+            node.append_cells(0, 20 * index..20 * (index + 1)).unwrap();
+        }
+        node.store.write_checkpoint().unwrap();
+        let [run_name]: [String; 1] = node.list_run_names().try_into().unwrap();
+        node.disk.fail_block_reads(&run_name, 10_000).unwrap();
+
+        let mailbox_id = create_mailbox_id(0);
+        let cell_ids = node.store.list_cell_ids(&mailbox_id, None, 999).unwrap();
+        let page = node.store.read_cells(&mailbox_id, &cell_ids).unwrap();
+        let corrupt_count = page.corrupt_cell_ids.len();
+        assert!((4..=5).contains(&corrupt_count), "{corrupt_count}");
+        assert_eq!(page.cells.len(), cell_ids.len() - corrupt_count);
+        assert_eq!(node.run_scrub().unwrap().corrupt_cells.len(), corrupt_count);
+
+        node.append_cells(0, 1000..1001).unwrap();
+        node.run_seconds(500);
+        assert!(!node.list_run_names().contains(&run_name));
+        assert_eq!(node.store.read_cells(&mailbox_id, &cell_ids).unwrap(), page);
+    }
+}
+
+#[test]
+fn unreadable_index_is_a_corrupt_shard_and_a_read_error_at_start_is_no_corruption() {
+    let mut node = Node::create(create_small_options());
+    node.append_cells(0, 0..20).unwrap();
+    node.store.write_checkpoint().unwrap();
+    let run_name = &node.list_run_names()[0];
+    node.disk.fail_block_reads(run_name, 0).unwrap();
+    let mut node = Node::open(node.disk, create_small_options(), 1).unwrap();
+    node.run_seconds(3);
+    let result = node.run_scrub();
+    assert!(matches!(result, Err(StoreError::CorruptShard { .. })));
+
+    let directory_offset = node.disk.read_files()[run_name].len() - 1;
+    node.disk
+        .fail_block_reads(run_name, directory_offset)
+        .unwrap();
+    let result = Node::open(node.disk, create_small_options(), 2);
+    assert!(matches!(result, Err(StoreError::Io(_))));
+}
+
+#[test]
 fn missing_file_is_corruption() {
     let mut node = Node::create(create_small_options());
     node.append_cells(0, 0..5).unwrap();

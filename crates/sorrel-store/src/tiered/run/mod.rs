@@ -24,7 +24,7 @@ use self::scanner::RunScanner;
 use super::StorageKey;
 use super::context::Context;
 use super::memtable::to_cell_id;
-use crate::fs::{Access, File, FileSystem};
+use crate::fs::{Access, File, FileSystem, read_or_zero_at};
 use crate::{MailboxRange, Prefetch, ReadMode, ShardId, StoreError};
 
 /// An open run. Memory holds 20 bytes per mailbox and nothing per cell, except for a filter while
@@ -82,7 +82,12 @@ impl Run {
             key: storage_key.derive_run_key(descriptor.id),
             directory: Box::default(),
         };
-        let records = run.read_directory()?;
+        // Damage at this point erases the whole store, so a read error must not count as damage.
+        let mut buffer = vec![0; descriptor.directory_bytes as usize];
+        (run.file
+            .read_exact_at(&mut buffer, descriptor.get_directory_offset()))
+        .map_err(|error| run.classify_read_error(error))?;
+        let records = run.decode_directory(&mut buffer)?;
         run.directory = index_directory(&records);
         Ok((run, records))
     }
@@ -164,9 +169,13 @@ impl Run {
             self.descriptor.get_directory_offset(),
             ReadMode::Blocking,
         )?;
+        self.decode_directory(&mut buffer)
+    }
+
+    fn decode_directory(&self, buffer: &mut [u8]) -> Result<Vec<DirectoryRecord>, StoreError> {
         let plaintext = self
             .key
-            .open(create_nonce(DIRECTORY_PAGE_INDEX), &[], &mut buffer);
+            .open(create_nonce(DIRECTORY_PAGE_INDEX), &[], buffer);
         plaintext
             .ok()
             .and_then(|plaintext| postcard::from_bytes(plaintext).ok())
@@ -204,8 +213,7 @@ impl Run {
                 false => Err(StoreError::NotCached(Prefetch::default())),
             };
         }
-        self.file
-            .read_exact_at(buffer, offset)
+        read_or_zero_at(&*self.file, buffer, offset)
             .map_err(|error| self.classify_read_error(error))
     }
 

@@ -10,7 +10,7 @@ use super::format::{
     BODY_BYTES, ENTRY_BYTES, Entry, MIN_DIRECT_BYTES, PAGE_BYTES, PAGE_ENTRIES,
     create_body_context, decode_entry,
 };
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, read_or_zero_at};
 use crate::tiered::cipher::open_envelope;
 use crate::tiered::memtable::to_cell_id;
 use crate::{CellKey, MailboxRange, ReadMode, StoreError};
@@ -141,7 +141,7 @@ impl<'a> RunScanner<'a> {
         let (blocks, tail) = self.bodies.get_slice(length).split_at_mut(direct_length);
         self.body_indexes = indexes;
         if let Some(file) = direct_file {
-            let result = file.read_exact_at(blocks, offset);
+            let result = read_or_zero_at(&**file, blocks, offset);
             result.map_err(|error| self.run.classify_read_error(error))?;
             if !is_last {
                 // The next read starts with the body that the last block cuts.
