@@ -13,10 +13,10 @@ use sorrel_wire::mailbox::Ack;
 
 use super::context::Context;
 use super::subscriptions::SubscriptionId;
-use crate::message::PeerMessage;
+use crate::message::{Operation, PeerMessage};
 
 /// Beyond this many parked messages, further ones are dropped, as a full link drops them. They hold
-/// up to 64 KiB each.
+/// up to 64 KiB each. Acks and releases free space, so they may wait up to twice this count.
 const MAX_MESSAGE_COUNT: usize = 2048;
 
 /// Beyond this many parked scans, a subscription that needs the disk fails as overloaded.
@@ -46,6 +46,18 @@ pub struct ColdReads {
     miss_count: MissCount,
 }
 
+impl Work {
+    fn is_removal(&self) -> bool {
+        match self {
+            Self::Ack(..) | Self::Message(_, PeerMessage::Remove { .. }) => true,
+            Self::Message(_, PeerMessage::Write { write, .. }) => {
+                matches!(&write.operation, Operation::Update { remove, .. } if !remove.is_empty())
+            }
+            Self::Message(..) | Self::Scan(_) => false,
+        }
+    }
+}
+
 impl Context {
     /// Parks the work of `create_work` if `result` is a miss, and returns any other error.
     #[inline]
@@ -64,10 +76,11 @@ impl Context {
     /// Starts `prefetch` for `work`. Returns false, and drops both, if too much is parked.
     pub fn park_work(&mut self, prefetch: Prefetch, work: Work) -> bool {
         let reads = &mut self.cold_reads;
+        let max_message_count = MAX_MESSAGE_COUNT * if work.is_removal() { 2 } else { 1 };
         let class = match work {
             Work::Scan(_) if reads.scan_count < MAX_SCAN_COUNT => PrefetchClass::Backlog,
             Work::Message(..) | Work::Ack(..)
-                if reads.parked.len() - reads.scan_count < MAX_MESSAGE_COUNT =>
+                if reads.parked.len() - reads.scan_count < max_message_count =>
             {
                 PrefetchClass::Request
             }

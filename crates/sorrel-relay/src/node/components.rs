@@ -135,9 +135,9 @@ impl Components {
         &mut self,
         context: &mut Context,
         id: SubscriptionId,
-        ack: Ack,
+        mut ack: Ack,
     ) -> Result<(), StoreError> {
-        let result = self.subscriptions.handle_ack(context, id, &ack);
+        let result = self.subscriptions.handle_ack(context, id, &mut ack);
         context.park_on_miss(result, || Work::Ack(id, ack))
     }
 

@@ -74,6 +74,20 @@ pub fn build_config(node_count: u32, replication_factor: usize, shard_count: u32
     }
 }
 
+pub fn build_options() -> NodeOptions {
+    NodeOptions {
+        node_id: NodeId(0),
+        directory_id: 0,
+        noted_position: None,
+        digest_key: DigestKey([3; 16]),
+        mailbox_quota_cells: 1 << 16,
+        capacity_cells: None,
+        repair_cells_per_s: 1 << 20,
+        scrub_cells_per_s: 640,
+        tombstone_retention: RETENTION,
+    }
+}
+
 /// Returns IDs that ascend with the index.
 pub fn build_ids(indexes: Range<u32>) -> Vec<CellId> {
     let ids = indexes.map(|index| CellId(u128::from(index).to_be_bytes()));
@@ -108,17 +122,7 @@ impl Cluster {
     }
 
     pub fn start(config: &ClusterConfig, configure: impl FnOnce(&mut NodeOptions)) -> Self {
-        let mut options = NodeOptions {
-            node_id: NodeId(0),
-            directory_id: 0,
-            noted_position: None,
-            digest_key: DigestKey([3; 16]),
-            mailbox_quota_cells: 1 << 16,
-            capacity_cells: None,
-            repair_cells_per_s: 1 << 20,
-            scrub_cells_per_s: 640,
-            tombstone_retention: RETENTION,
-        };
+        let mut options = build_options();
         configure(&mut options);
         let map = ClusterMap::from_config(config).unwrap();
         let mut cluster = Self {

@@ -1,6 +1,7 @@
 //! Directed tests of the node's state machine, in virtual time.
 
 mod cluster;
+mod cold_reads;
 mod gossip;
 mod malformed;
 mod map;

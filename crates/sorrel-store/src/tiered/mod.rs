@@ -60,6 +60,10 @@ use crate::{
     PrefetchId, ReadMode, ScrubReport, ShardId, Store, StoreError, Summary, Update, Usage,
 };
 
+/// Removals may exceed each buffer limit by this fraction. A sender repeats a refused append, but
+/// the cells of a refused ack stay until their owner subscribes again.
+const REMOVAL_RESERVE_DIVISOR: u64 = 8;
+
 /// A [`Store`] whose files hold no sequence number, time or arrival order outside a short log.
 ///
 /// Dropping it without [`Store::write_checkpoint`] is as safe as a crash.
@@ -140,9 +144,15 @@ impl TieredStore {
         if append_count > 0 && (self.retry_time.is_some() || self.log_progress.is_disk_full) {
             return Err(StoreError::DiskFull);
         }
-        if self.log.is_full()
-            || self.state.active_bytes + self.frozen_bytes >= self.options.memory_tier_bytes
-            || self.count_epoch_bytes() / 2 >= self.options.log_bytes
+        let is_full = |used_bytes: u64, limit_bytes: u64| {
+            used_bytes >= limit_bytes
+                && (append_count > 0
+                    || used_bytes - limit_bytes >= limit_bytes / REMOVAL_RESERVE_DIVISOR)
+        };
+        let memory_bytes = self.state.active_bytes + self.frozen_bytes;
+        if is_full(self.log.get_pending_bytes() as u64, log::MAX_PENDING_BYTES)
+            || is_full(memory_bytes as u64, self.options.memory_tier_bytes as u64)
+            || is_full(self.count_epoch_bytes() / 2, self.options.log_bytes)
             || (append_count > 0
                 && self.state.get_shard(mailbox_id).get_visible_runs().len()
                     >= policy::MAX_RUN_COUNT)

@@ -8,8 +8,8 @@ const MIN_MEMORY_BYTES: u64 = 16 << 20;
 /// Resource limits and intervals. All may change between restarts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StoreOptions {
-    /// Size of the memory tier. A checkpoint starts at half of it; at the limit, updates fail with
-    /// [`crate::StoreError::Busy`].
+    /// Size of the memory tier. A checkpoint starts at half of it; at the limit, appends fail with
+    /// [`crate::StoreError::Busy`]. Removals may use an eighth more.
     pub memory_tier_bytes: usize,
     /// Memory for Bloom filters, at 2 bytes per cold cell or tombstone. Beyond it the largest runs
     /// have none, and an append reads their index instead.
@@ -17,7 +17,7 @@ pub struct StoreOptions {
     /// Memory for the runs' mailbox directories, on top of 80 bytes per stored mailbox. Beyond it
     /// shards merge more often.
     pub directory_bytes: usize,
-    /// Log size at which a checkpoint starts. Updates fail with [`crate::StoreError::Busy`] at twice
+    /// Log size at which a checkpoint starts. Appends fail with [`crate::StoreError::Busy`] at twice
     /// this size, which bounds the replay after a crash.
     pub log_bytes: u64,
     /// Time between checkpoints, and so about the age of the oldest record in the log.

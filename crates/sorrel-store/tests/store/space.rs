@@ -116,3 +116,16 @@ fn stalled_disk_causes_backpressure() {
     node.run_seconds(1);
     node.append_cells(0, 1..2).unwrap();
 }
+
+#[test]
+fn removals_have_a_bounded_reserve_after_appends_have_filled_the_buffers() {
+    // The memory tier fills first with the small options, and the log buffer with the defaults.
+    for options in [create_small_options(), StoreOptions::default()] {
+        let mut node = Node::create(options);
+        let mailbox_count = (0..).find(|index| node.append_cells(*index, 0..8).is_err());
+        assert_eq!(node.remove_cells(0, 0..8).unwrap().removed_count, 8);
+        let mut indexes = mailbox_count.unwrap()..10_000;
+        let error = indexes.find_map(|index| node.remove_cells(index, 0..100).err());
+        assert!(matches!(error, Some(StoreError::Busy)));
+    }
+}

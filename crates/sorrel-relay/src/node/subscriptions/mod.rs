@@ -160,15 +160,21 @@ impl Subscriptions {
     }
 
     /// Removes the acked cells on every replica, without waiting: a lost ack is a redelivery.
+    ///
+    /// It first takes the credit out of `ack`. An ack that waits for the disk may be dropped, and
+    /// lost credit would stall the subscription.
     pub fn handle_ack(
         &mut self,
         context: &mut Context,
         id: SubscriptionId,
-        ack: &Ack,
+        ack: &mut Ack,
     ) -> Result<(), StoreError> {
         let Some(subscription) = self.subscriptions.get_mut(&id) else {
             return Ok(());
         };
+        subscription.add_credit(std::mem::take(&mut ack.credit_cells));
+        let queue = self.gateways.entry(id.0).or_default();
+        queue.schedule_scan(subscription);
 
         let (mailbox_id, shard) = (subscription.mailbox_id, subscription.shard);
         let mut cell_ids: Vec<CellId> = Vec::with_capacity(ack.cell_ids.len());
@@ -180,8 +186,6 @@ impl Subscriptions {
                 cell_ids.push(cell_id);
             }
         }
-        subscription.add_credit(ack.credit_cells);
-        self.schedule_scan(id);
         if !cell_ids.is_empty() {
             for index in 0..context.map.get_shard(shard).replicas.len() {
                 let node_id = context.map.get_shard(shard).replicas[index];

@@ -25,8 +25,8 @@ use crate::fs::File;
 
 pub(super) const FILE_NAMES: [&str; 2] = ["log-a", "log-b"];
 
-/// Beyond this many unwritten bytes, the store refuses updates.
-const MAX_PENDING_BYTES: usize = 32 << 20;
+/// Beyond this many unwritten bytes, the store refuses appends.
+pub(super) const MAX_PENDING_BYTES: u64 = 32 << 20;
 
 /// A batch takes no further buffer once it has this many bytes, and a buffer no further record.
 /// That bounds a frame, and so how far recovery must search past the end of the log.
@@ -155,10 +155,6 @@ impl Log {
 
     pub fn get_pending_bytes(&self) -> usize {
         self.queued_bytes + self.buffer.len()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.get_pending_bytes() >= MAX_PENDING_BYTES
     }
 
     /// Buffers the one record that `encode_record` appends to its argument.
