@@ -78,6 +78,10 @@ impl CorePort {
         self.requests.recv().await
     }
 
+    pub fn poll_request(&mut self) -> Option<CoreRequest> {
+        self.requests.try_recv().ok()
+    }
+
     pub fn propose_change(&self, change: MapChange) {
         let _ = self.proposals.try_send(change);
     }

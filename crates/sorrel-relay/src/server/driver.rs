@@ -9,58 +9,25 @@ use bytes::Bytes;
 use sorrel_net::link::LinkConnector;
 use sorrel_store::{Store, StoreError};
 use sorrel_wire::frame::{NodeId, take_shared_frames};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
+use super::inbox::{Event, Inbox, InboxSender};
 use super::link_threads::LinkScheduler;
-use super::peer_links::{LinkEvent, PeerLinks};
+use super::peer_links::PeerLinks;
 use crate::control::{CorePort, CoreRequest};
 use crate::prefetch::WINDOW_SIZE;
 use crate::{Action, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeConfig, NodeStatus};
-
-/// Batches that wait for the node. When it is full, link tasks stop reading their sockets.
-const EVENT_QUEUE_CAPACITY: usize = 256;
-
-/// Batches handled between two flushes.
-const MAX_EVENTS_PER_FLUSH: usize = 32;
-
-/// Gateway requests that wait for the node. When it is full, their link tasks stop reading. The limits
-/// count requests, because with hundreds of links a batch has only one or two.
-const GATEWAY_QUEUE_REQUESTS: usize = 4096;
-
-/// No further gateway batch is taken between two flushes after this many requests.
-const MAX_GATEWAY_REQUESTS_PER_FLUSH: usize = 2048;
-
-/// The same while peer batches wait. Each request causes several messages on peer links, so under
-/// overload gateways must wait, or replicas would fall behind on writes that were already accepted.
-/// It must still cover the normal load while repair saturates the thread.
-const MAX_GATEWAY_REQUESTS_PER_BUSY_FLUSH: usize = 256;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a stopping node keeps answering the writes that it has accepted.
 const DRAIN_PERIOD: Duration = Duration::from_millis(200);
 
-/// What link tasks hand to the driver.
-pub enum Event {
-    /// The queue is unbounded here because the node limits its writes and pushes per link.
-    GatewayOpened(GatewayId, mpsc::UnboundedSender<Vec<GatewayEvent>>),
-    /// The permit is their share of [`GATEWAY_QUEUE_REQUESTS`].
-    GatewayRequests(GatewayId, Vec<GatewayRequest>, OwnedSemaphorePermit),
-    GatewayClosed(GatewayId),
-    PeerLink(NodeId, LinkEvent),
-    /// Encoded frames. The driver decodes a few at a time, while they stay in the CPU's cache.
-    PeerMessages(NodeId, Bytes),
-    Control(CoreRequest),
-}
-
 /// The link tasks' view of the driver.
 #[derive(Clone)]
 pub struct Handle {
-    pub events: mpsc::Sender<Event>,
-    /// For the events of gateway links, which have the lower priority.
-    pub gateway_events: mpsc::Sender<Event>,
-    gateway_queue_room: Arc<Semaphore>,
+    pub inbox: InboxSender,
     /// At most [`STATUS_INTERVAL`] old. `None` once the node is stopping.
     pub status: watch::Receiver<Option<NodeStatus>>,
     pub scheduler: LinkScheduler,
@@ -69,8 +36,7 @@ pub struct Handle {
 pub struct Driver<S> {
     node: Node<S>,
     origin: Instant,
-    events: mpsc::Receiver<Event>,
-    gateway_events: mpsc::Receiver<Event>,
+    inbox: Inbox,
     store_signal: Arc<Notify>,
     gateways: BTreeMap<GatewayId, GatewayQueue>,
     peer_links: PeerLinks,
@@ -87,21 +53,6 @@ struct GatewayQueue {
     batch: Vec<GatewayEvent>,
 }
 
-impl Handle {
-    /// Queues `requests` once there is room for them. Returns `None` if the node has stopped.
-    pub async fn send_requests(
-        &self,
-        gateway_id: GatewayId,
-        requests: Vec<GatewayRequest>,
-    ) -> Option<()> {
-        let permit_count = requests.len().min(GATEWAY_QUEUE_REQUESTS) as u32;
-        let room = Arc::clone(&self.gateway_queue_room);
-        let permit = room.acquire_many_owned(permit_count).await.ok()?;
-        let event = Event::GatewayRequests(gateway_id, requests, permit);
-        self.gateway_events.send(event).await.ok()
-    }
-}
-
 impl<S: Store + 'static> Driver<S> {
     pub fn new(
         node: Node<S>,
@@ -111,21 +62,17 @@ impl<S: Store + 'static> Driver<S> {
         control: CorePort,
         scheduler: LinkScheduler,
     ) -> (Self, Handle) {
-        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
-        let (gateway_sender, gateway_events) = mpsc::channel(GATEWAY_QUEUE_REQUESTS);
+        let (inbox, inbox_sender) = Inbox::new();
         let (status, status_receiver) = watch::channel(Some(node.get_status()));
         let handle = Handle {
-            events: event_sender,
-            gateway_events: gateway_sender,
-            gateway_queue_room: Arc::new(Semaphore::new(GATEWAY_QUEUE_REQUESTS)),
+            inbox: inbox_sender,
             status: status_receiver,
             scheduler,
         };
         let driver = Self {
             node,
             origin: Instant::now(),
-            events,
-            gateway_events,
+            inbox,
             store_signal,
             gateways: BTreeMap::new(),
             peer_links: PeerLinks::new(
@@ -153,12 +100,11 @@ impl<S: Store + 'static> Driver<S> {
                 tracing::info!("node stopping");
                 return self.node.get_store_mut().write_checkpoint();
             }
-            self.take_gateway_events(&mut events);
+            self.inbox.fill_batch(&mut self.control, &mut events);
             for event in events.drain(..) {
                 self.handle_event(now, event)?;
             }
-            let is_idle = self.events.is_empty() && self.gateway_events.is_empty();
-            self.node.set_inputs_waiting(!is_idle);
+            self.node.set_inputs_waiting(!self.inbox.is_empty());
             self.node.flush(now)?;
             self.perform_actions();
             self.send_gateway_events();
@@ -167,7 +113,7 @@ impl<S: Store + 'static> Driver<S> {
 
             let timeout = self.node.poll_timeout();
             let has_work = timeout <= now;
-            if has_work || !self.events.is_empty() || !self.gateway_events.is_empty() {
+            if has_work || !self.inbox.is_empty() {
                 // This thread also polls every socket. A timer would round up to a millisecond.
                 tokio::task::yield_now().await;
             }
@@ -180,30 +126,11 @@ impl<S: Store + 'static> Driver<S> {
                     self.stop_at = Some(self.origin.elapsed() + DRAIN_PERIOD);
                     self.status.send_replace(None);
                 }
-                _ = self.events.recv_many(&mut events, MAX_EVENTS_PER_FLUSH) => {}
-                Some(event) = self.gateway_events.recv() => events.push(event),
-                Some(request) = self.control.receive_request() => {
-                    events.push(Event::Control(request));
-                }
+                () = self.inbox.start_batch(&mut self.control, &mut events) => {}
                 () = self.store_signal.notified() => {}
                 () = &mut timer => {}
                 () = std::future::ready(()), if has_work => {}
             }
-        }
-    }
-
-    fn take_gateway_events(&mut self, events: &mut Vec<Event>) {
-        let mut request_budget = match self.events.is_empty() {
-            true => MAX_GATEWAY_REQUESTS_PER_FLUSH,
-            false => MAX_GATEWAY_REQUESTS_PER_BUSY_FLUSH,
-        };
-        while request_budget > 0
-            && let Ok(event) = self.gateway_events.try_recv()
-        {
-            if let Event::GatewayRequests(_, requests, _) = &event {
-                request_budget = request_budget.saturating_sub(requests.len());
-            }
-            events.push(event);
         }
     }
 

@@ -9,7 +9,8 @@ use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::take_shared_frames;
 use tokio::sync::mpsc;
 
-use super::driver::{Event, Handle};
+use super::driver::Handle;
+use super::inbox::{Event, InboxSender};
 use crate::prefetch::WINDOW_SIZE;
 use crate::{ChannelCache, GatewayEvent, GatewayId, GatewaySession, SessionOutput};
 
@@ -33,12 +34,14 @@ pub async fn serve_link(
     handle: Handle,
 ) {
     let session = GatewaySession::new(cache, rand::random());
-    let scheduler = handle.scheduler.clone();
+    let Handle {
+        inbox, scheduler, ..
+    } = handle;
     let (reader, sender) = scheduler.split_link(link, SEND_QUEUE_BYTES);
     let task = async move {
-        exchange_frames(reader, sender, gateway_id, session, &handle).await;
+        exchange_frames(reader, sender, gateway_id, session, &inbox).await;
         // It fails only if the node has stopped.
-        let _ = (handle.gateway_events.send(Event::GatewayClosed(gateway_id))).await;
+        let _ = (inbox.gateway_events.send(Event::GatewayClosed(gateway_id))).await;
     };
     scheduler.run_task(task).await;
 }
@@ -49,11 +52,11 @@ async fn exchange_frames(
     sender: LinkSender,
     gateway_id: GatewayId,
     mut session: GatewaySession,
-    handle: &Handle,
+    inbox: &InboxSender,
 ) -> Option<()> {
     let (event_sender, mut events) = mpsc::unbounded_channel();
     let opened = Event::GatewayOpened(gateway_id, event_sender);
-    handle.gateway_events.send(opened).await.ok()?;
+    inbox.gateway_events.send(opened).await.ok()?;
     let mut output = SessionOutput::default();
     let mut unread = Bytes::new();
     loop {
@@ -82,7 +85,7 @@ async fn exchange_frames(
         send_frames(&mut output, &sender).ok()?;
         if !output.requests.is_empty() {
             let requests = std::mem::take(&mut output.requests);
-            handle.send_requests(gateway_id, requests).await?;
+            inbox.send_requests(gateway_id, requests).await?;
         }
         if is_time_used || is_large {
             tokio::task::yield_now().await;

@@ -5,6 +5,7 @@
 
 mod driver;
 mod gateway_link;
+mod inbox;
 mod link_threads;
 mod metrics;
 mod peer_links;

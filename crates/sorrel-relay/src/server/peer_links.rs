@@ -10,7 +10,8 @@ use sorrel_wire::frame::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::driver::{Event, Handle};
+use super::driver::Handle;
+use super::inbox::{Event, InboxSender};
 use crate::Input;
 use crate::message::PeerMessage;
 
@@ -118,7 +119,7 @@ impl PeerLinks {
                     } else {
                         tracing::debug!(node_id = node_id.0, %error, "cannot reach a peer");
                     }
-                    report_event(&handle, node_id, LinkEvent::DialFailed).await;
+                    report_event(&handle.inbox, node_id, LinkEvent::DialFailed).await;
                 }
             }
         });
@@ -147,7 +148,9 @@ pub async fn serve_accepted_link(link: Link, node_id: NodeId, handle: Handle) {
 }
 
 async fn serve_link(link: Link, node_id: NodeId, is_dialed: bool, handle: Handle) {
-    let scheduler = handle.scheduler.clone();
+    let Handle {
+        inbox, scheduler, ..
+    } = handle;
     let (reader, sender) = scheduler.split_link(link, SEND_QUEUE_BYTES);
     let link_id = NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed);
     let link = OpenLink {
@@ -156,22 +159,25 @@ async fn serve_link(link: Link, node_id: NodeId, is_dialed: bool, handle: Handle
         is_dialed,
         opened_at: Instant::now(),
     };
-    report_event(&handle, node_id, LinkEvent::Opened(link)).await;
-    let task = read_messages(reader, node_id, link_id, handle);
+    report_event(&inbox, node_id, LinkEvent::Opened(link)).await;
+    let task = read_messages(reader, node_id, link_id, inbox);
     scheduler.run_task(task).await;
 }
 
-async fn read_messages(mut reader: LinkReader, node_id: NodeId, link_id: u64, handle: Handle) {
+async fn read_messages(mut reader: LinkReader, node_id: NodeId, link_id: u64, inbox: InboxSender) {
     while let Ok(Ok(message)) = timeout(IDLE_TIMEOUT, reader.read_message()).await {
         let event = Event::PeerMessages(node_id, message);
-        if handle.events.send(event).await.is_err() {
+        if inbox.peer_events.send(event).await.is_err() {
             break;
         }
     }
-    report_event(&handle, node_id, LinkEvent::Closed { link_id }).await;
+    report_event(&inbox, node_id, LinkEvent::Closed { link_id }).await;
 }
 
-async fn report_event(handle: &Handle, node_id: NodeId, event: LinkEvent) {
+async fn report_event(inbox: &InboxSender, node_id: NodeId, event: LinkEvent) {
     // It fails only if the node has stopped.
-    let _ = handle.events.send(Event::PeerLink(node_id, event)).await;
+    let _ = inbox
+        .peer_events
+        .send(Event::PeerLink(node_id, event))
+        .await;
 }
