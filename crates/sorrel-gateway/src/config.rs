@@ -121,6 +121,9 @@ pub struct Timeouts {
     /// A node that leaves a ping unanswered this long is disconnected.
     #[serde(with = "sorrel_net::duration")]
     pub link: Duration,
+    /// A node that has been back for this long regains its subscriptions, over the same time again.
+    #[serde(with = "sorrel_net::duration")]
+    pub rebalance: Duration,
     /// A write that a responsive node has not answered in this time also goes to the next node.
     #[serde(with = "sorrel_net::duration")]
     pub hedge: Duration,
@@ -222,6 +225,7 @@ impl Default for Timeouts {
             suspect: Duration::from_millis(30),
             unresponsive: Duration::from_millis(70),
             link: Duration::from_secs(15),
+            rebalance: Duration::from_secs(30),
             hedge: Duration::from_millis(250),
             queue: Duration::from_secs(10),
             write: Duration::from_secs(5),

@@ -9,7 +9,7 @@ use slab::Slab;
 use sorrel_net::AccessToken;
 use sorrel_net::device::CloseReason;
 use sorrel_wire::codec;
-use sorrel_wire::frame::{GatewayFrame, MessageQueue, Tag};
+use sorrel_wire::frame::{GatewayFrame, MessageQueue, NodeId, Tag};
 
 use crate::config::Limits;
 use crate::fair_queue::VirtualTime;
@@ -46,6 +46,8 @@ pub(super) struct Connection {
     pub access_token: AccessToken,
     pub writes: TagMap,
     pub subscriptions: TagMap,
+    /// The [home](super::rebalancing) of its next subscription, which replaces one that was ended.
+    pub next_home_id: Option<NodeId>,
     /// Memory held by `writes`.
     pub request_bytes: usize,
     /// The finish time of its last write that entered the fair queue.
@@ -93,6 +95,7 @@ impl ConnectionTable {
             access_token,
             writes: TagMap::default(),
             subscriptions: TagMap::default(),
+            next_home_id: None,
             request_bytes: 0,
             queue_finish: VirtualTime::default(),
             message_index: 0,

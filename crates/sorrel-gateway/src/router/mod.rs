@@ -5,6 +5,7 @@ mod aperture;
 mod connections;
 mod evacuation;
 mod nodes;
+mod rebalancing;
 mod subscriptions;
 mod write_queue;
 mod writes;
@@ -53,6 +54,9 @@ const CONGESTED_LATENCY: Duration = Duration::from_millis(200);
 const WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// They fill eight bytes of the variable-length encoding.
+const LINK_TAG_BITS: u32 = 56;
 
 pub(crate) struct Router {
     connections: ConnectionTable,
@@ -207,6 +211,7 @@ impl Router {
         }
         self.hedge_silent_writes(now);
         self.advance_evacuations(now);
+        self.rebalance_subscriptions(now);
         if now - self.writes_checked_at >= WRITE_CHECK_INTERVAL {
             self.writes_checked_at = now;
             self.check_write_timeouts(now);
@@ -312,8 +317,7 @@ impl Router {
     /// Returns an unused random tag. A counter would show nodes which requests arrived together.
     fn generate_link_tag(&mut self) -> Tag {
         loop {
-            // 56 bits fill eight bytes of the variable-length encoding.
-            let tag = Tag(self.rng.random::<u64>() >> 8);
+            let tag = Tag(self.rng.random::<u64>() >> (u64::BITS - LINK_TAG_BITS));
             if !self.writes.contains_key(&tag) && !self.subscriptions.contains_key(&tag) {
                 return tag;
             }

@@ -8,6 +8,7 @@ use sorrel_wire::channel::ChannelHeader;
 use sorrel_wire::frame::{Failure, GatewayLinkFrame, NodeId, Tag, UpstreamBody, UpstreamFrame};
 
 use super::OVERLOADED;
+use super::rebalancing::Displaced;
 use crate::config::{Aperture, Timeouts};
 use crate::failure_detector::{FailureDetector, LinkUsage, Liveness};
 use crate::metrics::Metrics;
@@ -31,9 +32,12 @@ pub(super) struct Node {
     id: NodeId,
     link: Option<(LinkSender, FailureDetector)>,
     avoided_until: Option<Instant>,
+    /// It has not been ready since it was last unresponsive or disconnected.
+    is_absent: bool,
     pub round_trip: RoundTrip,
     pub write_count: usize,
     pub subscription_count: usize,
+    pub displaced: Displaced,
 }
 
 impl NodeTable {
@@ -52,9 +56,11 @@ impl NodeTable {
                 id,
                 link: None,
                 avoided_until: None,
+                is_absent: true,
                 round_trip: RoundTrip::default(),
                 write_count: 0,
                 subscription_count: 0,
+                displaced: Displaced::default(),
             };
             self.nodes.insert(index, node);
         }
@@ -67,15 +73,21 @@ impl NodeTable {
 
     /// Returns a node that has a link or an open request, and so is listed.
     pub fn get_mut(&mut self, id: NodeId) -> &mut Node {
-        let index = self.find_index(id).expect("a node in use is listed");
-        &mut self.nodes[index]
+        self.find_mut(id).expect("a node in use is listed")
+    }
+
+    pub fn find_mut(&mut self, id: NodeId) -> Option<&mut Node> {
+        let index = self.find_index(id).ok()?;
+        Some(&mut self.nodes[index])
     }
 
     pub fn set_link(&mut self, id: NodeId, sender: Option<LinkSender>) {
-        let change = i64::from(sender.is_some()) - i64::from(self.get_mut(id).link.is_some());
+        let node = self.get_mut(id);
+        let change = i64::from(sender.is_some()) - i64::from(node.link.is_some());
+        node.link = sender.map(|sender| (sender, FailureDetector::new()));
+        node.round_trip = RoundTrip::default();
+        node.is_absent |= node.link.is_none();
         self.metrics.node_links.inc_by(change);
-        self.get_mut(id).link = sender.map(|sender| (sender, FailureDetector::new()));
-        self.get_mut(id).round_trip = RoundTrip::default();
     }
 
     pub fn has_link(&self) -> bool {
@@ -90,6 +102,16 @@ impl NodeTable {
         self.find_index(id).map_or(Liveness::Disconnected, |index| {
             self.nodes[index].get_liveness()
         })
+    }
+
+    pub fn is_absent(&self, id: NodeId) -> bool {
+        (self.find_index(id)).is_ok_and(|index| self.nodes[index].is_absent)
+    }
+
+    /// Returns the node for `channel` while all nodes are ready.
+    pub fn find_first_choice(&self, channel: &ChannelHeader) -> Option<NodeId> {
+        let index = rank_indexes(self.aperture, channel, self.nodes.len()).next()?;
+        Some(self.nodes[index].id)
     }
 
     /// Returns whether a silent node has open writes while another node is responsive.
@@ -126,6 +148,8 @@ impl NodeTable {
             if was_responsive && node.get_liveness() != Liveness::Responsive {
                 self.metrics.node_suspicions.inc();
             }
+            node.is_absent = node.get_liveness() >= Liveness::Unresponsive
+                || (node.is_absent && !node.is_ready());
         }
         self.avoid_slow_nodes(now, timeouts.slow);
         // If half of the nodes are silent, the cause is shared, and moving devices adds only load.
@@ -143,6 +167,15 @@ impl NodeTable {
             .filter(|node| node.subscription_count > 0)
             .map(|node| node.id)
             .collect()
+    }
+
+    /// Returns the displaced subscriptions that move in this tick, each with its home.
+    pub fn take_due_subscriptions(&mut self) -> Vec<(NodeId, Tag)> {
+        let mut due = Vec::new();
+        for node in self.nodes.iter_mut().filter(|node| node.is_ready()) {
+            due.extend(node.displaced.handle_tick().map(|tag| (node.id, tag)));
+        }
+        due
     }
 
     fn avoid_slow_nodes(&mut self, now: Instant, margin: Duration) {
@@ -193,6 +226,11 @@ impl Node {
     /// Prefers other nodes for a while: this one answers pings, but is slow or cut off.
     pub fn avoid(&mut self, now: Instant) {
         self.avoided_until = Some(now + AVOIDANCE_PERIOD);
+    }
+
+    /// Returns whether the node is responsive and not avoided.
+    pub fn is_ready(&self) -> bool {
+        self.get_liveness() == Liveness::Responsive && self.avoided_until.is_none()
     }
 
     fn get_liveness(&self) -> Liveness {

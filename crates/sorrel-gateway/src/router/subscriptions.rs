@@ -1,17 +1,19 @@
 //! Subscriptions: redirects, pushes, acks and the loss of the serving node.
 //!
-//! Pushes are numbered inside the sealed channel, so a subscription can move to another node only
+//! Pushes are chained inside the sealed channel, so a subscription can move to another node only
 //! before its first push. Later it fails, and the device subscribes again.
 
 use std::time::Instant;
 
 use arrayvec::ArrayVec;
+use rand::seq::IndexedRandom;
 use sorrel_wire::channel::{ChannelHeader, Sealed};
 use sorrel_wire::frame::{
     DownstreamBody, Failure, MAX_OPEN_SUBSCRIPTIONS, NodeId, Tag, UpstreamBody,
 };
 
 use super::connections::Origin;
+use super::rebalancing::Displacement;
 use super::{OVERLOADED, Router, is_congested};
 use crate::failure_detector::Liveness;
 
@@ -22,8 +24,9 @@ const MAX_ATTEMPT_COUNT: usize = 6;
 const MAX_REQUEST_BYTES: usize = 1024;
 
 pub(super) struct Subscription {
-    origin: Origin,
+    pub origin: Origin,
     node_id: NodeId,
+    displacement: Option<Displacement>,
     /// The time of the request or of the last push.
     active_at: Instant,
     /// Kept until the first push or ack, which another node would not know about.
@@ -34,6 +37,8 @@ struct Request {
     channel: ChannelHeader,
     sealed: Sealed,
     started_at: Instant,
+    /// The node to try first if it is ready, or to move to later if it is absent.
+    home_id: Option<NodeId>,
     attempted_nodes: ArrayVec<NodeId, MAX_ATTEMPT_COUNT>,
 }
 
@@ -52,10 +57,12 @@ impl Router {
         if sealed.ciphertext.len() > MAX_REQUEST_BYTES {
             return self.send_failure(origin, Failure::Malformed, now);
         }
+        let home_id = connection.next_home_id.take();
         let request = Box::new(Request {
             channel,
             sealed,
             started_at: now,
+            home_id: home_id.or_else(|| self.nodes.find_first_choice(&channel)),
             attempted_nodes: ArrayVec::new(),
         });
         self.attempt_subscription(origin, Some(request), &[], now);
@@ -105,8 +112,16 @@ impl Router {
     pub(super) fn follow_redirect(&mut self, tag: Tag, node_ids: &[NodeId], now: Instant) {
         self.metrics.redirects.inc();
         let Subscription {
-            origin, request, ..
+            origin,
+            mut request,
+            ..
         } = self.remove_subscription(tag);
+        // A redirect names an absent replica last, so a draw gives that one its share.
+        if let Some(request) = &mut request {
+            let drawn_id = node_ids.choose(&mut self.rng).copied();
+            let mut home_ids = request.home_id.into_iter().chain(drawn_id);
+            request.home_id = home_ids.find(|id| self.nodes.is_absent(*id));
+        }
         self.attempt_subscription(origin, request, node_ids, now);
     }
 
@@ -126,8 +141,16 @@ impl Router {
         if self.subscriptions.contains_key(&tag) {
             self.metrics.evacuated_subscriptions.inc();
             let Subscription {
-                origin, request, ..
+                origin,
+                node_id,
+                displacement,
+                request,
+                ..
             } = self.cancel_subscription(tag);
+            if request.is_none() {
+                let connection = self.connections.get_mut(origin.connection_id);
+                connection.next_home_id = Some(displacement.map_or(node_id, |entry| entry.home_id));
+            }
             self.attempt_subscription(origin, request, &[], now);
         }
     }
@@ -148,6 +171,11 @@ impl Router {
         let connection = self.connections.get_mut(origin.connection_id);
         connection.subscriptions.remove(origin.device_tag);
         self.nodes.get_mut(subscription.node_id).subscription_count -= 1;
+        if let Some(displacement) = subscription.displacement
+            && let Some(home) = self.nodes.find_mut(displacement.home_id)
+        {
+            home.displaced.remove_subscription(tag, displacement);
+        }
         self.metrics.subscriptions.dec();
         subscription
     }
@@ -175,7 +203,11 @@ impl Router {
         replicas: &[NodeId],
     ) -> Result<(), Failure> {
         let excluded = &request.attempted_nodes;
+        let ready_home_id = request.home_id.filter(|id| {
+            !excluded.contains(id) && self.nodes.find_mut(*id).is_some_and(|home| home.is_ready())
+        });
         let node_id = match replicas {
+            [] if ready_home_id.is_some() => ready_home_id,
             [] => self
                 .nodes
                 .choose_for_channel(&request.channel, excluded, Liveness::Unresponsive),
@@ -192,11 +224,17 @@ impl Router {
             UpstreamBody::Subscribe(request.channel, request.sealed.clone()),
         )?;
         node.subscription_count += 1;
+        let home_id = (request.home_id).filter(|id| *id != node_id && self.nodes.is_absent(*id));
+        let displacement = home_id.map(|home_id| {
+            let displaced = &mut self.nodes.get_mut(home_id).displaced;
+            displaced.add_subscription(home_id, tag, self.timeouts.rebalance)
+        });
         let connection = self.connections.get_mut(origin.connection_id);
         connection.subscriptions.insert(origin.device_tag, tag);
         let subscription = Subscription {
             origin,
             node_id,
+            displacement,
             active_at: request.started_at,
             request: Some(request),
         };

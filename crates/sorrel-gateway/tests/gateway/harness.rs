@@ -42,6 +42,7 @@ pub struct Harness {
 /// Answers pings and passes every other frame to the test.
 pub struct ScriptedNode {
     is_silent: Arc<AtomicBool>,
+    is_refusing: Arc<AtomicBool>,
     task: JoinHandle<()>,
 }
 
@@ -78,6 +79,7 @@ impl Harness {
                 suspect: DISABLED_TIMEOUT,
                 unresponsive: DISABLED_TIMEOUT,
                 link: DISABLED_TIMEOUT,
+                rebalance: DISABLED_TIMEOUT,
                 hedge: DISABLED_TIMEOUT,
                 queue: DISABLED_TIMEOUT,
                 write: DISABLED_TIMEOUT,
@@ -175,9 +177,15 @@ impl ScriptedNode {
     ) -> Self {
         let is_silent = Arc::new(AtomicBool::new(false));
         let skips_pongs = Arc::clone(&is_silent);
+        let is_refusing = Arc::new(AtomicBool::new(false));
+        let refuses_links = Arc::clone(&is_refusing);
         let task = tokio::spawn(async move {
             loop {
-                let Ok(link) = acceptor.accept(accept_connection(&listener).await.0).await else {
+                let (stream, _) = accept_connection(&listener).await;
+                if refuses_links.load(Ordering::SeqCst) {
+                    continue;
+                }
+                let Ok(link) = acceptor.accept(stream).await else {
                     continue;
                 };
                 let (mut reader, sender) = link.split(usize::MAX);
@@ -200,12 +208,21 @@ impl ScriptedNode {
                 }
             }
         });
-        Self { is_silent, task }
+        Self {
+            is_silent,
+            is_refusing,
+            task,
+        }
     }
 
     /// Stops answering pings, like a paused process.
     pub fn silence(&self) {
         self.is_silent.store(true, Ordering::Relaxed);
+    }
+
+    /// Closes new links at once, like a stopped process, but keeps the port.
+    pub fn set_refusing(&self, is_refusing: bool) {
+        self.is_refusing.store(is_refusing, Ordering::SeqCst);
     }
 
     /// Closes the link and the listener.

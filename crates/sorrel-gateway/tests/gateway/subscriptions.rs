@@ -71,6 +71,81 @@ async fn moves_a_subscription_only_before_its_first_push() {
     assert_eq!(device.receive().await, (2, create_push(2)));
 }
 
+/// Subscribes with a channel whose first choice is `first_index`, and returns the serving node.
+async fn resubscribe(harness: &mut Harness, device: &mut Device, first_index: u8) -> usize {
+    device.send(1, create_subscribe(first_index)).await;
+    let request = harness.receive_request().await;
+    request.answer(create_push(1));
+    assert_eq!(device.receive().await, (1, create_push(1)));
+    request.node_index
+}
+
+#[tokio::test]
+async fn moves_only_displaced_subscriptions_back_to_a_node_that_returns() {
+    let period = Duration::from_millis(50);
+    let mut harness = Harness::start(|config| config.timeouts.rebalance = period).await;
+    let [mut evacuated, mut newcomer, mut unaffected] = [
+        harness.connect().await,
+        harness.connect().await,
+        harness.connect().await,
+    ];
+    let request = establish_subscription(&mut harness, &mut evacuated).await;
+    harness.nodes[0].set_refusing(true);
+    request.sender.close();
+    assert_eq!(evacuated.receive().await, (1, UNAVAILABLE));
+    // Its channel has expired, and the new one has another first choice.
+    assert_ne!(resubscribe(&mut harness, &mut evacuated, 1).await, 0);
+    assert_ne!(resubscribe(&mut harness, &mut newcomer, 0).await, 0);
+    assert_eq!(resubscribe(&mut harness, &mut unaffected, 2).await, 2);
+
+    harness.nodes[0].set_refusing(false);
+    for _ in 0..2 {
+        assert_eq!(
+            harness.receive_request().await.body,
+            UpstreamBody::Unsubscribe
+        );
+    }
+    for device in [&mut evacuated, &mut newcomer] {
+        assert_eq!(device.receive().await, (1, UNAVAILABLE));
+        assert_eq!(resubscribe(&mut harness, device, 1).await, 0);
+    }
+    tokio::time::sleep(4 * period).await;
+    for device in [&mut evacuated, &mut newcomer, &mut unaffected] {
+        device.assert_only_pong().await;
+    }
+    assert_eq!(
+        harness.get_metric("rebalanced_subscriptions_total").await,
+        2
+    );
+    assert_eq!(
+        harness
+            .get_metric("failures_total{reason=\"unavailable\"}")
+            .await,
+        1
+    );
+}
+
+#[tokio::test]
+async fn moves_subscriptions_to_a_replica_that_was_absent_when_they_were_redirected() {
+    let period = Duration::from_millis(50);
+    let mut harness = Harness::start(|config| config.timeouts.rebalance = period).await;
+    let mut device = harness.connect().await;
+    let request = establish_subscription(&mut harness, &mut device).await;
+    harness.nodes[0].set_refusing(true);
+    request.sender.close();
+    assert_eq!(device.receive().await, (1, UNAVAILABLE));
+    // Each draws one of the two replicas as its home.
+    for tag in 2..66 {
+        device.send(tag, create_subscribe(1)).await;
+        let request = harness.receive_request().await;
+        request.redirect(&[3 - request.node_index as u32, 0]);
+        harness.receive_request().await.answer(create_push(1));
+        assert_eq!(device.receive().await, (tag, create_push(1)));
+    }
+    harness.nodes[0].set_refusing(false);
+    assert_eq!(device.receive().await.1, UNAVAILABLE);
+}
+
 #[tokio::test]
 async fn fails_the_subscriptions_of_a_paused_node() {
     let timeout = Duration::from_secs(1);
