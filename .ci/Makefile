@@ -1,0 +1,42 @@
+# The steps of .ci/run and their dependencies. journal/ci-time.md has their durations.
+STEPS := check-format install-tools lint-scripts lint-workspace lint-peer-driver build-tests \
+    test-workspace check-promises test-operations build-bindings test-bindings
+.PHONY: all $(STEPS)
+all: $(STEPS)
+
+SHELL := bash
+export TIMEFORMAT = $@ took %0R s
+# Otherwise Cargo and the C builds would take this Make's options as theirs.
+unexport MAKEFLAGS MFLAGS
+
+# Cargo locks its target directory, so each concurrent build needs its own.
+OWN_TARGET = $(if $(IS_CONCURRENT),CARGO_TARGET_DIR="$(CURDIR)/target/$@")
+CLIPPY := cargo clippy --locked --all-targets
+PEER_DRIVER := --manifest-path benchmarks/peers/driver/Cargo.toml
+
+check-format:
+	cargo fmt --check
+	cargo fmt --check $(PEER_DRIVER)
+
+lint-workspace:
+	time $(OWN_TARGET) $(CLIPPY) -- -D warnings
+
+# The driver is a workspace of its own, so that the product does not depend on the peers' clients.
+lint-peer-driver:
+	time $(OWN_TARGET) $(CLIPPY) $(PEER_DRIVER) -- -D warnings
+
+build-tests:
+	time cargo test --locked --no-run
+
+test-workspace: build-tests
+	time cargo test --locked --no-fail-fast
+
+build-bindings: install-tools
+	time $(OWN_TARGET) .ci/$@
+
+install-tools lint-scripts check-promises test-operations test-bindings:
+	time .ci/$@
+
+lint-scripts: install-tools
+check-promises test-operations test-bindings: install-tools build-tests
+test-bindings: build-bindings
