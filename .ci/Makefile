@@ -18,8 +18,10 @@ check-format:
 	cargo fmt --check
 	cargo fmt --check $(PEER_DRIVER)
 
+# Nothing runs from its own directory, so there the C libraries and the macros need no optimization.
+UNOPTIMIZED := $(if $(IS_CONCURRENT),--config 'profile.dev.package."*".opt-level=0')
 lint-workspace:
-	time $(OWN_TARGET) $(CLIPPY) -- -D warnings
+	time $(OWN_TARGET) $(CLIPPY) $(UNOPTIMIZED) -- -D warnings
 
 # The driver is a workspace of its own, so that the product does not depend on the peers' clients.
 lint-peer-driver:
