@@ -30,7 +30,7 @@ mod upload;
 mod upload_window;
 
 #[cfg(feature = "simulation")]
-pub use device::simulation::{CellTrace, Forgery, SeededBug};
+pub use device::simulation::{AppliedRecord, CellTrace, Forgery, SeededBug};
 pub use device::{
     BlobState, Counters, Device, DeviceConfig, Event, MAX_KEY_BYTES, MemberStatus, OwnBlob,
     RuntimeConfig, SendReceipt, Status,

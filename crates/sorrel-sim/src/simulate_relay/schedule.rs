@@ -177,7 +177,7 @@ impl Schedule {
     }
 
     /// Keeps the snapshots that the peers can tell from the present: the node stored a cell after
-    /// it, and then had time to report its log position. No protocol detects other rollbacks.
+    /// it, and then had time to report its log position. They detect no other rollback.
     fn take_snapshots(&mut self) -> Result<(), Violation> {
         let cluster = &mut self.cluster;
         let count_inserted = |cluster: &Cluster, node_id| {

@@ -151,6 +151,28 @@ fn uploads_again_when_an_append_reached_only_one_replica() {
 }
 
 #[test]
+fn reports_a_blob_sent_on_its_acknowledgment_although_no_append_reached_a_majority() {
+    let mut simulation = Simulation::from_seed(1);
+    let [sender, recipient] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    for _ in 0..1000 {
+        simulation.inject_update_fault(recipient, UpdateFault::MinorityWrite(HOUR));
+    }
+    simulation.set_presence(recipient, Presence::Asleep);
+    let blob = simulation.send_blob(sender, b"note");
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+
+    simulation.set_presence(recipient, Presence::Online);
+    wait_until_sent(&mut simulation, blob);
+    assert_eq!(
+        simulation.get_device_traffic(recipient).appended.data_cells,
+        0
+    );
+    assert_eq!(simulation.list_inbox(recipient), [blob]);
+}
+
+#[test]
 fn replays_confirmed_blobs_after_the_relay_loses_everything() {
     let mut simulation = Simulation::from_seed(8);
     let [author, recipient] = simulation.create_group();

@@ -34,6 +34,15 @@ pub enum Forgery {
     BadSignature,
 }
 
+/// What a device stores of a record in one of its streams.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AppliedRecord {
+    /// The header and the blob.
+    WithBlob,
+    /// Only the header.
+    Pruned,
+}
+
 /// Says what a cell that the device is about to append carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CellTrace {
@@ -119,11 +128,19 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    /// Returns whether the record is part of its stream, with or without its blob.
-    pub fn has_applied_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
+    /// Returns the state of a record that is part of its stream, or `None` for any other.
+    pub fn find_applied_record(
+        &mut self,
+        id: RecordId,
+    ) -> Result<Option<AppliedRecord>, DeviceError> {
         self.transact(|device| {
-            let key = Key::new(Table::Record).with_record(id);
-            Ok(device.database.get::<StoredRecord>(key)?.is_some())
+            let record: Option<StoredRecord> = device
+                .database
+                .get(Key::new(Table::Record).with_record(id))?;
+            Ok(record.map(|record| match record.has_payload() {
+                true => AppliedRecord::WithBlob,
+                false => AppliedRecord::Pruned,
+            }))
         })
     }
 

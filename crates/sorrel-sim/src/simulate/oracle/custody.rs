@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use sorrel_sync::{DeviceId, RecordId};
+use sorrel_sync::{AppliedRecord, DeviceId, RecordId};
 use sorrel_wire::{CellId, MailboxId};
 
 use super::{DeviceHandle, Oracle, RosterView, Violation};
@@ -77,7 +77,9 @@ impl Oracle {
     pub fn check_pruning(&mut self, device: DeviceHandle) -> Result<(), Violation> {
         let roster = self.list_roster(device);
         for blob in self.get_app(device).retained_blobs.clone() {
-            if self.holds_blob(device, blob) {
+            // The spool may have a duplicate of a pruned blob, which the device will discard.
+            let state = self.find_applied_record(device, self.blobs[blob.0].record_id);
+            if state != Some(AppliedRecord::Pruned) && self.holds_blob(device, blob) {
                 continue;
             }
             if let Some(&member_id) = roster.iter().find(|id| !self.is_served(**id, blob)) {
@@ -103,8 +105,7 @@ impl Oracle {
             if holder_ids.len() < 2
                 && !holder_ids.contains(&device_id)
                 && roster.is_member(device_id)
-                && self.has_applied_record(device, record_id)
-                && self.holds_record(device, record_id)
+                && self.find_applied_record(device, record_id) == Some(AppliedRecord::WithBlob)
             {
                 holder_ids.push(device_id);
             }

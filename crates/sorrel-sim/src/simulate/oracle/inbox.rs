@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use sorrel_sync::{InboxEntry, RecordId};
+use sorrel_sync::{AppliedRecord, InboxEntry, RecordId};
 
 use super::{Blob, BlobId, DeviceHandle, Oracle, RosterView, Violation};
 use crate::history::{Observation, PayloadDigest};
@@ -92,8 +92,7 @@ impl Oracle {
             let record_id = self.blobs[blob.0].record_id;
             if !self.get_app(device).seen_blobs.contains(&blob)
                 && !self.is_excused(device, blob)
-                && self.has_applied_record(device, record_id)
-                && !self.holds_record(device, record_id)
+                && self.find_applied_record(device, record_id) == Some(AppliedRecord::Pruned)
             {
                 return Err(Violation::SkippedBlob { device, blob });
             }

@@ -19,7 +19,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use sorrel_sync::{Cursor, Device, DeviceId, RecordId, RuntimeConfig, Timestamp};
+use sorrel_sync::{AppliedRecord, Cursor, Device, DeviceId, RecordId, RuntimeConfig, Timestamp};
 use sorrel_wire::{CellId, MailboxId};
 
 pub use self::cells::CellCounts;
@@ -303,8 +303,12 @@ impl Oracle {
         result.expect("the disk is intact")
     }
 
-    fn has_applied_record(&mut self, device: DeviceHandle, record_id: RecordId) -> bool {
-        let result = self.inspect(device).has_applied_record(record_id);
+    fn find_applied_record(
+        &mut self,
+        device: DeviceHandle,
+        record_id: RecordId,
+    ) -> Option<AppliedRecord> {
+        let result = self.inspect(device).find_applied_record(record_id);
         result.expect("the disk is intact")
     }
 
