@@ -25,7 +25,8 @@ use sorrel_relay::control::Operator;
 use sorrel_wire::frame::NodeId;
 use toml_edit::{DocumentMut, Item};
 
-use super::{Manifest, ProcessId, lock_directory};
+use super::files::lock_directory;
+use super::{Manifest, ProcessId};
 
 pub(super) const SUMMARY_FILE_NAME: &str = "cluster.toml";
 pub(super) const TLS_FILE_NAME: &str = "tls.pem";

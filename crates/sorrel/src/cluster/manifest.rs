@@ -62,7 +62,7 @@ impl Manifest {
 
     pub(super) fn remove(directory: &Path) -> Result<()> {
         let path = directory.join(FILE_NAME);
-        super::ignore_not_found(std::fs::remove_file(&path))
+        super::files::ignore_not_found(std::fs::remove_file(&path))
             .with_context(|| format!("cannot delete {path:?}"))
     }
 }

@@ -1,5 +1,6 @@
 //! One child process of a local cluster.
 
+use std::fmt;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -7,9 +8,35 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
+use sorrel_wire::frame::NodeId;
 
 use super::layout::{Addresses, Layout};
-use super::{ClusterOptions, POLL_INTERVAL, ProcessEntry, ProcessId, ports};
+use super::{ClusterOptions, POLL_INTERVAL, ProcessEntry, ports};
+
+/// Names a process by its node ID or gateway number. Until a node is removed, that is also its
+/// index in the [`Manifest`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ProcessId {
+    /// A relay node.
+    Node(usize),
+    /// A gateway.
+    Gateway(usize),
+}
+
+impl From<NodeId> for ProcessId {
+    fn from(node_id: NodeId) -> Self {
+        Self::Node(node_id.0 as usize)
+    }
+}
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(index) => write!(formatter, "node-{index}"),
+            Self::Gateway(index) => write!(formatter, "gateway-{index}"),
+        }
+    }
+}
 
 /// Dropping it kills the child.
 pub(super) struct Process {

@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
-use super::layout::Layout;
-use super::ports::PortReservations;
-use super::process::Process;
-use super::{ClusterOptions, LocalCluster, ProcessId};
+use crate::cluster::layout::Layout;
+use crate::cluster::ports::PortReservations;
+use crate::cluster::process::Process;
+use crate::cluster::{ClusterOptions, LocalCluster, ProcessId};
 
 impl LocalCluster {
     /// Starts the nodes and gateways of the cluster in `directory` whose address names `host`.

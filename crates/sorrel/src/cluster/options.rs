@@ -1,0 +1,52 @@
+//! The options of a [`LocalCluster`](super::LocalCluster).
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+
+/// How to create or reopen a cluster.
+#[derive(Debug, Clone)]
+pub struct ClusterOptions {
+    /// Must embed [`ServerCommand`](crate::cli::ServerCommand).
+    pub executable: PathBuf,
+    /// Must match when a cluster is reopened.
+    pub node_count: usize,
+    /// Must match when a cluster is reopened.
+    pub gateway_count: usize,
+    /// By default 3, or 1 with fewer than 3 nodes. Must match when a cluster is reopened.
+    pub replica_count: Option<usize>,
+    /// Nodes per pod, by default 32. Ignored when a cluster is reopened.
+    pub pod_size: Option<usize>,
+    /// `None` keeps the configured value, which starts at 64 MiB.
+    pub mailbox_quota: Option<ByteSize>,
+    /// Most that each node stores. `None` keeps the configured value, which starts unlimited.
+    pub node_capacity: Option<ByteSize>,
+    /// Worker threads of each node. `None` keeps the configured value.
+    pub node_threads: Option<NonZeroUsize>,
+    /// Worker threads of each gateway. `None` keeps the configured value.
+    pub gateway_threads: Option<NonZeroUsize>,
+    /// The CPUs that the nodes share. Empty means all.
+    pub node_cpus: Vec<usize>,
+    /// The CPUs that the gateways share. Empty means all.
+    pub gateway_cpus: Vec<usize>,
+}
+
+impl ClusterOptions {
+    /// Returns the options for 3 nodes and 1 gateway with default limits.
+    pub fn new(executable: impl Into<PathBuf>) -> Self {
+        Self {
+            executable: executable.into(),
+            node_count: 3,
+            gateway_count: 1,
+            replica_count: None,
+            pod_size: None,
+            mailbox_quota: None,
+            node_capacity: None,
+            node_threads: None,
+            gateway_threads: None,
+            node_cpus: Vec::new(),
+            gateway_cpus: Vec::new(),
+        }
+    }
+}
