@@ -72,6 +72,12 @@ Checked against the bundled source (3.55) and a trace of the fsyncs of `create` 
 | What a connection reads is durable | False after a kill between a commit's write and its fsync: `walIndexRecover` accepts it and syncs nothing. A repeated key could be confirmed from it. `open` now runs a checkpoint, which syncs the log first. |
 | Only directories that `create` made need a sync in their parents | False for one that the app had just made, or after an interrupted `create`. All ancestors on the file system are synced. |
 | A failed commit changes nothing | Not after an I/O error, when recovery may still find it. The documentation now says so. |
+| A full disk is `SQLITE_FULL` | False when the first connection extends the shared-memory file: `unixShmMap` returns `SQLITE_IOERR_SHMSIZE`. On a full tmpfs, `status` and `send` said "disk I/O error". That code now means a full disk. |
+| The checkpoint in `open` syncs a recovered commit | `walCheckpoint` syncs the log before it copies a page. It does nothing while another process is checkpointing, which then syncs it. Left: a power loss between those two moments, and a failure of that fsync, which `open` ignores. |
+| A failed directory sync is reported | False: `unixSync` ignores it. `create` syncs the database's name itself; the log's name relies on SQLite. |
+| Truncating the log is durable | False: `ftruncate` has no sync after it. The database is synced first, so a power loss can bring back erased values until the next `open`, and loses nothing. |
+| A checkpoint is safe beside another process that restarts the log | True: it compares the log's salt again after taking its lock. |
+| The notes app's database is as durable as the device's | False on macOS, and where WAL mode is unavailable. It now sets `fullfsync` and `synchronous = EXTRA`. No test covers either case. |
 
 ## Erasure
 
