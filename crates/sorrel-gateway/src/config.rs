@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use sorrel_net::AccessToken;
-use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::relay_key::SignedRelayKey;
 
@@ -140,51 +139,6 @@ pub struct Timeouts {
     /// A device that sends nothing, or reads nothing of its output, for this long is disconnected.
     #[serde(with = "sorrel_net::duration")]
     pub idle: Duration,
-}
-
-impl GatewayConfig {
-    /// Returns a limit or timeout of zero, with which no device could stay connected.
-    pub(crate) fn find_zero_key(&self) -> Option<&'static str> {
-        let (limits, timeouts) = (&self.limits, &self.timeouts);
-        let keys = [
-            ("limits.connections", limits.connections == 0),
-            (
-                "limits.address_connections",
-                limits.address_connections == 0,
-            ),
-            ("timeouts.suspect", timeouts.suspect.is_zero()),
-            ("timeouts.unresponsive", timeouts.unresponsive.is_zero()),
-            ("timeouts.link", timeouts.link.is_zero()),
-            ("timeouts.write", timeouts.write.is_zero()),
-            ("timeouts.handshake", timeouts.handshake.is_zero()),
-            ("timeouts.idle", timeouts.idle.is_zero()),
-        ];
-        keys.into_iter()
-            .find_map(|(key, is_zero)| is_zero.then_some(key))
-    }
-
-    /// Returns a size that one cell exceeds, which is usually a number without its unit.
-    pub(crate) fn find_size_below_cell(&self) -> Option<&'static str> {
-        let limits = &self.limits;
-        let keys = [
-            (
-                "limits.connection_bytes_per_s",
-                limits.connection_bytes_per_s,
-            ),
-            (
-                "limits.connection_request_bytes",
-                limits.connection_request_bytes,
-            ),
-            (
-                "limits.connection_output_bytes",
-                limits.connection_output_bytes,
-            ),
-            ("limits.worker_request_bytes", limits.worker_request_bytes),
-            ("limits.worker_output_bytes", limits.worker_output_bytes),
-        ];
-        keys.into_iter()
-            .find_map(|(key, size)| (size.as_u64() < CELL_BYTES as u64).then_some(key))
-    }
 }
 
 impl Default for Aperture {

@@ -8,7 +8,9 @@
 mod admission;
 mod admission_rate;
 mod config;
+mod config_check;
 mod discovery;
+mod error;
 mod failure_detector;
 mod fair_queue;
 mod listener;
@@ -22,7 +24,9 @@ mod worker;
 mod write_window;
 
 pub use config::{Aperture, GatewayConfig, Limits, NodeAddress, Timeouts};
+pub use config_check::{check_gateway_config, load_gateway_config};
+pub use error::GatewayError;
 // For the fuzz targets.
 #[doc(hidden)]
 pub use proxy_protocol::parse_proxy_header;
-pub use server::{Gateway, GatewayError, check_gateway_config, load_gateway_config, run_gateway};
+pub use server::{Gateway, run_gateway};

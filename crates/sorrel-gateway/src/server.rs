@@ -9,22 +9,20 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sorrel_net::config::{ConfigError, load_toml};
-use sorrel_net::credentials::CredentialsError;
 use sorrel_net::device::DeviceAcceptor;
 use sorrel_net::link::LinkConnector;
-use sorrel_net::listener::{BindError, bind_listener};
+use sorrel_net::listener::bind_listener;
 use sorrel_net::metrics::serve_metrics;
 use sorrel_net::process::raise_open_file_limit;
-use sorrel_net::relay_url::GatewayAddress;
-use sorrel_net::{Credentials, Role};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Admission;
 use crate::config::{GatewayConfig, NodeAddress};
+use crate::config_check::{check_gateway_config, load_gateway_config, validate_config};
 use crate::discovery::Discovery;
+use crate::error::GatewayError;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
 use crate::worker::{Admitted, WorkerContext, run_worker};
@@ -50,43 +48,6 @@ pub struct Gateway {
     services: JoinSet<()>,
     /// Each task ends with one worker thread.
     workers: JoinSet<Result<(), GatewayError>>,
-}
-
-/// Why a gateway could not start, reload or continue.
-#[derive(Debug, thiserror::Error)]
-pub enum GatewayError {
-    /// The configuration file is unusable.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-
-    /// A configured value is unusable.
-    #[error("configuration key {key:?} {cause}")]
-    InvalidValue {
-        /// The dotted path of the key.
-        key: &'static str,
-        /// What is wrong.
-        cause: &'static str,
-    },
-
-    /// The credentials file is unusable.
-    #[error(transparent)]
-    Credentials(#[from] CredentialsError),
-
-    /// The credentials belong to another kind of process.
-    #[error("credentials_file states role={0}, expected role=gateway")]
-    WrongRole(Role),
-
-    /// An address is in use or not local.
-    #[error(transparent)]
-    Bind(#[from] BindError),
-
-    /// A thread, runtime or signal handler could not be created.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-
-    /// A worker thread panicked.
-    #[error("a worker thread stopped unexpectedly")]
-    WorkerStopped,
 }
 
 /// Runs the gateway that `config_file` describes until `shutdown` completes, then drains it.
@@ -239,50 +200,11 @@ impl Gateway {
     }
 }
 
-/// Reads a configuration file. A relative `credentials_file` is relative to it.
-pub fn load_gateway_config(config_file: &Path) -> Result<GatewayConfig, GatewayError> {
-    let mut config: GatewayConfig = load_toml(config_file)?;
-    config.credentials_file = config_file.with_file_name(&config.credentials_file);
-    Ok(config)
-}
-
-/// Checks everything that needs no socket, and returns the credentials.
-pub fn check_gateway_config(config: &GatewayConfig) -> Result<Credentials, GatewayError> {
-    validate_config(config)?;
-    let credentials = Credentials::load(&config.credentials_file)?;
-    match credentials.get_role() {
-        Role::Gateway => Ok(credentials),
-        role => Err(GatewayError::WrongRole(role)),
-    }
-}
-
 /// Adds the nodes in use to `config`, so that a reload of an older list closes no link.
 fn keep_nodes(config: &mut GatewayConfig, nodes: &[NodeAddress]) {
     let listed_ids: BTreeSet<_> = config.nodes.iter().map(|node| node.id).collect();
     let unlisted = nodes.iter().filter(|node| !listed_ids.contains(&node.id));
     config.nodes.extend(unlisted.cloned());
-}
-
-fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError> {
-    let node_ids: BTreeSet<_> = config.nodes.iter().map(|node| node.id).collect();
-    let (key, cause) = if config.access_tokens.is_empty() {
-        ("access_tokens", "is empty")
-    } else if config.nodes.is_empty() {
-        ("nodes", "is empty")
-    } else if node_ids.len() < config.nodes.len() {
-        ("nodes", "lists an id twice")
-    } else if config.aperture.gateway_index >= config.aperture.gateway_count.get() {
-        ("aperture.gateway_index", "is not below gateway_count")
-    } else if (config.nodes.iter()).any(|node| node.address.parse::<GatewayAddress>().is_err()) {
-        ("nodes", "has an address that is not HOST:PORT")
-    } else if let Some(key) = config.find_zero_key() {
-        (key, "is zero, which does not turn the limit off")
-    } else if let Some(key) = config.find_size_below_cell() {
-        (key, "is below 1 KiB; a number without a unit counts bytes")
-    } else {
-        return Ok(());
-    };
-    Err(GatewayError::InvalidValue { key, cause })
 }
 
 /// Returns how many device sockets the open-file limit allows, after raising it.

@@ -34,8 +34,9 @@ pub struct NodeConfig {
     /// Most that this node holds, at 1 KiB per cell. Free disk space limits it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<ByteSize>,
-    /// Memory for the store, besides its per-mailbox state: half for recent cells and half for
-    /// Bloom filters. Less means more disk writes and reads. Values below 16 MiB count as 16 MiB.
+    /// Memory for the store, besides its per-mailbox state: half for recent cells, and half for
+    /// Bloom filters and run directories. Less means more disk writes and reads. Values below
+    /// 16 MiB count as 16 MiB.
     #[serde(default = "get_default_store_memory")]
     pub store_memory: ByteSize,
     /// Bytes per second that repair may fetch, and separately that shard moves may copy.

@@ -17,7 +17,7 @@ mod session;
 
 pub use channel_cache::ChannelCache;
 pub use config::{ClusterConfig, ControlConfig, FounderList, MemberConfig, NodeConfig};
-pub use control::{ClusterStatus, MemberStatus, query_cluster_status};
+pub use control::{ClusterStatus, MemberStatus};
 pub use node::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeOptions, NodeStatus,
 };

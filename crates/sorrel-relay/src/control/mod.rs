@@ -16,6 +16,7 @@ mod raft;
 mod rebalancer;
 mod service;
 mod status;
+mod status_text;
 mod voters;
 
 use std::fmt;
@@ -32,7 +33,7 @@ pub(crate) use core_port::{CorePort, CoreRequest, connect_core};
 pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;
-pub use status::{ClusterStatus, MapSpread, MemberStatus, query_cluster_status};
+pub use status::{ClusterStatus, MapSpread, MemberStatus};
 
 use self::client::Client;
 use self::core_port::CoreHandle;

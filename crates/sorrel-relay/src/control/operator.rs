@@ -80,7 +80,7 @@ impl Operator {
         Self { client, seeds }
     }
 
-    /// Asks every node for its status.
+    /// Asks every node for its status. A replica that does not answer makes the result unhealthy.
     pub async fn query_status(&self) -> ClusterStatus {
         let seeds = list_member_targets(&self.seeds);
         let (reports, map) = self.client.survey_cluster(seeds).await;

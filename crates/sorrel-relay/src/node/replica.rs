@@ -49,7 +49,8 @@ pub fn handle_remove(
         return Ok(());
     }
     match subscriptions.apply_update(context, Update::from_removals(mailbox_id, cell_ids)) {
-        // Anti-entropy delivers the tombstones later.
+        // Anti-entropy delivers the tombstones later. If no replica stores them, the mailbox's next
+        // subscription receives the cells and acks them again.
         Ok(_) | Err(StoreError::Busy | StoreError::DiskFull) => Ok(()),
         Err(error) => Err(error),
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets, RelayKeySeed, Secret};
 use sorrel_net::{CertificateAuthority, Role};
-use sorrel_relay::{ClusterConfig, ClusterStatus, MemberConfig, NodeConfig, query_cluster_status};
+use sorrel_relay::control::Operator;
+use sorrel_relay::{ClusterConfig, ClusterStatus, MemberConfig, NodeConfig};
 use sorrel_wire::channel::Channel;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::relay_key::RelayPublicKey;
@@ -71,7 +72,8 @@ impl Deployment {
 
     pub async fn query_status(&self) -> ClusterStatus {
         let connector = self.build_connector(Role::Operator);
-        query_cluster_status(&connector, &self.configs[0].cluster.nodes[..1]).await
+        let seeds = self.configs[0].cluster.nodes[..1].to_vec();
+        Operator::new(connector, seeds).query_status().await
     }
 
     pub async fn wait_until_healthy(&self, expected_cells: u64) {
