@@ -301,10 +301,6 @@ impl Store for MemoryStore {
         self.current.metadata.get(key).map(Vec::as_slice)
     }
 
-    fn list_metadata(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
-        crate::store::select_by_prefix(&self.current.metadata, prefix)
-    }
-
     fn get_applied_position(&self) -> LogPosition {
         self.current.position
     }

@@ -1,6 +1,5 @@
 //! The interface of a node's cell set.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,9 +57,6 @@ pub trait Store: Send {
 
     /// Returns a metadata value.
     fn get_metadata(&self, key: &[u8]) -> Option<&[u8]>;
-
-    /// Returns the metadata whose keys start with `prefix`, in key order.
-    fn list_metadata(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])>;
 
     /// Returns the position of the latest mutation. An answer based on a read is durable once this
     /// position is.
@@ -232,16 +228,4 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Bytes that the file system can still allocate, less the reserve for the log and merges.
     pub available_bytes: u64,
-}
-
-/// Implements [`Store::list_metadata`].
-pub(crate) fn select_by_prefix<'a>(
-    metadata: &'a BTreeMap<Vec<u8>, Vec<u8>>,
-    prefix: &[u8],
-) -> Vec<(&'a [u8], &'a [u8])> {
-    metadata
-        .range(prefix.to_vec()..)
-        .take_while(|(key, _)| key.starts_with(prefix))
-        .map(|(key, value)| (key.as_slice(), value.as_slice()))
-        .collect()
 }

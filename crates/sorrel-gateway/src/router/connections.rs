@@ -130,12 +130,12 @@ impl ConnectionTable {
     }
 
     /// Queues `frame`. It never waits: a connection whose queue is full is closed.
-    pub fn send(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
+    pub fn send_frame(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
         self.queue_frame(id, frame, now);
         self.connections[id.0].wake();
     }
 
-    /// Like [`Self::send`], but `frame` waits for others to share a write with.
+    /// Like [`Self::send_frame`], but `frame` waits for others to share a write with.
     pub fn send_deferred(&mut self, id: ConnectionId, frame: &GatewayFrame, now: Instant) {
         if self.connections[id.0].output_bytes == 0 {
             self.deferred_ids.push_back((now + MAX_OUTPUT_DELAY, id));

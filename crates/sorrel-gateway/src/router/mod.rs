@@ -115,7 +115,7 @@ impl Router {
         let is_revoked = !self.access_tokens.contains(&access_token);
         let id = self.connections.insert(access_token, now);
         self.connections
-            .send(id, &GatewayFrame::RelayKey(self.relay_key), now);
+            .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
         if is_revoked {
             self.connections.close(id, CloseReason::Unauthorized);
         }
@@ -151,7 +151,7 @@ impl Router {
         let result = decode_frames(message).try_for_each(|frame| {
             frame_count += 1;
             match frame.map_err(|_| CloseReason::Malformed)? {
-                DeviceFrame::Ping => self.connections.send(id, &GatewayFrame::Pong, now),
+                DeviceFrame::Ping => self.connections.send_frame(id, &GatewayFrame::Pong, now),
                 DeviceFrame::Forward(frame) => self.handle_upstream_frame(id, frame, now)?,
             }
             Ok(())
@@ -247,7 +247,7 @@ impl Router {
                 self.connections.close(id, CloseReason::Unauthorized);
             } else if is_key_changed {
                 self.connections
-                    .send(id, &GatewayFrame::RelayKey(self.relay_key), now);
+                    .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
             }
         }
     }
@@ -339,7 +339,8 @@ impl Router {
         }
         let tag = origin.device_tag;
         let frame = GatewayFrame::Forward(DownstreamFrame { tag, body });
-        self.connections.send(origin.connection_id, &frame, now);
+        self.connections
+            .send_frame(origin.connection_id, &frame, now);
     }
 }
 

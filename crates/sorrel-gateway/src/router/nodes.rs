@@ -200,7 +200,7 @@ impl NodeTable {
 
 impl Node {
     /// Queues a frame. An `Unsubscribe` that does not fit closes the link, which has the same effect.
-    pub fn send(&self, tag: Tag, body: UpstreamBody) -> Result<(), Failure> {
+    pub fn send_frame(&self, tag: Tag, body: UpstreamBody) -> Result<(), Failure> {
         let (sender, _) = self.link.as_ref().ok_or(Failure::Unavailable)?;
         let max_queued_bytes = match body {
             UpstreamBody::Write(..) | UpstreamBody::Subscribe(..) => LINK_QUEUE_BYTES / 2,

@@ -77,7 +77,8 @@ impl Router {
                 tag: origin.device_tag,
                 body: DownstreamBody::Failure(Failure::Unavailable),
             });
-            self.connections.send(origin.connection_id, &frame, now);
+            self.connections
+                .send_frame(origin.connection_id, &frame, now);
         }
     }
 }

@@ -74,7 +74,7 @@ impl Router {
         subscription.request = None;
         let node = self.nodes.get_mut(subscription.node_id);
         // An ack carries credit, so dropping it silently would stall the subscription.
-        if let Err(failure) = node.send(tag, UpstreamBody::Ack(sealed)) {
+        if let Err(failure) = node.send_frame(tag, UpstreamBody::Ack(sealed)) {
             let origin = self.cancel_subscription(tag).origin;
             self.send_failure(origin, failure, now);
         }
@@ -160,7 +160,7 @@ impl Router {
         let subscription = self.remove_subscription(tag);
         let node = self.nodes.get_mut(subscription.node_id);
         // It fails only if the link is closed, which ends the subscription too.
-        let _ = node.send(tag, UpstreamBody::Unsubscribe);
+        let _ = node.send_frame(tag, UpstreamBody::Unsubscribe);
         subscription
     }
 
@@ -219,7 +219,7 @@ impl Router {
         // Each attempt has a new tag, so late frames of the previous node match nothing.
         let tag = self.generate_link_tag();
         let node = self.nodes.get_mut(node_id);
-        node.send(
+        node.send_frame(
             tag,
             UpstreamBody::Subscribe(request.channel, request.sealed.clone()),
         )?;

@@ -216,7 +216,7 @@ impl Router {
         {
             write.attempted_nodes.push(node_id);
             let node = self.nodes.get_mut(node_id);
-            match node.send(
+            match node.send_frame(
                 tag,
                 UpstreamBody::Write(write.channel, write.sealed.clone()),
             ) {

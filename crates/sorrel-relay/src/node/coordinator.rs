@@ -127,7 +127,7 @@ impl Coordinator {
         if let Some(ballot) = pending.find_ballot(context, node_id) {
             *ballot = Ballot::Cast(vote);
         }
-        if pending.settle(context, self.pending_bytes) {
+        if pending.answer_if_decided(context, self.pending_bytes) {
             self.pending_bytes -= estimate_bytes(&pending.write);
             self.pending.remove(get_index(request_id));
         }
@@ -176,7 +176,7 @@ impl Coordinator {
         self.pending.retain(|_, pending| {
             update(context, pending);
             pending.send_requests(context);
-            let is_finished = pending.settle(context, self.pending_bytes);
+            let is_finished = pending.answer_if_decided(context, self.pending_bytes);
             if is_finished {
                 self.pending_bytes -= estimate_bytes(&pending.write);
             }
@@ -209,7 +209,7 @@ impl PendingWrite {
     }
 
     /// Answers the requester if the votes allow it. Returns whether the write can be forgotten.
-    fn settle(&mut self, context: &mut Context, pending_bytes: usize) -> bool {
+    fn answer_if_decided(&mut self, context: &mut Context, pending_bytes: usize) -> bool {
         let is_expired = context.now >= self.started_at + WRITE_TIMEOUT;
         if let Some((gateway_id, tag)) = self.requester {
             let response = self.find_response(context);

@@ -53,7 +53,6 @@ use self::space::DiskSpace;
 use self::state::State;
 use self::view::MailboxView;
 use crate::executor::{Executor, Lane};
-use crate::store::select_by_prefix;
 use crate::update::UpdatePlan;
 use crate::{
     Applied, CellKey, CellPage, EntryState, LogPosition, MailboxRange, Prefetch, PrefetchClass,
@@ -274,10 +273,6 @@ impl Store for TieredStore {
 
     fn get_metadata(&self, key: &[u8]) -> Option<&[u8]> {
         self.state.metadata.get(key).map(Vec::as_slice)
-    }
-
-    fn list_metadata(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
-        select_by_prefix(&self.state.metadata, prefix)
     }
 
     fn get_applied_position(&self) -> LogPosition {

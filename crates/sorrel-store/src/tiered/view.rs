@@ -157,7 +157,7 @@ impl<'a> MailboxView<'a> {
                     .chunk_by(is_adjacent)
                     .map(|span| self.locate_span(span))
                 {
-                    run.prefetch_bodies(indexes, prefetch);
+                    run.add_body_range(indexes, prefetch);
                 }
             }
             result?;
@@ -198,7 +198,7 @@ impl<'a> MailboxView<'a> {
         };
         let mut prefetch = Prefetch::default();
         for run in self.runs {
-            run.prefetch_index(&self.mailbox_id, &mut prefetch);
+            run.add_index_range(&self.mailbox_id, &mut prefetch);
         }
         StoreError::NotCached(prefetch)
     }

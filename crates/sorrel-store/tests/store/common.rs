@@ -137,7 +137,9 @@ pub fn assert_same_contents(actual: &mut dyn Store, expected: &mut dyn Store) {
         actual.get_applied_position(),
         expected.get_applied_position()
     );
-    assert_eq!(actual.list_metadata(b""), expected.list_metadata(b""));
+    for key in 0..=u8::MAX {
+        assert_eq!(actual.get_metadata(&[key]), expected.get_metadata(&[key]));
+    }
     let get_counts = |store: &dyn Store| {
         let usage = store.get_usage();
         (usage.cell_count, usage.mailbox_count, usage.tombstone_count)

@@ -183,7 +183,7 @@ impl Run {
     }
 
     /// Adds the index pages of a mailbox to `prefetch`.
-    pub fn prefetch_index(&self, mailbox_id: &MailboxId, prefetch: &mut Prefetch) {
+    pub fn add_index_range(&self, mailbox_id: &MailboxId, prefetch: &mut Prefetch) {
         if let Some(MailboxEntries { indexes, .. }) = self.find_mailbox(mailbox_id) {
             let start = u64::from(indexes.start / PAGE_ENTRIES) * PAGE_BYTES as u64;
             prefetch.add_range(&self.file, start..count_index_bytes(indexes.end));
@@ -191,7 +191,7 @@ impl Run {
     }
 
     /// Adds the bodies at `indexes` to `prefetch`.
-    pub fn prefetch_bodies(&self, indexes: Range<u32>, prefetch: &mut Prefetch) {
+    pub fn add_body_range(&self, indexes: Range<u32>, prefetch: &mut Prefetch) {
         let get_offset = |index| self.descriptor.get_body_offset(index);
         prefetch.add_range(
             &self.file,
