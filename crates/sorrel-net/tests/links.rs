@@ -1,11 +1,13 @@
 //! Authentication, framing and backpressure of links.
 
 use sorrel_net::link::{
-    Link, LinkAcceptor, LinkConnector, LinkError, MAX_LINK_MESSAGE_BYTES, SendError,
+    Link, LinkAcceptor, LinkConnector, LinkError, LinkListener, MAX_LINK_MESSAGE_BYTES, SendError,
 };
 use sorrel_net::listener::{accept_connection, bind_listener};
 use sorrel_net::{CertificateAuthority, Credentials, Role};
 use sorrel_wire::frame::{NodeId, decode_frames};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 
 const NODE_ID: NodeId = NodeId(7);
 
@@ -158,4 +160,25 @@ async fn delivers_a_frame_that_was_forced_into_a_full_queue() {
     sender.close();
     assert!(!sender.has_room());
     assert_eq!(sender.force_send_frame(&3_u8), Err(SendError::Closed));
+}
+
+#[tokio::test]
+async fn closes_the_oldest_idle_handshake_for_a_new_link() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let [client, server] =
+        [Role::Gateway, Role::Node(NODE_ID)].map(|role| authority.issue_credentials(role).unwrap());
+    let socket = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap();
+    let mut listener = LinkListener::new(&socket, LinkAcceptor::new(&server).unwrap(), 2);
+    let mut oldest = TcpStream::connect(address).await.unwrap();
+    let mut newer = TcpStream::connect(address).await.unwrap();
+    let connector = LinkConnector::new(&client).unwrap();
+    let (result, link) = tokio::join!(connector.connect(address, NODE_ID), listener.accept_link());
+    assert!(result.is_ok());
+    assert_eq!(link.get_peer_role(), Role::Gateway);
+
+    // The handshake timeout would close both.
+    assert!(oldest.read_u8().await.is_err());
+    let delay = std::time::Duration::from_millis(100);
+    assert!(tokio::time::timeout(delay, newer.read_u8()).await.is_err());
 }

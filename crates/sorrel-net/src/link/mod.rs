@@ -5,6 +5,7 @@
 //! which frame type it may send. ALPN carries the protocol version, and tells control links from
 //! data links.
 
+mod listener;
 mod sender;
 
 use std::io;
@@ -20,6 +21,7 @@ use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+pub use listener::LinkListener;
 pub use sender::{LinkSender, SendError};
 
 use crate::credentials::{Credentials, CredentialsError, Role};

@@ -17,8 +17,8 @@ mod startup;
 use std::sync::Arc;
 
 use sorrel_net::Role;
-use sorrel_net::link::{LinkAcceptor, LinkConnector};
-use sorrel_net::listener::{accept_connection, bind_listener};
+use sorrel_net::link::{LinkAcceptor, LinkConnector, LinkListener};
+use sorrel_net::listener::bind_listener;
 use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
 use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
 use sorrel_store::{Notifier, StoreError};
@@ -37,6 +37,9 @@ use crate::{ChannelCache, GatewayId, NodeConfig};
 
 /// Two hash tables at their highest load, 7/8: 69 MiB in all.
 const CHANNEL_CACHE_CAPACITY: usize = 7 << 17;
+
+/// Several times the links that gateways and peers open at once when a node starts.
+const MAX_HANDSHAKE_COUNT: usize = 4096;
 
 /// Runs a node on its own runtime until SIGINT or SIGTERM.
 pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
@@ -130,17 +133,13 @@ async fn accept_links(
     handle: Handle,
     control: Arc<ControlPlane>,
 ) {
+    let mut listener = LinkListener::new(&listener, acceptor, MAX_HANDSHAKE_COUNT);
     let mut links = JoinSet::new();
     for link_number in 0.. {
-        let (stream, _) = accept_connection(&listener).await;
+        let link = listener.accept_link().await;
         while links.try_join_next().is_some() {}
-        let (acceptor, cache, handle) = (acceptor.clone(), Arc::clone(&cache), handle.clone());
-        let control = Arc::clone(&control);
+        let (cache, handle, control) = (Arc::clone(&cache), handle.clone(), Arc::clone(&control));
         links.spawn(async move {
-            // Anyone can fail a handshake, so a failure is not logged.
-            let Ok(link) = acceptor.accept(stream).await else {
-                return;
-            };
             match link.get_peer_role() {
                 _ if link.is_control() => control.serve_link(link).await,
                 Role::Gateway => {
