@@ -49,11 +49,11 @@ pub struct Credentials {
 pub enum CredentialsError {
     /// Key generation or signing failed, or the CA key is invalid.
     #[error("invalid key: {0}")]
-    Key(#[from] rcgen::Error),
+    Key(rcgen::Error),
 
     /// The text is not PEM, or has no private key.
     #[error("invalid PEM: {0}")]
-    Pem(#[from] pem::Error),
+    Pem(pem::Error),
 
     /// The PEM text has the wrong number of certificates.
     #[error("certificate_count={certificate_count} differs from expected_count={expected_count}")]
@@ -70,7 +70,7 @@ pub enum CredentialsError {
 
     /// The TLS library rejects the key or a certificate.
     #[error("unusable credentials: {0}")]
-    Tls(#[from] rustls::Error),
+    Tls(rustls::Error),
 
     /// The file could not be read.
     #[error(transparent)]
@@ -84,6 +84,25 @@ pub enum CredentialsError {
         /// The error.
         cause: Box<CredentialsError>,
     },
+}
+
+// `#[from]` would make the cause a source as well, and a report would print it twice.
+impl From<rcgen::Error> for CredentialsError {
+    fn from(cause: rcgen::Error) -> Self {
+        Self::Key(cause)
+    }
+}
+
+impl From<pem::Error> for CredentialsError {
+    fn from(cause: pem::Error) -> Self {
+        Self::Pem(cause)
+    }
+}
+
+impl From<rustls::Error> for CredentialsError {
+    fn from(cause: rustls::Error) -> Self {
+        Self::Tls(cause)
+    }
 }
 
 impl CertificateAuthority {

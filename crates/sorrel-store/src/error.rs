@@ -73,5 +73,12 @@ pub enum StoreError {
     /// A system call failed. The node must stop: after a failed fsync the state of the page cache
     /// is unknown. In an open store, an unreadable block of a run is reported as damage instead.
     #[error("storage I/O failed: {0}")]
-    Io(#[from] io::Error),
+    Io(io::Error),
+}
+
+// `#[from]` would make the cause a source as well, and a report would print it twice.
+impl From<io::Error> for StoreError {
+    fn from(cause: io::Error) -> Self {
+        Self::Io(cause)
+    }
 }

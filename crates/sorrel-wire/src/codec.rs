@@ -21,7 +21,7 @@ thread_local! {
 pub enum DecodeError {
     /// The input is truncated or has an invalid field.
     #[error("malformed encoding: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(postcard::Error),
 
     /// Bytes follow a complete value.
     #[error("malformed encoding: trailing_bytes={trailing_bytes}")]
@@ -29,6 +29,13 @@ pub enum DecodeError {
         /// Number of unread bytes.
         trailing_bytes: usize,
     },
+}
+
+// `#[from]` would make the cause a source as well, and a report would print it twice.
+impl From<postcard::Error> for DecodeError {
+    fn from(cause: postcard::Error) -> Self {
+        Self::Malformed(cause)
+    }
 }
 
 /// Encodes `value`.

@@ -83,3 +83,25 @@ pub enum NodeError {
     #[error("cannot set up the process")]
     Process(#[from] io::Error),
 }
+
+#[cfg(test)]
+mod tests {
+    use std::error::Error;
+
+    use sorrel_net::CertificateAuthority;
+
+    use super::*;
+
+    #[test]
+    fn error_that_prints_its_cause_has_no_source() {
+        let errors: [Box<dyn Error>; 3] = [
+            NodeError::Store(io::Error::other("cause").into()).into(),
+            NodeError::Tls(CertificateAuthority::from_pem("").err().unwrap()).into(),
+            sorrel_wire::codec::decode::<u8>(&[]).unwrap_err().into(),
+        ];
+        for error in errors {
+            assert!(error.to_string().contains(": "), "{error}");
+            assert!(error.source().is_none(), "{error}");
+        }
+    }
+}
