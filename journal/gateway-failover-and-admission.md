@@ -92,3 +92,7 @@ ordinary bursts. The constants of the rate control are unit-tested but have not 
 
 The first version bounded waiting sockets by a constant above the open-file limit, so a storm could have
 taken the descriptors that node links need to reconnect. One semaphore now covers every device socket.
+
+Behind a load balancer, all clients would share one per-address limit. The PROXY protocol restores their addresses, but
+lets a client that can connect directly choose its own. Only the operator knows which case applies, so `proxy_protocol` is
+off by default.

@@ -78,6 +78,15 @@ Deficit round robin by cells, without a clock, so the simulator runs the same co
 between inputs too. The window keeps that queue near 100 ms, so acks gain little from passing writes, and it was not
 built. The shares' own gain was not measured: with at most 12 links here, the old loop was close to them.
 
+**Acks first.** The input queue holds 4,096 requests, acks bypass the gateway's queue, and a device delays them by up to
+500 ms anyway. So their order still does not matter. What did matter was the order of *shedding*, which a later review
+found. Appends that filled the store's buffers or the queue of disk reads made a replica drop acks too, with their credit,
+and nobody repeats an ack. Removals now have a reserve in both, and credit counts before any read.
+
+The same review found that the driver took a request of the control plane only when no link event waited. A saturated node
+would have answered no report, and a saturated voter installed no map. Each flush now takes one. Both come from reading
+and directed tests, not from a load run.
+
 A node whose links run on its own thread reads all input before each flush, so it rarely reports waiting inputs. Drains
 then get the larger of 128 cells and half of the batch, which is the same weight. Repair is then limited only by its rate.
 

@@ -31,7 +31,8 @@ pub struct GatewayConfig {
     pub worker_threads: Option<NonZeroUsize>,
     /// Whether every connection starts with a PROXY protocol header, version 1 or 2. Off by
     /// default, because a client that can connect directly could forge its address. Turn it on
-    /// behind a load balancer, or all clients share one per-address limit.
+    /// behind a load balancer, or all clients share one per-address limit
+    /// (`journal/gateway-failover-and-admission.md`).
     #[serde(default)]
     pub proxy_protocol: bool,
     /// Selects this gateway's nodes in a large cluster.
