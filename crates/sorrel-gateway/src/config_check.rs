@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use sorrel_net::config::load_toml;
-use sorrel_net::relay_url::GatewayAddress;
+use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, Role};
 use sorrel_wire::CELL_BYTES;
 
@@ -38,7 +38,7 @@ pub(crate) fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError
         ("nodes", "lists an id twice")
     } else if config.aperture.gateway_index >= config.aperture.gateway_count.get() {
         ("aperture.gateway_index", "is not below gateway_count")
-    } else if (config.nodes.iter()).any(|node| node.address.parse::<GatewayAddress>().is_err()) {
+    } else if (config.nodes.iter()).any(|node| node.address.parse::<HostPort>().is_err()) {
         ("nodes", "has an address that is not HOST:PORT")
     } else if let Some(key) = config.find_zero_key() {
         (key, "is zero, which does not turn the limit off")

@@ -19,7 +19,7 @@ const SCHEME: &str = "sorrel1://";
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RelayUrl {
     /// At least one.
-    pub gateways: Vec<GatewayAddress>,
+    pub gateways: Vec<HostPort>,
     /// Authenticates the gateways.
     pub trust_anchor: TrustAnchor,
     /// Verifies the [`SignedRelayKey`](sorrel_wire::relay_key::SignedRelayKey).
@@ -30,7 +30,7 @@ pub struct RelayUrl {
 
 /// A host name or IP address, and a port.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct GatewayAddress {
+pub struct HostPort {
     /// Without brackets, also for IPv6.
     pub host: String,
     /// The TCP port.
@@ -111,7 +111,7 @@ impl fmt::Display for RelayUrl {
     }
 }
 
-impl FromStr for GatewayAddress {
+impl FromStr for HostPort {
     type Err = UrlError;
 
     fn from_str(text: &str) -> Result<Self, UrlError> {
@@ -128,7 +128,7 @@ impl FromStr for GatewayAddress {
     }
 }
 
-impl From<std::net::SocketAddr> for GatewayAddress {
+impl From<std::net::SocketAddr> for HostPort {
     fn from(address: std::net::SocketAddr) -> Self {
         Self {
             host: address.ip().to_string(),
@@ -137,7 +137,7 @@ impl From<std::net::SocketAddr> for GatewayAddress {
     }
 }
 
-impl fmt::Display for GatewayAddress {
+impl fmt::Display for HostPort {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}:{}", self.host, self.port)
     }

@@ -14,7 +14,7 @@ use tokio_rustls::TlsConnector;
 
 use super::{MessageSocket, compute_accept_key, get_upgrade_path};
 use crate::credentials::Role;
-use crate::relay_url::{AccessToken, GatewayAddress, RelayUrl};
+use crate::relay_url::{AccessToken, HostPort, RelayUrl};
 use crate::{http, listener, tls};
 
 /// A rejection is not authenticated, so the delay that it can impose is limited.
@@ -119,7 +119,7 @@ impl GatewayConnector {
 
     async fn connect_to_gateway(
         &self,
-        gateway: &GatewayAddress,
+        gateway: &HostPort,
         local_address: Option<IpAddr>,
     ) -> Result<MessageSocket, ConnectError> {
         let stream = connect_tcp(gateway, local_address).await?;
@@ -187,10 +187,7 @@ impl From<io::Error> for ConnectError {
     }
 }
 
-async fn connect_tcp(
-    gateway: &GatewayAddress,
-    local_address: Option<IpAddr>,
-) -> io::Result<TcpStream> {
+async fn connect_tcp(gateway: &HostPort, local_address: Option<IpAddr>) -> io::Result<TcpStream> {
     let target = (gateway.host.as_str(), gateway.port);
     let stream = match local_address {
         None => TcpStream::connect(target).await?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use sorrel_net::Role;
-use sorrel_net::relay_url::GatewayAddress;
+use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
 use sorrel_store::{DigestKey, Notifier, StorageKey, StoreConfig, StoreOptions, TieredStore};
 use sorrel_wire::CELL_BYTES;
@@ -28,7 +28,7 @@ pub fn check_node_config(config: &NodeConfig) -> Result<NodeCredentials, NodeErr
         return Err(NodeError::CredentialsInDataDirectory);
     }
     for member in config.cluster.nodes.iter().chain(&config.member) {
-        if member.address.parse::<GatewayAddress>().is_err() {
+        if member.address.parse::<HostPort>().is_err() {
             let (node_id, address) = (member.node_id, member.address.clone());
             return Err(NodeError::InvalidAddress { node_id, address });
         }

@@ -23,7 +23,7 @@ use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
 use sorrel::cluster::{LocalCluster, ProcessId};
 use sorrel::output::print_note;
-use sorrel_net::{RelayUrl, relay_url::GatewayAddress};
+use sorrel_net::{RelayUrl, relay_url::HostPort};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
@@ -284,12 +284,12 @@ impl<'a> Generators<'a> {
 
 /// Lists `alias_count` loopback addresses of a gateway that listens on all interfaces. One that
 /// listens on a loopback address has only that.
-fn list_loopback_addresses(gateway: &GatewayAddress, alias_count: u32) -> Vec<GatewayAddress> {
+fn list_loopback_addresses(gateway: &HostPort, alias_count: u32) -> Vec<HostPort> {
     let address = gateway.host.parse::<Ipv4Addr>();
     if gateway.host == "localhost" || address.is_ok_and(|address| address.is_loopback()) {
         return vec![gateway.clone()];
     }
-    let build_alias = |offset| GatewayAddress {
+    let build_alias = |offset| HostPort {
         host: Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + offset).to_string(),
         port: gateway.port,
     };

@@ -5,21 +5,21 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use sorrel_net::relay_url::GatewayAddress;
+use sorrel_net::relay_url::HostPort;
 
 use super::layout::Addresses;
 
 /// `HOST:PORT[@ZONE]`, as given on the command line.
 #[derive(Debug, Clone)]
 pub(super) struct Location {
-    address: GatewayAddress,
+    address: HostPort,
     zone: String,
 }
 
 /// A process that is about to be configured.
 pub(super) struct Endpoint {
     /// What others dial.
-    pub address: GatewayAddress,
+    pub address: HostPort,
     pub zone: String,
     pub bind: Addresses,
 }
@@ -29,7 +29,7 @@ impl FromStr for Location {
 
     fn from_str(text: &str) -> Result<Self> {
         let (address, zone) = text.trim().split_once('@').unwrap_or((text.trim(), ""));
-        let address = address.to_ascii_lowercase().parse::<GatewayAddress>();
+        let address = address.to_ascii_lowercase().parse::<HostPort>();
         let address = address.ok().context("expected HOST:PORT")?;
         ensure!(
             (1..u16::MAX).contains(&address.port),
@@ -52,7 +52,7 @@ impl Location {
     /// The process listens on all interfaces unless its host is a loopback address, and serves
     /// metrics on the next port of `metrics_ip`.
     pub fn to_endpoint(&self, metrics_ip: IpAddr) -> Endpoint {
-        let GatewayAddress { host, port } = &self.address;
+        let HostPort { host, port } = &self.address;
         let listen_ip = match host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
@@ -73,7 +73,7 @@ impl Location {
 impl Endpoint {
     /// Returns `HOST:PORT` as name resolution accepts it.
     pub fn format_address(&self) -> String {
-        let GatewayAddress { host, port } = &self.address;
+        let HostPort { host, port } = &self.address;
         match host.contains(':') {
             true => format!("[{host}]:{port}"),
             false => format!("{host}:{port}"),

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
-use sorrel_net::relay_url::GatewayAddress;
+use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, RelayUrl};
 use sorrel_relay::MemberConfig;
 use sorrel_relay::control::Operator;
@@ -130,7 +130,7 @@ impl Layout {
     }
 
     /// Returns each process with the address that others dial.
-    pub fn list_public_addresses(&self) -> Result<Vec<(ProcessId, GatewayAddress)>> {
+    pub fn list_public_addresses(&self) -> Result<Vec<(ProcessId, HostPort)>> {
         let mut addresses = Vec::new();
         for node in &self.summary.nodes {
             let (id, address) = (ProcessId::from(node.node_id), node.address.parse());

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use sorrel_net::listener::bind_listener;
-use sorrel_net::relay_url::GatewayAddress;
+use sorrel_net::relay_url::HostPort;
 use sorrel_wire::{CELL_BYTES, MailboxId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -38,7 +38,7 @@ struct Recording {
 
 impl Tap {
     /// Starts forwarding to `gateway`, and replaces its port with the tap's.
-    pub fn insert_before(gateway: &mut GatewayAddress) -> Result<Self> {
+    pub fn insert_before(gateway: &mut HostPort) -> Result<Self> {
         let gateway_address = SocketAddr::new(gateway.host.parse()?, gateway.port);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
