@@ -10,6 +10,7 @@ mod events;
 mod holders;
 mod lanes;
 mod liveness;
+mod lost_history;
 mod mailboxes;
 mod membership;
 mod outbox;

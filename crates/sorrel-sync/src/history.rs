@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::{Database, Key, PagedScan, Table};
 use crate::identity::{DeviceId, Secret};
-use crate::message::{MAX_REPAIR_RANGES, PayloadCopy, RecordRange};
+use crate::message::{MAX_MISSING_HEADS, MAX_REPAIR_RANGES, PayloadCopy, RecordRange};
 use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader, RecordId};
 use crate::shares::Share;
 use crate::storage::{Storage, StorageError};
@@ -29,6 +29,8 @@ pub(crate) struct StoredRecord {
     pub origin: Origin,
     /// The branch that it was appended to. Unused in an orphan.
     pub branch_index: usize,
+    /// It entered the inbox as an orphan, after skipped history.
+    pub is_delivered_early: bool,
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub(crate) enum Origin {
     /// Its author's key was unknown when it arrived.
     Unverified,
     Verified,
+    /// A verified orphan whose author was still a member after the drain that brought it.
+    Accepted,
     /// Its author is removed, and it precedes a head that the removal keeps.
     Kept,
 }
@@ -49,6 +53,25 @@ pub(crate) struct BranchReader {
 }
 
 impl StoredRecord {
+    /// Returns an unverified record without a custody share.
+    pub fn new(
+        header: RecordHeader,
+        payload_hash: PayloadHash,
+        payload_salt: Option<PayloadSalt>,
+    ) -> Self {
+        Self {
+            id: header.compute_id(&payload_hash),
+            header,
+            payload_hash,
+            payload_salt,
+            share: None,
+            secret: None,
+            origin: Origin::Unverified,
+            branch_index: 0,
+            is_delivered_early: false,
+        }
+    }
+
     pub fn has_payload(&self) -> bool {
         self.payload_salt.is_some()
     }
@@ -136,8 +159,43 @@ impl Stream {
         self.get_record(database, Table::Orphan, position)
     }
 
-    pub fn scan_orphans(&self) -> PagedScan<StoredRecord> {
-        PagedScan::with_prefix(Key::new(Table::Orphan).with_device(self.author))
+    /// Scans the orphans with a sequence number above `after_seq`, in order.
+    pub fn scan_orphans(&self, after_seq: u64) -> PagedScan<StoredRecord> {
+        let prefix = Key::new(Table::Orphan).with_device(self.author);
+        let start = prefix.with_integer(after_seq.saturating_add(1));
+        PagedScan::new(start, prefix.get_prefix_end())
+    }
+
+    /// Returns whether `orphan` lacks nothing but its parent to be applied.
+    pub fn is_valid_orphan(&self, orphan: &StoredRecord) -> bool {
+        orphan.origin == Origin::Kept || orphan.origin == Origin::Accepted && self.cutoffs.is_none()
+    }
+
+    /// Lists positions of a member's stream that this device knows of and has not applied: the
+    /// highest, which keeps most in a cutoff, and the lowest, which a member is most likely to have.
+    pub fn list_unapplied_positions<S: Storage>(
+        &self,
+        database: &mut Database<S>,
+    ) -> Result<Vec<Position>, StorageError> {
+        if self.cutoffs.is_some() {
+            return Ok(Vec::new());
+        }
+        let mut positions = self.list_missing_heads();
+        if self.orphan_count > 0 {
+            let mut read_orphan = |after_seq| -> Result<_, StorageError> {
+                let entry = self.scan_orphans(after_seq).read_next(database)?;
+                Ok(entry.filter(|(_, orphan)| self.is_valid_orphan(orphan)))
+            };
+            let (first, last) = (read_orphan(0)?, read_orphan(self.highest_orphan_seq - 1)?);
+            positions.extend(first.map(|(_, orphan)| orphan.header.parent));
+            positions.extend(last.map(|(_, orphan)| orphan.id.position));
+        }
+        positions.sort_unstable();
+        positions.dedup();
+        let highest = positions.pop();
+        positions.truncate(MAX_MISSING_HEADS - 1);
+        positions.extend(highest);
+        Ok(positions)
     }
 
     /// Appends the lowest ranges of missing records to `ranges`.
@@ -180,7 +238,7 @@ impl Stream {
         // Orphans of a removed author matter only below a head that its removal keeps.
         let highest_missing_seq = missing_heads.first().map_or(0, |head| head.seq);
         let is_relevant = |seq: u64| self.cutoffs.is_none() || seq <= highest_missing_seq;
-        let mut orphans = self.scan_orphans();
+        let mut orphans = self.scan_orphans(0);
         let mut previous = None;
         while let Some((_, orphan)) = orphans.read_next(database)?
             && is_relevant(orphan.id.position.seq)

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
 
 use crate::identity::Secret;
-use crate::time::{Instant, Timers};
+use crate::time::{Instant, PeriodCounter, Timers};
 use crate::timing::{KEY_RETENTION_PERIODS, REKEY_INTERVAL, Timing};
 
 const HPKE_INFO: &[u8] = b"sorrel1 link key";
@@ -58,7 +58,7 @@ struct LinkKey {
     created_at: Instant,
     /// Set once the key is superseded. It then only decrypts cells that were in flight, or that come
     /// from a copy of the peer.
-    retention: Option<Retention>,
+    retention: Option<PeriodCounter>,
 }
 
 /// The peer's promise to keep the sending key for `duration` after each use.
@@ -66,14 +66,6 @@ struct LinkKey {
 struct Lease {
     duration: Duration,
     renewed_at: Instant,
-}
-
-/// The time until a key is erased. It is counted in periods of `release_after`, each of which starts
-/// when the last is seen to have ended, so that a clock jump of any length takes only one.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Retention {
-    period_started_at: Instant,
-    elapsed_periods: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -179,7 +171,7 @@ impl Link {
     pub fn restart_retention(&mut self, key_id: Option<KeyId>, now: Instant) {
         let key = self.keys.iter_mut().find(|key| Some(key.id) == key_id);
         if let Some(retention) = key.and_then(|key| key.retention.as_mut()) {
-            *retention = Retention::new(now);
+            *retention = PeriodCounter::new(now);
         }
     }
 
@@ -242,20 +234,16 @@ impl Link {
     /// Returns whether [`Self::advance_retention`] would change anything.
     pub fn is_retention_due(&self, timers: &Timers, timing: Timing) -> bool {
         let mut retentions = self.keys.iter().filter_map(|key| key.retention);
-        retentions.any(|retention| retention.has_period_ended(timers, timing))
+        retentions.any(|retention| retention.has_period_ended(timers, timing.release_after))
     }
 
     /// Counts the retention periods that have ended, and erases the keys that have none left.
     pub fn advance_retention(&mut self, timers: &Timers, timing: Timing) {
         for index in (0..self.keys.len()).rev() {
             if let Some(retention) = &mut self.keys[index].retention
-                && retention.has_period_ended(timers, timing)
+                && retention.advance(timers, timing.release_after) == KEY_RETENTION_PERIODS
             {
-                retention.period_started_at = timers.now;
-                retention.elapsed_periods += 1;
-                if retention.elapsed_periods == KEY_RETENTION_PERIODS {
-                    self.erase_key(index);
-                }
+                self.erase_key(index);
             }
         }
     }
@@ -329,7 +317,7 @@ impl Link {
             // key keeps two clones from switching the link back and forth.
             let is_lost = Some(key.id) == self.sending_key_id && !summary.key_ids.contains(&key.id);
             if is_lost || has_peer_switched && Some(key_index) < index {
-                key.retention.get_or_insert(Retention::new(now));
+                key.retention.get_or_insert(PeriodCounter::new(now));
             }
         }
         self.sending_key_id = key_id;
@@ -337,19 +325,6 @@ impl Link {
 
     fn find_key(&self, id: Option<KeyId>) -> Option<&LinkKey> {
         self.keys.iter().find(|key| Some(key.id) == id)
-    }
-}
-
-impl Retention {
-    fn new(now: Instant) -> Self {
-        Self {
-            period_started_at: now,
-            elapsed_periods: 0,
-        }
-    }
-
-    fn has_period_ended(self, timers: &Timers, timing: Timing) -> bool {
-        timers.is_due(self.period_started_at + timing.release_after)
     }
 }
 

@@ -18,6 +18,9 @@ use crate::shares::Share;
 /// Most ranges in a repair request.
 pub(crate) const MAX_REPAIR_RANGES: usize = 64;
 
+/// Most [`Status::missing_heads`] per stream.
+pub(crate) const MAX_MISSING_HEADS: usize = 4;
+
 /// Most shares in a status. With them it still fits one append.
 pub(crate) const MAX_STATUS_SHARES: usize = 512;
 
@@ -152,8 +155,13 @@ pub(crate) struct Status {
     /// Hash of all the sender's heads. If the recipient's is equal, it acknowledges them all.
     pub holdings_digest: [u8; 16],
     pub report: Report,
-    /// If `is_full`: for each stream, the highest head that the sender has heard of and lacks.
-    pub missing_heads: BTreeMap<DeviceId, Position>,
+    /// If `is_full`: for each stream, some positions that the sender knows of and has not applied.
+    pub missing_heads: BTreeMap<DeviceId, Vec<Position>>,
+    /// The sender's records through here were `sent` before it knew the recipient.
+    pub history_seq: u64,
+    /// From the recipient's adder: the `history_seq` that it was told for each stream in which it has
+    /// orphans. The recipient joined later, and those authors may never write to it.
+    pub inherited_history_seqs: BTreeMap<DeviceId, u64>,
     /// The roster entries that the recipient may lack.
     pub roster_entries: Vec<Entry>,
     pub mailbox: MailboxAddress,
@@ -165,4 +173,14 @@ pub(crate) struct Status {
     pub answered_nonce: Option<u64>,
     pub share_request: Option<RecordRange>,
     pub shares: Option<ShareBatch>,
+}
+
+impl Status {
+    /// Iterates over the authors and positions of `missing_heads`, within [`MAX_MISSING_HEADS`].
+    pub fn iterate_missing_heads(&self) -> impl Iterator<Item = (DeviceId, Position)> {
+        self.missing_heads.iter().flat_map(|(&author, heads)| {
+            let heads = heads.iter().take(MAX_MISSING_HEADS);
+            heads.map(move |&head| (author, head))
+        })
+    }
 }

@@ -8,7 +8,7 @@ use sorrel_wire::mailbox::RefusalReason;
 use crate::link::Link;
 use crate::message::{MailboxAddress, RecordRange, RepairOutcome, RepairRequest};
 use crate::parcel::ParcelKeys;
-use crate::time::Instant;
+use crate::time::{Instant, PeriodCounter};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Peer {
@@ -46,6 +46,8 @@ pub(crate) struct Exchange {
     pub seen_counter: u64,
     /// The peer has this many leading entries of this device's roster.
     pub known_roster_length: usize,
+    /// The peer's records through here are history: they were `sent` before it knew this device.
+    pub history_seq: u64,
     /// Whether a roster change still has to reach the peer's mailbox.
     pub roster_notice: RosterNotice,
     /// The generation of this device's mailbox that statuses name. It advances only after the peer
@@ -159,6 +161,8 @@ pub(crate) struct OpenRepair {
     pub ranges_digest: [u8; 16],
     /// When it was made, or when the peer last sent data.
     pub progressed_at: Instant,
+    /// Periods of `release_after` since it was made, or since the peer's last cell of any kind.
+    pub silence: PeriodCounter,
     pub received_indexes: BTreeSet<u32>,
     pub last_part: Option<(u32, RepairOutcome)>,
 }

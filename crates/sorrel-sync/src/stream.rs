@@ -30,6 +30,10 @@ pub(crate) struct Stream {
     pub highest_orphan_seq: u64,
     /// Orphans were stored without checking whether they can be applied.
     pub has_unchecked_orphans: bool,
+    /// The inbox has skipped the records through here that it does not have, so none enters it later.
+    pub skipped_seq: u64,
+    /// The last orphan that has entered the inbox, or zero.
+    pub delivered_orphan_seq: u64,
     /// Heads that peers have named and this device lacks. A later status withdraws none: its sender
     /// may have been restored, while another holder still has the records.
     pub claims: Vec<Claim>,
@@ -123,6 +127,8 @@ impl Stream {
             orphan_count: 0,
             highest_orphan_seq: 0,
             has_unchecked_orphans: false,
+            skipped_seq: 0,
+            delivered_orphan_seq: 0,
             claims: Vec::new(),
             cutoffs: (!is_member).then(Vec::new),
         }
@@ -246,12 +252,6 @@ impl Stream {
         }
     }
 
-    /// Returns the highest head of a member's stream that peers have named and this device lacks.
-    pub fn find_highest_claim(&self) -> Option<Position> {
-        let heads = self.claims.iter().map(|claim| claim.head);
-        heads.max().filter(|_| self.cutoffs.is_none())
-    }
-
     /// Returns the heads that this device knows of and cannot reach yet.
     pub fn list_missing_heads(&self) -> Vec<Position> {
         match &self.cutoffs {
@@ -263,18 +263,28 @@ impl Stream {
     /// Returns the number of records that are known to exist and are not stored. With a fork in the
     /// gap it is a lower bound, and zero only if nothing is missing.
     pub fn count_missing_records(&self) -> u64 {
-        let highest_known_seq = match &self.cutoffs {
+        self.find_highest_unapplied_seq().map_or(0, |seq| {
+            seq.saturating_sub(self.get_highest_seq() + self.orphan_count)
+                .max(1)
+        })
+    }
+
+    /// Like [`Self::count_missing_records`], without the history that the inbox has skipped.
+    pub fn count_awaited_records(&self) -> u64 {
+        let highest_seq = self.find_highest_unapplied_seq().unwrap_or(0);
+        let undelivered_count = highest_seq.saturating_sub(self.delivered_orphan_seq);
+        self.count_missing_records().min(undelivered_count)
+    }
+
+    fn find_highest_unapplied_seq(&self) -> Option<u64> {
+        match &self.cutoffs {
             Some(chains) => (chains.iter().filter(|chain| chain.missing.is_some()))
                 .map(|chain| chain.head.seq)
                 .max(),
             None => (self.claims.iter().map(|claim| claim.head.seq))
                 .chain((self.orphan_count > 0).then_some(self.highest_orphan_seq))
                 .max(),
-        };
-        highest_known_seq.map_or(0, |seq| {
-            seq.saturating_sub(self.get_highest_seq() + self.orphan_count)
-                .max(1)
-        })
+        }
     }
 }
 

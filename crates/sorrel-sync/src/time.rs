@@ -114,6 +114,37 @@ impl Timers {
     }
 }
 
+/// Measures a timeout whose effect is irreversible. Each period starts when the last is seen to have
+/// ended, so a clock jump of any length takes only one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct PeriodCounter {
+    period_started_at: Instant,
+    pub elapsed_periods: u32,
+}
+
+impl PeriodCounter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            period_started_at: now,
+            elapsed_periods: 0,
+        }
+    }
+
+    pub fn has_period_ended(self, timers: &Timers, period: Duration) -> bool {
+        timers.is_due(self.period_started_at + period)
+    }
+
+    /// Starts the next period if the current one has ended. Returns `elapsed_periods`.
+    pub fn advance(&mut self, timers: &Timers, period: Duration) -> u32 {
+        if self.has_period_ended(timers, period) {
+            self.period_started_at = timers.now;
+            self.elapsed_periods += 1;
+            timers.wake_at(timers.now + period);
+        }
+        self.elapsed_periods
+    }
+}
+
 /// Exponential backoff with full jitter.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Backoff {

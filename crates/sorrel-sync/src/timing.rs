@@ -55,6 +55,9 @@ pub(crate) const REKEY_INTERVAL: Duration = DAY.saturating_mul(30);
 /// two more than [`Timing::get_key_lease`], because a forward clock jump ends one early.
 pub(crate) const KEY_RETENTION_PERIODS: u32 = 5;
 
+/// Periods of `release_after` without an answer after which a peer stops counting as a holder.
+pub(crate) const HOLDER_TIMEOUT_PERIODS: u32 = 3;
+
 /// Number of restore checks that may run back to back.
 pub(crate) const RESTORE_CHECK_BURST: u32 = 8;
 
@@ -116,7 +119,7 @@ impl Timing {
 
     /// Silence after which a peer stops counting as a holder.
     pub fn get_holder_timeout(self) -> Duration {
-        self.release_after * 3
+        self.release_after * HOLDER_TIMEOUT_PERIODS
     }
 
     /// Time for which a peer counts as online after a cell from it.

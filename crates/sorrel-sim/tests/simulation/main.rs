@@ -6,6 +6,7 @@
 mod custody;
 mod delivery;
 mod device_faults;
+mod lost_history;
 mod repair;
 mod roster;
 mod schedules;

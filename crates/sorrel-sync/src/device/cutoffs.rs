@@ -141,7 +141,7 @@ impl<S: Storage> Device<S> {
     /// other member's inbox yet, and a sleeper may have the records before it and not the run.
     fn list_orphan_run_ends(&mut self, author: DeviceId) -> Result<Vec<Position>, StorageError> {
         let mut ends: Vec<Position> = Vec::new();
-        let mut orphans = self.state.get_stream_mut(author).scan_orphans();
+        let mut orphans = self.state.get_stream_mut(author).scan_orphans(0);
         while let Some((_, orphan)) = orphans.read_next(&mut self.database)? {
             match ends.iter().position(|&end| end == orphan.header.parent) {
                 Some(index) => _ = ends.remove(index),
@@ -160,13 +160,13 @@ impl<S: Storage> Device<S> {
         let deferred = &self.state.deferred;
         let reports = (deferred.statuses.iter().map(|(_, status)| &status.report))
             .chain(deferred.reports.values());
-        let missing_heads = (deferred.statuses.iter())
-            .filter_map(|(_, status)| status.missing_heads.get(&cutoff.target).copied());
+        let missing_heads =
+            (deferred.statuses.iter()).flat_map(|(_, status)| status.iterate_missing_heads());
         let mut heads: BTreeSet<_> = (reports.flat_map(|report| &report.summaries))
-            .filter(|summary| summary.author == cutoff.target)
-            .map(|summary| summary.head)
+            .map(|summary| (summary.author, summary.head))
             .chain(missing_heads)
-            .filter(|&head| self.is_valid_head(cutoff.target, head))
+            .filter(|&(author, head)| author == cutoff.target && self.is_valid_head(author, head))
+            .map(|(_, head)| head)
             .collect();
         let stream = self.state.get_stream_mut(cutoff.target);
         heads.extend(stream.claims.iter().map(|claim| claim.head));

@@ -14,6 +14,7 @@ use super::release::CellRange;
 use crate::identity::DeviceId;
 use crate::peer::{HomeCopy, RosterNotice, Standing};
 use crate::storage::{Storage, StorageError};
+use crate::time::PeriodCounter;
 
 /// Most status cells, and most record cells, in one probe. Successive probes cover the other records.
 const MAX_PROBED_CELLS: usize = 512;
@@ -28,10 +29,13 @@ impl<S: Storage> Device<S> {
         if std::mem::take(&mut peer.liveness.probe_count) > 0 {
             peer.liveness.probe_due = None;
         }
-        if is_data {
-            if let Some(open) = &mut peer.repair.request {
+        if let Some(open) = &mut peer.repair.request {
+            open.silence = PeriodCounter::new(now);
+            if is_data {
                 open.progressed_at = now;
             }
+        }
+        if is_data {
             // Also for a duplicate or an incomplete record: the sender may have missed the last
             // acknowledgment, or be waiting for room in the mailbox.
             self.schedule_ack(peer_id);

@@ -288,14 +288,8 @@ impl<S: Storage> Device<S> {
         let payload_hash = compute_payload_hash(&salt, &data);
         let header = RecordHeader::sign(&self.identity, parent, data.len() as u32, &payload_hash);
         let record = StoredRecord {
-            id: header.compute_id(&payload_hash),
-            header,
-            payload_hash,
-            payload_salt: Some(salt),
-            share: None,
-            secret: None,
             origin: Origin::Local(key.map(str::to_owned)),
-            branch_index: 0,
+            ..StoredRecord::new(header, payload_hash, Some(salt))
         };
         self.database
             .put_bytes(record.get_key(Table::Payload), data)?;

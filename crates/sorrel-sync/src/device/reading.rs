@@ -87,7 +87,7 @@ impl<S: Storage> Device<S> {
                 missing_count: state
                     .streams
                     .values()
-                    .map(|stream| stream.count_missing_records())
+                    .map(|stream| stream.count_awaited_records())
                     .sum(),
                 inbox_count: state.core.inbox.count_stored(),
                 own_blob_count: device.count_own_blobs(),
@@ -109,9 +109,10 @@ impl<S: Storage> Device<S> {
                 .core
                 .inbox
                 .prune(&mut device.database, through, |database, id| {
-                    let record: StoredRecord =
-                        database.get_required(Key::new(Table::Record).with_record(id))?;
-                    if let Some(stream) = streams.get_mut(&id.author) {
+                    // An entry that follows skipped history is an orphan, and on no branch.
+                    let record: Option<StoredRecord> =
+                        database.get(Key::new(Table::Record).with_record(id))?;
+                    if let Some((record, stream)) = record.zip(streams.get_mut(&id.author)) {
                         stream.branches[record.branch_index].consumed_seq = id.position.seq;
                     }
                     Ok(())
@@ -168,7 +169,7 @@ impl<S: Storage> Device<S> {
         let acknowledged_seq = self
             .simulation
             .distort_prunable_seq(acknowledged_seq, branch.head.seq);
-        let through_seq = if id.author == own_id {
+        let through_seq = if id.author == own_id || self.state.core.inbox.count_stored() == 0 {
             acknowledged_seq
         } else {
             acknowledged_seq.min(branch.consumed_seq)

@@ -278,6 +278,7 @@ impl<S: Storage> Device<S> {
         let reports = std::mem::take(&mut self.state.deferred.reports);
         statuses.sort_by_key(|(_, status)| status.counter);
         for (sender, mut status) in statuses {
+            self.apply_history_seqs(sender, &status);
             if self.is_exchanging_with(sender) {
                 self.apply_status(sender, status)?;
             } else if self.state.peers[&sender].standing

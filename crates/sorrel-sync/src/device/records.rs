@@ -77,14 +77,8 @@ impl<S: Storage> Device<S> {
                 ShareCopy::Forwarded(share) => share,
             });
             let record = StoredRecord {
-                id: header.compute_id(&payload_hash),
-                header,
-                payload_hash,
-                payload_salt,
                 share,
-                secret: None,
-                origin: Origin::Unverified,
-                branch_index: 0,
+                ..StoredRecord::new(header, payload_hash, payload_salt)
             };
             arrived.push(ArrivedRecord {
                 record,
@@ -131,7 +125,7 @@ impl<S: Storage> Device<S> {
                 self.database
                     .put_bytes(record.get_key(Table::Payload), payload)?;
             }
-            self.gaps.invalidate_ranges();
+            self.gaps.invalidate_stream(author);
 
             let stream = self.state.get_stream_mut(author);
             let may_apply = may_apply && stream.cutoffs.is_none() && orphan.is_none();
@@ -148,11 +142,15 @@ impl<S: Storage> Device<S> {
             match orphan {
                 Some(orphan) => {
                     record.payload_salt = record.payload_salt.or(orphan.payload_salt);
-                    if orphan.origin == Origin::Kept {
-                        record.origin = Origin::Kept;
+                    record.is_delivered_early = orphan.is_delivered_early;
+                    if orphan.origin != Origin::Unverified {
+                        record.origin = orphan.origin;
                     }
                 }
                 None => stream.orphan_count += 1,
+            }
+            if may_apply && record.origin == Origin::Verified {
+                record.origin = Origin::Accepted;
             }
             stream.highest_orphan_seq = stream.highest_orphan_seq.max(position.seq);
             stream.has_unchecked_orphans |= !may_apply;
@@ -172,7 +170,7 @@ impl<S: Storage> Device<S> {
             // A `Keep` entry adds a cutoff, whose chain must be followed too.
             while self.state.streams[&author].has_unchecked_orphans {
                 self.state.get_stream_mut(author).has_unchecked_orphans = false;
-                self.gaps.invalidate_ranges();
+                self.gaps.invalidate_stream(author);
                 if self.follow_cutoff_chains(author)? {
                     self.apply_orphans_in_order(author)?;
                 }
@@ -222,19 +220,25 @@ impl<S: Storage> Device<S> {
         Ok(has_connected)
     }
 
+    /// Applies the orphans whose parent is applied. The others of a member become accepted.
     fn apply_orphans_in_order(&mut self, author: DeviceId) -> Result<(), StorageError> {
-        let mut orphans = self.state.streams[&author].scan_orphans();
-        while let Some((_, orphan)) = orphans.read_next(&mut self.database)? {
+        let mut orphans = self.state.streams[&author].scan_orphans(0);
+        while let Some((key, mut orphan)) = orphans.read_next(&mut self.database)? {
             let stream = &self.state.streams[&author];
-            if orphan.id.position.seq > stream.get_highest_seq() + 1 {
-                break;
+            if stream.cutoffs.is_some() && orphan.origin != Origin::Kept {
+                continue;
             }
-            if (stream.cutoffs.is_none() || orphan.origin == Origin::Kept)
-                && let Some(parent_index) =
-                    stream.find_branch(&mut self.database, orphan.header.parent)?
-                && let Some(record) = self.take_orphan(orphan)?
-            {
-                self.apply_record(record, parent_index)?;
+            match stream.find_branch(&mut self.database, orphan.header.parent)? {
+                Some(parent_index) => {
+                    if let Some(record) = self.take_orphan(orphan)? {
+                        self.apply_record(record, parent_index)?;
+                    }
+                }
+                None if orphan.origin == Origin::Verified => {
+                    orphan.origin = Origin::Accepted;
+                    self.database.put(key, &orphan)?;
+                }
+                None => {}
             }
         }
         Ok(())
@@ -278,6 +282,7 @@ impl<S: Storage> Device<S> {
         stream.orphan_count -= 1;
         if stream.orphan_count == 0 {
             stream.highest_orphan_seq = 0;
+            (stream.skipped_seq, stream.delivered_orphan_seq) = (0, 0);
         }
         if self.verify_record(&mut orphan) {
             return Ok(Some(orphan));
@@ -319,7 +324,8 @@ impl<S: Storage> Device<S> {
                 ..Marks::default()
             };
             stream.raise_marks(record.branch_index, author, stream.cutoffs.is_none(), marks);
-            if record.has_payload() {
+            let is_inbox_past = record.is_delivered_early || position.seq <= stream.skipped_seq;
+            if record.has_payload() && !is_inbox_past {
                 self.state
                     .core
                     .inbox
@@ -367,16 +373,7 @@ mod tests {
         let mut arrived = [0, 1, 2, 3, 4].map(|payload_byte| {
             let payload_hash = compute_payload_hash(&[0; 16], &[payload_byte]);
             let header = RecordHeader::sign(&identity, parent, 1, &payload_hash);
-            let record = StoredRecord {
-                id: header.compute_id(&payload_hash),
-                header,
-                payload_hash,
-                payload_salt: None,
-                share: None,
-                secret: None,
-                origin: Origin::Unverified,
-                branch_index: 0,
-            };
+            let record = StoredRecord::new(header, payload_hash, None);
             parent = record.id.position;
             ArrivedRecord {
                 record,

@@ -17,8 +17,8 @@ use crate::message::{RecordRange, RepairOutcome, RepairRequest, TransferPart};
 use crate::peer::{OpenRepair, Peer};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
-use crate::time::Instant;
-use crate::timing::{FIRST_REPLY_TIMEOUT, REORDER_TIMEOUT, REPLY_TIMEOUT};
+use crate::time::{Instant, PeriodCounter};
+use crate::timing::{FIRST_REPLY_TIMEOUT, HOLDER_TIMEOUT_PERIODS, REORDER_TIMEOUT, REPLY_TIMEOUT};
 
 /// Least time between two requests for the same records to a holder whose holdings are unchanged.
 const RECONSIDER_INTERVAL: Duration = Duration::from_secs(5);
@@ -47,7 +47,7 @@ pub(super) struct Gaps {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum GapState {
-    /// No record is missing, or every member has answered that it has none of those that are.
+    /// The inbox awaits no record, or every member has answered that it has none of them.
     #[default]
     None,
     /// Cells in flight may close the gaps.
@@ -62,6 +62,11 @@ impl Gaps {
         self.ranges = None;
     }
 
+    /// Records that the missing records of `author` may have changed.
+    pub fn invalidate_stream(&mut self, author: DeviceId) {
+        (self.ranges).take_if(|(authors, ..)| authors.contains(&author));
+    }
+
     /// Records that an original copy has advanced the stream of `author`.
     pub fn restart_timer(&mut self, author: DeviceId) {
         self.deadlines.remove(&author);
@@ -70,18 +75,26 @@ impl Gaps {
 
 impl<S: Storage> Device<S> {
     pub(super) fn plan_repair(&mut self) -> Result<(), StorageError> {
-        let (authors, missing_count) = self.list_overdue_gaps();
+        let authors = self.list_overdue_authors();
         self.gaps.is_request_pending = authors.len() < self.gaps.deadlines.len();
-        self.gaps.state = if self.gaps.is_request_pending {
-            GapState::Undecided
-        } else {
-            GapState::None
-        };
-        if !authors.is_empty() && self.request_missing_records(authors)? {
+        let is_repairing = !authors.is_empty() && self.request_missing_records(&authors)?;
+        let exhausted_authors = self.list_exhausted_authors(&authors);
+        self.deliver_orphans(&exhausted_authors)?;
+
+        let streams = authors.iter().map(|author| &self.state.streams[author]);
+        let missing_count = streams.map(|stream| stream.count_awaited_records()).sum();
+        if is_repairing && missing_count > 0 {
             self.gaps.state = GapState::Waiting { missing_count };
-        }
-        if self.gaps.state == GapState::None {
-            self.finish_repair();
+        } else if self.gaps.is_request_pending {
+            self.gaps.state = GapState::Undecided;
+        } else {
+            self.gaps.state = GapState::None;
+            if self.state.core.progress == JoinProgress::FetchingHistory {
+                self.state.core.progress = JoinProgress::Joined;
+            }
+            if !is_repairing {
+                self.finish_repair();
+            }
         }
         Ok(())
     }
@@ -141,13 +154,12 @@ impl<S: Storage> Device<S> {
         }
     }
 
-    /// Returns the authors whose gaps are overdue, and the number of records missing from them.
-    fn list_overdue_gaps(&mut self) -> (Vec<DeviceId>, u64) {
+    /// Returns the authors whose gaps are overdue.
+    fn list_overdue_authors(&mut self) -> Vec<DeviceId> {
         let is_drain_complete = std::mem::take(&mut self.gaps.is_drain_complete);
-        let (mut authors, mut missing_count) = (Vec::new(), 0);
+        let mut authors = Vec::new();
         for (&author, stream) in &self.state.streams {
-            let stream_count = stream.count_missing_records();
-            if stream_count == 0 {
+            if stream.count_missing_records() == 0 {
                 self.gaps.deadlines.remove(&author);
                 continue;
             }
@@ -161,14 +173,34 @@ impl<S: Storage> Device<S> {
             }
             if self.timers.is_due(*deadline) {
                 authors.push(author);
-                missing_count += stream_count;
             }
         }
-        (authors, missing_count)
+        authors
+    }
+
+    /// Returns those of `overdue_authors` whose gaps no member can fill: each has answered that it
+    /// lacks the records, or has left a request unanswered until it stopped counting as a holder.
+    fn list_exhausted_authors(&mut self, overdue_authors: &[DeviceId]) -> Vec<DeviceId> {
+        let current_ranges =
+            (self.gaps.ranges.as_ref()).filter(|(authors, ..)| authors == overdue_authors);
+        let Some((_, ranges, digest)) = current_ranges else {
+            return Vec::new();
+        };
+        let mut is_exhausted = true;
+        for peer in (self.state.peers.values_mut()).filter(|peer| peer.is_recipient()) {
+            let is_complete = get_outcome(peer, *digest) == Some(RepairOutcome::Complete);
+            is_exhausted &= peer.repair.request.as_mut().map_or(is_complete, |open| {
+                open.silence.elapsed_periods == HOLDER_TIMEOUT_PERIODS
+                    || open.silence.advance(&self.timers, self.release_after)
+                        == HOLDER_TIMEOUT_PERIODS
+            });
+        }
+        let requested_authors = ranges.iter().map(|range| range.author);
+        requested_authors.filter(|_| is_exhausted).collect()
     }
 
     /// Asks the next holder, unless one is answering. Returns false if no member can help.
-    fn request_missing_records(&mut self, authors: Vec<DeviceId>) -> Result<bool, StorageError> {
+    fn request_missing_records(&mut self, authors: &[DeviceId]) -> Result<bool, StorageError> {
         let requests = self
             .state
             .iterate_recipients()
@@ -192,7 +224,7 @@ impl<S: Storage> Device<S> {
             return Ok(true);
         }
 
-        let (mut ranges, mut digest) = self.list_missing_ranges(authors.clone())?;
+        let (mut ranges, mut digest) = self.list_missing_ranges(authors)?;
         if self.has_answer(digest, RepairOutcome::Truncated)
             && !std::mem::replace(&mut self.gaps.is_fork_step_short, true)
         {
@@ -206,8 +238,14 @@ impl<S: Storage> Device<S> {
         let is_own_adder = |peer_id| is_joining && Some(peer_id) == adder_id;
         let candidates = self.state.iterate_recipients().filter(|(_, peer)| {
             peer.repair.request.is_none()
-                && get_outcome(peer, digest)
-                    .is_none_or(|outcome| outcome == RepairOutcome::Truncated)
+                && match get_outcome(peer, digest) {
+                    None | Some(RepairOutcome::Truncated) => true,
+                    // An author that is lost during its upload needs a request that can time out.
+                    Some(RepairOutcome::Uploading) => {
+                        (self.timers).is_due(peer.liveness.heard_at + self.release_after)
+                    }
+                    Some(RepairOutcome::Complete | RepairOutcome::Pruned) => false,
+                }
         });
         let rank = |&(peer_id, peer): &(DeviceId, &Peer)| {
             let has_claim = self
@@ -241,6 +279,7 @@ impl<S: Storage> Device<S> {
             },
             ranges_digest: digest,
             progressed_at: now,
+            silence: PeriodCounter::new(now),
             received_indexes: BTreeSet::new(),
             last_part: None,
         });
@@ -281,7 +320,7 @@ impl<S: Storage> Device<S> {
 
     fn list_missing_ranges(
         &mut self,
-        authors: Vec<DeviceId>,
+        authors: &[DeviceId],
     ) -> Result<(VecDeque<RecordRange>, [u8; 16]), StorageError> {
         if let Some((known_authors, ranges, digest)) = &self.gaps.ranges
             && *known_authors == authors
@@ -294,7 +333,7 @@ impl<S: Storage> Device<S> {
             FORK_STEP
         };
         let mut ranges = VecDeque::new();
-        for author in &authors {
+        for author in authors {
             self.state.streams[author].list_missing_ranges(
                 &mut self.database,
                 fork_step,
@@ -302,24 +341,18 @@ impl<S: Storage> Device<S> {
             )?;
         }
         let digest = derive_bytes("repair ranges", &[&codec::encode(&ranges)]);
-        self.gaps.ranges = Some((authors, ranges.clone(), digest));
+        self.gaps.ranges = Some((authors.to_vec(), ranges.clone(), digest));
         Ok((ranges, digest))
     }
 
     fn finish_repair(&mut self) {
         self.cancel_repair_requests();
         let core = &self.state.core;
-        if !core.owes_announcement
-            && !core.accepts_pruned
-            && core.progress != JoinProgress::FetchingHistory
-        {
+        if !core.owes_announcement && !core.accepts_pruned {
             return;
         }
         let core = &mut *self.state.core;
         core.accepts_pruned = false;
-        if core.progress == JoinProgress::FetchingHistory {
-            core.progress = JoinProgress::Joined;
-        }
         if std::mem::take(&mut core.owes_announcement) {
             for peer_id in self.state.list_recipient_ids() {
                 self.poll_peer_fully(peer_id);

@@ -147,7 +147,7 @@ impl<S: Storage> Device<S> {
         let branch_index = stream.find_branch(&mut self.database, head)?;
         if branch_index.is_none() {
             stream.add_claim(Claim { holder, head });
-            self.gaps.invalidate_ranges();
+            self.gaps.invalidate_stream(author);
         }
         Ok(branch_index)
     }

@@ -45,7 +45,7 @@ impl<S: Storage> Device<S> {
         }
 
         let has_unknown_head = self.apply_report(sender, &status.report)?;
-        for (&author, &head) in &status.missing_heads {
+        for (author, head) in status.iterate_missing_heads() {
             if self.is_valid_head(author, head) && author != self.identity.device_id {
                 self.find_or_claim_head(sender, author, head)?;
             }

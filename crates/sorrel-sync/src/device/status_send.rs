@@ -1,5 +1,6 @@
 //! When a status is due, and what goes into it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -102,6 +103,13 @@ impl<S: Storage> Device<S> {
             .map(|range| self.collect_shares(range))
             .transpose()?
             .flatten();
+        let mut missing_heads = BTreeMap::new();
+        for stream in self.state.streams.values().filter(|_| is_full) {
+            let positions = stream.list_unapplied_positions(&mut self.database)?;
+            if !positions.is_empty() {
+                missing_heads.insert(stream.author, positions);
+            }
+        }
         let peer = &self.state.peers[&peer_id];
         // A peer that has never answered, or has stopped answering, may not know this device.
         let needs_introduction =
@@ -119,9 +127,9 @@ impl<S: Storage> Device<S> {
             has_released,
             holdings_digest: self.compute_holdings_digest(),
             report,
-            missing_heads: (self.state.streams.values().filter(|_| is_full))
-                .filter_map(|stream| Some((stream.author, stream.find_highest_claim()?)))
-                .collect(),
+            missing_heads,
+            history_seq: peer.outbox.owed_after_seq,
+            inherited_history_seqs: self.list_inherited_history_seqs(peer_id),
             roster_entries: self.state.roster.get_entries()[known_length..].to_vec(),
             mailbox: MailboxAddress {
                 generation,

@@ -11,7 +11,7 @@ use super::Device;
 use super::lanes::Lane;
 use crate::database::{Key, Table};
 use crate::envelope::{FRAGMENT_BYTES, MessageKind};
-use crate::history::BranchReader;
+use crate::history::{BranchReader, StoredRecord};
 use crate::identity::DeviceId;
 use crate::message::{
     MAX_REPAIR_RANGES, RecordBatch, RecordCopy, RecordRange, RepairOutcome, ShareCopy, Status,
@@ -237,9 +237,8 @@ impl<S: Storage> Device<S> {
         let author = range.author;
         let stream = self.state.get_stream_mut(author);
         // Without the last record, the longest branch may still have the first ones.
-        let index = stream
-            .find_branch(&mut self.database, range.last)?
-            .unwrap_or_else(|| stream.find_longest_branch());
+        let last_index = stream.find_branch(&mut self.database, range.last)?;
+        let index = last_index.unwrap_or_else(|| stream.find_longest_branch());
         let branch_id = BranchId { author, index };
         let mut through_seq = range.last.seq.min(stream.branches[index].head.seq);
         if stream.branches[index].head.seq < range.last.seq {
@@ -254,44 +253,73 @@ impl<S: Storage> Device<S> {
         while let Some(record) =
             reader.read_next(&self.state.streams[&author], &mut self.database)?
         {
-            if !record.has_payload()
-                && transfer.purpose
-                    == (TransferPurpose::Repair {
-                        accepts_pruned: false,
-                    })
-            {
-                transfer.outcome = transfer.outcome.max(RepairOutcome::Pruned);
-                // Below a fork the range starts among records that the peer has, so later ones
-                // may be all that it lacks.
-                continue;
-            }
-            let copy = RecordCopy {
-                header: record.header,
-                payload: record.get_payload_copy(),
-                share: self
-                    .get_share_for(&record, peer_id)
-                    .map(ShareCopy::Forwarded),
-            };
-            let payload_bytes = if record.has_payload() {
-                record.header.payload_bytes as usize
-            } else {
-                0
-            };
-            let size_bytes = codec::get_encoded_size(&copy) + payload_bytes;
-            if !content.records.is_empty() && content.size_bytes + size_bytes > PART_BYTES {
+            if !self.pack_record(peer_id, transfer, branch_id, &record, content)? {
                 return Ok(false);
             }
-            if record.has_payload() {
-                content.payloads.push(
-                    self.database
-                        .get_required_bytes(record.get_key(Table::Payload))?,
-                );
-            }
-            content.records.push(copy);
-            content.size_bytes += size_bytes;
-            content.last_record = Some((branch_id, record.id));
             range.after_seq = record.id.position.seq;
         }
+        if last_index.is_some() {
+            return Ok(true);
+        }
+
+        // The peer may have the records that this device lacks, or may skip them too.
+        let mut orphans = self.state.streams[&author].scan_orphans(range.after_seq);
+        while let Some((_, orphan)) = orphans.read_next(&mut self.database)?
+            && orphan.id.position.seq <= range.last.seq
+        {
+            if self.state.streams[&author].is_valid_orphan(&orphan) {
+                if !self.pack_record(peer_id, transfer, branch_id, &orphan, content)? {
+                    return Ok(false);
+                }
+                range.after_seq = orphan.id.position.seq;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Adds `record` to `content`, unless it is pruned and `transfer` needs its blob. Returns false
+    /// if `content` is full.
+    fn pack_record(
+        &mut self,
+        peer_id: DeviceId,
+        transfer: &mut Transfer,
+        branch_id: BranchId,
+        record: &StoredRecord,
+        content: &mut PartContent,
+    ) -> Result<bool, StorageError> {
+        let accepts_pruned = false;
+        if !record.has_payload() && transfer.purpose == (TransferPurpose::Repair { accepts_pruned })
+        {
+            transfer.outcome = transfer.outcome.max(RepairOutcome::Pruned);
+            // Below a fork the range starts among records that the peer has, so later ones may be
+            // all that it lacks.
+            return Ok(true);
+        }
+        let copy = RecordCopy {
+            header: record.header,
+            payload: record.get_payload_copy(),
+            share: self
+                .get_share_for(record, peer_id)
+                .map(ShareCopy::Forwarded),
+        };
+        let payload_bytes = if record.has_payload() {
+            record.header.payload_bytes as usize
+        } else {
+            0
+        };
+        let size_bytes = codec::get_encoded_size(&copy) + payload_bytes;
+        if !content.records.is_empty() && content.size_bytes + size_bytes > PART_BYTES {
+            return Ok(false);
+        }
+        if record.has_payload() {
+            content.payloads.push(
+                self.database
+                    .get_required_bytes(record.get_key(Table::Payload))?,
+            );
+        }
+        content.records.push(copy);
+        content.size_bytes += size_bytes;
+        content.last_record = Some((branch_id, record.id));
         Ok(true)
     }
 }

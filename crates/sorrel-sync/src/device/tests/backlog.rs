@@ -116,6 +116,7 @@ fn applies_blob_that_follows_its_pruned_record_in_backlog() {
         },
         ranges_digest: [0; 16],
         progressed_at: Default::default(),
+        silence: Default::default(),
         received_indexes: Default::default(),
         last_part: None,
     });

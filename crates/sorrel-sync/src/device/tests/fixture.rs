@@ -162,6 +162,8 @@ impl Fixture {
             is_poll: false,
             is_full: false,
             missing_heads: Default::default(),
+            history_seq: 0,
+            inherited_history_seqs: Default::default(),
             has_released: false,
             holdings_digest: [0; 16],
             report: Report {

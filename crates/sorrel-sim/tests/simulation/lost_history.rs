@@ -1,0 +1,154 @@
+//! A new device whose history has no reachable holder still gets the blobs that were sent to it.
+
+use sorrel_sim::simulate::{BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, Simulation};
+
+use crate::{has_synced, send_until_sent};
+
+/// `new_device` is asleep, and its mailbox has `later_blobs`. `author` and `holder` have `history`.
+struct Scenario {
+    simulation: Simulation,
+    /// `author`, `holder` and `new_device`.
+    devices: [DeviceHandle; 3],
+    history: Vec<BlobId>,
+    later_blobs: Vec<BlobId>,
+}
+
+fn build_scenario() -> Scenario {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, holder] = simulation.create_group();
+    let history = send_until_sent(&mut simulation, author, 5);
+    simulation.run_until_converged();
+    let new_device = simulation.add_device(author);
+    simulation.set_presence(new_device, Presence::Asleep);
+    let mut later_blobs = simulation.send_blobs(author, 2, 10_000);
+    later_blobs.extend(send_until_sent(&mut simulation, author, 3));
+    simulation.run_for(MINUTE);
+    Scenario {
+        simulation,
+        devices: [author, holder, new_device],
+        history,
+        later_blobs,
+    }
+}
+
+#[test]
+fn skips_history_once_its_lost_holders_are_removed_and_passes_later_blobs_on() {
+    let Scenario {
+        mut simulation,
+        devices: [author, holder, new_device],
+        later_blobs,
+        ..
+    } = build_scenario();
+    simulation.destroy(author);
+    simulation.destroy(holder);
+    simulation.set_presence(new_device, Presence::Online);
+    for lost_device in [author, holder] {
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.list_inbox(new_device), []);
+        simulation.remove_device(new_device, lost_device);
+    }
+    simulation.run_for(MINUTE);
+    let next_device = simulation.add_device(new_device);
+    simulation.run_for(MINUTE);
+
+    for device in [new_device, next_device] {
+        assert_eq!(simulation.list_inbox(device), later_blobs);
+        assert!(has_synced(&simulation, device));
+        assert_eq!(simulation.get_status(device).missing_count, 0);
+    }
+    simulation.assert_silence();
+}
+
+#[test]
+fn skips_history_of_silent_holders_and_repeats_no_blob_when_they_return() {
+    let Scenario {
+        mut simulation,
+        devices: [author, holder, new_device],
+        history,
+        mut later_blobs,
+    } = build_scenario();
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(20 * DAY, 20);
+    assert_eq!(simulation.list_inbox(new_device), []);
+    assert!(!has_synced(&simulation, new_device));
+    simulation.run_sessions(5 * DAY, 5);
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    assert!(has_synced(&simulation, new_device));
+    assert_eq!(simulation.prune(new_device), 0);
+
+    simulation.restart(new_device);
+    simulation.set_presences(&[author, holder], Presence::Online);
+    later_blobs.extend(send_until_sent(&mut simulation, author, 2));
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    assert!(simulation.holds_blob(new_device, history[0]));
+}
+
+#[test]
+fn does_not_skip_history_after_clock_jump() {
+    let Scenario {
+        mut simulation,
+        devices: [author, holder, new_device],
+        history,
+        later_blobs,
+    } = build_scenario();
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_clock_offset(new_device, (365 * DAY).as_millis() as i64);
+    simulation.run_for(HOUR);
+
+    simulation.set_presences(&[author, holder], Presence::Online);
+    simulation.run_until_converged();
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [history, later_blobs].concat()
+    );
+}
+
+#[test]
+fn never_skips_evicted_blob_that_was_sent_to_the_new_device() {
+    let Scenario {
+        mut simulation,
+        devices: [author, holder, new_device],
+        history,
+        mut later_blobs,
+    } = build_scenario();
+    simulation.run_sessions(21 * DAY, 21);
+    assert_eq!(simulation.count_stored_cells(new_device).data_cells, 0);
+    later_blobs.extend(send_until_sent(&mut simulation, author, 2));
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(40 * DAY, 40);
+
+    simulation.set_presences(&[author, holder], Presence::Online);
+    simulation.run_until_converged();
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [history, later_blobs].concat()
+    );
+}
+
+#[test]
+fn delivers_blobs_of_restored_author_that_reuse_skipped_sequence_numbers() {
+    let mut simulation = Simulation::from_seed(2);
+    let [author, holder] = simulation.create_group();
+    let backup = simulation.take_backup(author);
+    send_until_sent(&mut simulation, author, 5);
+    simulation.run_until_converged();
+    let new_device = simulation.add_device(author);
+    simulation.set_presence(new_device, Presence::Asleep);
+    let mut expected_blobs = send_until_sent(&mut simulation, author, 2);
+    simulation.destroy(author);
+    simulation.destroy(holder);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(25 * DAY, 25);
+    assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    expected_blobs.extend(send_until_sent(&mut simulation, restored, 9));
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+}
