@@ -218,6 +218,11 @@ impl Peer {
         self.standing == Standing::Member
     }
 
+    /// A peer that has never answered, or has stopped answering, may not know this device.
+    pub fn needs_introduction(&self) -> bool {
+        self.exchange.seen_counter == 0 || self.exchange.is_introduction_due
+    }
+
     /// Returns whether a status to the peer must ask for a reply.
     pub fn needs_reply(&self, roster_length: usize) -> bool {
         self.exchange.poll != Obligation::None

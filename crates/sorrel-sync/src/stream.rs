@@ -30,6 +30,9 @@ pub(crate) struct Stream {
     pub highest_orphan_seq: u64,
     /// Orphans were stored without checking whether they can be applied.
     pub has_unchecked_orphans: bool,
+    /// The app hears of missing records through here: a peer has held them, or their author has sent
+    /// this device a successor. Later ones may exist nowhere, and a sleeper would never say so.
+    pub awaited_seq: u64,
     /// The inbox has skipped the records through here that it does not have, so none enters it later.
     pub skipped_seq: u64,
     /// The last orphan that has entered the inbox, or zero.
@@ -127,6 +130,7 @@ impl Stream {
             orphan_count: 0,
             highest_orphan_seq: 0,
             has_unchecked_orphans: false,
+            awaited_seq: 0,
             skipped_seq: 0,
             delivered_orphan_seq: 0,
             claims: Vec::new(),
@@ -237,6 +241,10 @@ impl Stream {
         has_risen
     }
 
+    pub fn raise_awaited_seq(&mut self, seq: u64) {
+        self.awaited_seq = self.awaited_seq.max(seq);
+    }
+
     pub fn add_claim(&mut self, claim: Claim) {
         if self.claims.contains(&claim) {
             return;
@@ -263,28 +271,36 @@ impl Stream {
     /// Returns the number of records that are known to exist and are not stored. With a fork in the
     /// gap it is a lower bound, and zero only if nothing is missing.
     pub fn count_missing_records(&self) -> u64 {
-        self.find_highest_unapplied_seq().map_or(0, |seq| {
-            seq.saturating_sub(self.get_highest_seq() + self.orphan_count)
-                .max(1)
-        })
+        let highest_seq = self.iterate_unapplied_seqs().max();
+        highest_seq.map_or(0, |seq| self.count_missing_through(seq))
     }
 
-    /// Like [`Self::count_missing_records`], without the history that the inbox has skipped.
+    /// Like [`Self::count_missing_records`], through `awaited_seq` and without the history that the
+    /// inbox has skipped.
     pub fn count_awaited_records(&self) -> u64 {
-        let highest_seq = self.find_highest_unapplied_seq().unwrap_or(0);
-        let undelivered_count = highest_seq.saturating_sub(self.delivered_orphan_seq);
-        self.count_missing_records().min(undelivered_count)
+        let is_behind = self.awaited_seq > self.get_highest_seq();
+        let seqs = self.iterate_unapplied_seqs();
+        let highest_seq = seqs
+            .filter(|&seq| is_behind || seq <= self.awaited_seq)
+            .max();
+        let seq = highest_seq.unwrap_or(0).min(self.awaited_seq);
+        (self.count_missing_through(seq)).min(seq.saturating_sub(self.delivered_orphan_seq))
     }
 
-    fn find_highest_unapplied_seq(&self) -> Option<u64> {
-        match &self.cutoffs {
-            Some(chains) => (chains.iter().filter(|chain| chain.missing.is_some()))
-                .map(|chain| chain.head.seq)
-                .max(),
-            None => (self.claims.iter().map(|claim| claim.head.seq))
-                .chain((self.orphan_count > 0).then_some(self.highest_orphan_seq))
-                .max(),
-        }
+    fn count_missing_through(&self, unapplied_seq: u64) -> u64 {
+        let stored_count = self.get_highest_seq() + self.orphan_count;
+        unapplied_seq.saturating_sub(stored_count).max(1)
+    }
+
+    /// Iterates over the sequence numbers of the known heads that are valid and not applied.
+    fn iterate_unapplied_seqs(&self) -> impl Iterator<Item = u64> {
+        let kept_seqs = (self.cutoffs.iter().flatten())
+            .filter(|chain| chain.missing.is_some())
+            .map(|chain| chain.head.seq);
+        (self.claims.iter().map(|claim| claim.head.seq))
+            .chain((self.orphan_count > 0).then_some(self.highest_orphan_seq))
+            .filter(|_| self.cutoffs.is_none())
+            .chain(kept_seqs)
     }
 }
 

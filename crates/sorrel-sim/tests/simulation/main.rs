@@ -4,6 +4,7 @@
 //! Set `SORREL_SIM_TRACE=1` to print the trace of a test.
 
 mod custody;
+mod cutoffs;
 mod delivery;
 mod device_faults;
 mod lost_history;

@@ -393,28 +393,6 @@ fn list_permutations(length: usize) -> Vec<Vec<usize>> {
 }
 
 #[test]
-fn keeps_sent_blobs_of_device_that_its_replacement_removes_before_fetching_history() {
-    let mut simulation = Simulation::from_seed(32);
-    let [old_phone, sleeper] = simulation.create_group();
-    simulation.set_presence(sleeper, Presence::Asleep);
-    let blobs = send_until_sent(&mut simulation, old_phone, 5);
-    let new_phone = simulation.add_device(old_phone);
-    simulation.set_presence(new_phone, Presence::Asleep);
-    simulation.run_for(MINUTE);
-    simulation.destroy(old_phone);
-
-    simulation.set_presence(new_phone, Presence::Online);
-    simulation.run_for(MINUTE);
-    simulation.remove_device(new_phone, old_phone);
-    simulation.run_for(MINUTE);
-    simulation.set_presence(sleeper, Presence::Online);
-    simulation.run_until_converged();
-
-    assert_eq!(simulation.list_inbox(sleeper), blobs);
-    assert_eq!(simulation.list_inbox(new_phone), blobs);
-}
-
-#[test]
 fn delivers_sent_blobs_to_new_device_whose_only_peer_is_lost_before_it_connects() {
     for is_history_pruned in [false, true] {
         let mut simulation = Simulation::from_seed(33);
@@ -433,30 +411,6 @@ fn delivers_sent_blobs_to_new_device_whose_only_peer_is_lost_before_it_connects(
         simulation.run_for(MINUTE);
         assert_eq!(simulation.list_inbox(laptop), expected_blobs);
     }
-}
-
-#[test]
-fn keeps_sent_blobs_that_the_removers_adder_has_only_heard_of() {
-    let mut simulation = Simulation::from_seed(34);
-    let [author, holder, sleeper] = simulation.create_group();
-    simulation.set_presence(sleeper, Presence::Asleep);
-    let blobs = send_until_sent(&mut simulation, author, 7);
-    simulation.run_for(MINUTE);
-    let adder = simulation.add_device(author);
-    simulation.set_presence(adder, Presence::Asleep);
-    simulation.run_for(MINUTE);
-    simulation.destroy(author);
-    simulation.destroy(holder);
-
-    simulation.set_presence(adder, Presence::Online);
-    simulation.run_for(MINUTE);
-    let remover = simulation.add_device(adder);
-    simulation.run_for(MINUTE);
-    simulation.remove_device(remover, author);
-    simulation.run_for(MINUTE);
-    simulation.set_presence(sleeper, Presence::Online);
-    simulation.run_for(MINUTE);
-    assert_eq!(simulation.list_inbox(sleeper), blobs);
 }
 
 #[test]

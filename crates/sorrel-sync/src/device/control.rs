@@ -251,8 +251,9 @@ impl<S: Storage> Device<S> {
         chunk: Option<ReleaseChunk>,
     ) -> Result<(), StorageError> {
         let status = self.build_status(peer_id, chunk.is_some())?;
+        let parcels = self.build_status_parcels(peer_id, &status);
         let mailbox = self.state.peers[&peer_id].mailbox.clone();
-        let cells = self.seal_control_parcels(peer_id, &mailbox, &status.parcels);
+        let cells = self.seal_control_parcels(peer_id, &mailbox, &parcels);
         let mut keys = self.list_status_release_keys(peer_id);
         keys.extend(released_keys);
         let effects = [Effect::StatusStored(status.counter)]
@@ -267,8 +268,7 @@ impl<S: Storage> Device<S> {
         }
         exchange.upload_deadline = Some(self.timers.now + STATUS_UPLOAD_TIMEOUT);
         exchange.stored_parcels.extend(
-            status
-                .parcels
+            parcels
                 .iter()
                 .map(|parcel| (status.counter, parcel.keys.clone())),
         );
@@ -279,7 +279,7 @@ impl<S: Storage> Device<S> {
         match (exchange.home_copy, mailbox.generation) {
             (_, 0) => exchange.home_copy = HomeCopy::None,
             (HomeCopy::Due, _) => {
-                self.plan_home_upload(peer_id, queue, &status.parcels, Effect::HomeCopyStored)
+                self.plan_home_upload(peer_id, queue, &parcels, Effect::HomeCopyStored)
             }
             (HomeCopy::None | HomeCopy::IfUnread, _) => {}
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Device;
+use crate::history::{Origin, StoredRecord};
 use crate::identity::DeviceId;
 use crate::record::Position;
 use crate::roster::{Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS, Membership};
@@ -12,6 +13,9 @@ use crate::stream::CutoffChain;
 /// Most predecessors of the head that a cutoff names. Each adds 40 bytes to the roster.
 const MAX_RECENT_POSITIONS: usize = 16;
 
+/// Most runs of orphans that a cutoff names. Their two ends take half of its heads.
+const MAX_ORPHAN_RUNS: usize = MAX_CUTOFF_HEADS / 4;
+
 impl<S: Storage> Device<S> {
     /// Builds a cutoff that keeps everything of `target` that this device has or has heard of.
     pub(super) fn build_removal_cutoff(
@@ -19,14 +23,17 @@ impl<S: Storage> Device<S> {
         target: DeviceId,
     ) -> Result<Cutoff, StorageError> {
         let mut cutoff = self.build_cutoff(target, |_| true);
-        cutoff.heads.extend(self.list_orphan_run_ends(target)?);
+        cutoff
+            .heads
+            .extend(self.list_orphan_run_ends(target, |_| true)?);
+        cutoff.awaited_seq = (cutoff.awaited_seq).max(self.state.streams[&target].awaited_seq);
         self.add_claimed_heads(&mut cutoff)?;
         self.add_recent_positions(&mut cutoff)?;
         Ok(cutoff)
     }
 
-    /// Writes a `Keep` entry if this device has applied records of `author` that its removal voids.
-    /// The app has seen them, so every other member must get them too.
+    /// Writes a `Keep` entry if the removal of `author` voids records that this device had accepted
+    /// before. The app may have seen them, so every other member must get them too.
     pub(super) fn keep_accepted_records(&mut self, author: DeviceId) -> Result<(), StorageError> {
         let stream = &self.state.streams[&author];
         let (Some(chains), true) = (&stream.cutoffs, self.may_keep_for(author)) else {
@@ -53,8 +60,24 @@ impl<S: Storage> Device<S> {
                 .map(|&(index, seq)| stream.count_shared_records(id.index, index).min(seq));
             branch.head.seq <= kept_seqs.fold(presumed_seq, u64::max)
         });
-        if !is_covered {
-            self.write_entry(Change::Keep(self.build_cutoff(author, |_| false)));
+        // One entry names the orphans, so that many runs cannot use up this device's entries.
+        let has_named_orphans = self.state.roster.iterate_valid_entries().any(|(_, entry)| {
+            entry.author == self.identity.device_id
+                && match &entry.change {
+                    Change::Keep(cutoff) => cutoff.target == author && cutoff.entry_ids.is_empty(),
+                    _ => entry.get_removed_id() == Some(author),
+                }
+        });
+        let orphan_heads = match has_named_orphans {
+            true => Vec::new(),
+            false => self.list_orphan_run_ends(author, |orphan| {
+                orphan.origin == Origin::Accepted && orphan.id.position.seq > presumed_seq
+            })?,
+        };
+        if !is_covered || !orphan_heads.is_empty() {
+            let mut cutoff = self.build_cutoff(author, |_| false);
+            cutoff.heads.extend(orphan_heads);
+            self.write_entry(Change::Keep(cutoff));
         }
         Ok(())
     }
@@ -94,7 +117,12 @@ impl<S: Storage> Device<S> {
             if heads.is_empty() && !self.state.streams.contains_key(&author) {
                 continue;
             }
+            let awaited_seqs = self
+                .iterate_cutoffs(author)
+                .map(|cutoff| cutoff.awaited_seq);
+            let awaited_seq = awaited_seqs.max().unwrap_or(0);
             let stream = self.state.get_stream_mut(author);
+            stream.raise_awaited_seq(awaited_seq);
             let known_chains = stream.cutoffs.clone().unwrap_or_default();
             let find_chain = |&head: &Position| {
                 let known_chain = known_chains.iter().find(|chain| chain.head == head);
@@ -126,10 +154,12 @@ impl<S: Storage> Device<S> {
             .flat_map(|stream| stream.iterate_branches())
             .take(MAX_CUTOFF_HEADS / 2);
         let entries = self.state.roster.iterate_valid_entries();
+        let contiguous_seq = stream.map_or(0, |stream| stream.get_highest_seq());
         Cutoff {
             target,
             heads: branches.map(|(_, branch)| branch.head).collect(),
-            contiguous_seq: stream.map_or(0, |stream| stream.get_highest_seq()),
+            contiguous_seq,
+            awaited_seq: contiguous_seq,
             entry_ids: (entries.filter(|(_, entry)| entry.author == target && should_keep(entry)))
                 .map(|(id, _)| id)
                 .collect(),
@@ -139,19 +169,27 @@ impl<S: Storage> Device<S> {
 
     /// Lists the last orphan of each unbroken run, and the parent of its first. The run may be in no
     /// other member's inbox yet, and a sleeper may have the records before it and not the run.
-    fn list_orphan_run_ends(&mut self, author: DeviceId) -> Result<Vec<Position>, StorageError> {
-        let mut ends: Vec<Position> = Vec::new();
+    fn list_orphan_run_ends(
+        &mut self,
+        author: DeviceId,
+        should_keep: impl Fn(&StoredRecord) -> bool,
+    ) -> Result<Vec<Position>, StorageError> {
+        let mut runs: Vec<[Position; 2]> = Vec::new();
         let mut orphans = self.state.get_stream_mut(author).scan_orphans(0);
         while let Some((_, orphan)) = orphans.read_next(&mut self.database)? {
-            match ends.iter().position(|&end| end == orphan.header.parent) {
-                Some(index) => _ = ends.remove(index),
-                None if orphan.header.parent.seq > 0 => ends.push(orphan.header.parent),
-                None => {}
+            if !should_keep(&orphan) {
+                continue;
             }
-            ends.truncate(MAX_CUTOFF_HEADS / 2 - 1);
-            ends.push(orphan.id.position);
+            let (parent, position) = (orphan.header.parent, orphan.id.position);
+            if let Some([_, last]) = runs.iter_mut().find(|[_, last]| *last == parent) {
+                *last = position;
+            } else {
+                runs.truncate(MAX_ORPHAN_RUNS - 1);
+                runs.push([parent, position]);
+            }
         }
-        Ok(ends)
+        let ends: BTreeSet<_> = runs.into_iter().flatten().collect();
+        Ok(ends.into_iter().filter(|end| end.seq > 0).collect())
     }
 
     /// Adds the heads that peers have named and this device lacks. A new device that removes its
@@ -160,14 +198,16 @@ impl<S: Storage> Device<S> {
         let deferred = &self.state.deferred;
         let reports = (deferred.statuses.iter().map(|(_, status)| &status.report))
             .chain(deferred.reports.values());
-        let missing_heads =
-            (deferred.statuses.iter()).flat_map(|(_, status)| status.iterate_missing_heads());
+        let select_head = |(author, head)| {
+            (author == cutoff.target && self.is_valid_head(author, head)).then_some(head)
+        };
         let mut heads: BTreeSet<_> = (reports.flat_map(|report| &report.summaries))
-            .map(|summary| (summary.author, summary.head))
-            .chain(missing_heads)
-            .filter(|&(author, head)| author == cutoff.target && self.is_valid_head(author, head))
-            .map(|(_, head)| head)
+            .filter_map(|summary| select_head((summary.author, summary.head)))
             .collect();
+        cutoff.awaited_seq = (heads.iter().map(|head| head.seq)).fold(cutoff.awaited_seq, u64::max);
+        for (_, status) in &deferred.statuses {
+            heads.extend(status.iterate_missing_heads().filter_map(select_head));
+        }
         let stream = self.state.get_stream_mut(cutoff.target);
         heads.extend(stream.claims.iter().map(|claim| claim.head));
         for head in heads.into_iter().rev() {

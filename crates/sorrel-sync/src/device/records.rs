@@ -154,6 +154,9 @@ impl<S: Storage> Device<S> {
             }
             stream.highest_orphan_seq = stream.highest_orphan_seq.max(position.seq);
             stream.has_unchecked_orphans |= !may_apply;
+            if is_original {
+                stream.raise_awaited_seq(position.seq);
+            }
             self.database.put(record.get_key(Table::Orphan), &record)?;
         }
         Ok(())

@@ -98,7 +98,12 @@ impl<S: Storage> Device<S> {
                 .unwrap_or_default();
             let branch_index = self.find_or_claim_head(sender, author, head)?;
             let highest_seq = self.state.streams[&author].get_highest_seq();
-            has_unknown_head |= branch_index.is_none();
+            if branch_index.is_none() {
+                has_unknown_head = true;
+                self.state
+                    .get_stream_mut(author)
+                    .raise_awaited_seq(head.seq);
+            }
 
             // Nobody can know of a record or an acknowledgment that this device never committed.
             let own_id = self.identity.device_id;

@@ -48,6 +48,12 @@ impl<S: Storage> Device<S> {
         for (author, head) in status.iterate_missing_heads() {
             if self.is_valid_head(author, head) && author != self.identity.device_id {
                 self.find_or_claim_head(sender, author, head)?;
+                // A member hears first-hand of each blob that was `sent` to it, but not of history.
+                if self.state.core.progress != JoinProgress::Joined {
+                    self.state
+                        .get_stream_mut(author)
+                        .raise_awaited_seq(head.seq);
+                }
             }
         }
         let is_roster_known = self

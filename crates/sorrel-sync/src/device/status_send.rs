@@ -14,12 +14,6 @@ use crate::parcel::{Parcel, ParcelKeys};
 use crate::peer::Obligation;
 use crate::storage::{Storage, StorageError};
 
-/// A status, with the introduction that it needs, before it is sealed for a mailbox.
-pub(super) struct StatusParcels {
-    pub counter: u64,
-    pub parcels: Vec<Parcel>,
-}
-
 impl<S: Storage> Device<S> {
     pub(super) fn schedule_status(&mut self, peer_id: DeviceId, delay: Duration) {
         self.timers.start(
@@ -74,13 +68,27 @@ impl<S: Storage> Device<S> {
             .any(|timer| self.timers.has_expired(timer))
     }
 
+    /// Encodes `status`, and the introduction that `peer_id` may need to decrypt it.
+    pub(super) fn build_status_parcels(
+        &mut self,
+        peer_id: DeviceId,
+        status: &Status,
+    ) -> Vec<Parcel> {
+        let mut parcels =
+            vec![self.create_control_parcel(MessageKind::Status, codec::encode(status))];
+        if self.state.peers[&peer_id].needs_introduction() {
+            parcels.push(self.build_introduction(self.state.get_roster_length()));
+        }
+        parcels
+    }
+
     /// Builds the next status for `peer_id`. If `is_releasing`, cells are about to be released from
     /// its mailbox, and the status tells it what they were.
     pub(super) fn build_status(
         &mut self,
         peer_id: DeviceId,
         is_releasing: bool,
-    ) -> Result<StatusParcels, StorageError> {
+    ) -> Result<Status, StorageError> {
         let has_released = is_releasing
             || self.state.iterate_branches().any(|(_, branch)| {
                 let marks = branch.get_marks(peer_id);
@@ -111,16 +119,13 @@ impl<S: Storage> Device<S> {
             }
         }
         let peer = &self.state.peers[&peer_id];
-        // A peer that has never answered, or has stopped answering, may not know this device.
-        let needs_introduction =
-            peer.exchange.seen_counter == 0 || peer.exchange.is_introduction_due;
-        let known_length = if needs_introduction {
+        let known_length = if peer.needs_introduction() {
             roster_length
         } else {
             peer.exchange.known_roster_length
         };
         let generation = peer.exchange.announced_generation;
-        let status = Status {
+        Ok(Status {
             counter,
             is_poll: peer.needs_reply(roster_length),
             is_full,
@@ -145,13 +150,7 @@ impl<S: Storage> Device<S> {
             answered_nonce: peer.repair.answered_nonce,
             share_request: peer.custody.share_request.map(|(range, _)| range),
             shares,
-        };
-        let mut parcels =
-            vec![self.create_control_parcel(MessageKind::Status, codec::encode(&status))];
-        if needs_introduction {
-            parcels.push(self.build_introduction(roster_length));
-        }
-        Ok(StatusParcels { counter, parcels })
+        })
     }
 
     /// Builds a message with the first `entry_count` roster entries.

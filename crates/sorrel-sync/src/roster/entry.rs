@@ -47,6 +47,8 @@ pub(crate) struct Cutoff {
     pub heads: Vec<Position>,
     /// The cutoff's author holds the stream without a gap up to this sequence number.
     pub contiguous_seq: u64,
+    /// Members report `waiting` for the records through here. Later ones may exist nowhere.
+    pub awaited_seq: u64,
     pub entry_ids: Vec<EntryId>,
     /// The number of entries that the cutoff's author claims to have had. It only selects which
     /// cycle is decided first.

@@ -26,6 +26,7 @@ pub(super) fn create_cutoff(target: &Identity, kept_entries: &[Entry]) -> Cutoff
         target: target.device_id,
         heads: Vec::new(),
         contiguous_seq: 0,
+        awaited_seq: 0,
         entry_ids: kept_entries.iter().map(Entry::compute_id).collect(),
         roster_length: 0,
     }

@@ -102,6 +102,15 @@ impl Fixture {
         self.accept_subscriptions();
     }
 
+    /// Returns a status of the device for `recipient` that covers every stream.
+    pub fn build_full_status(&mut self, recipient: &Identity) -> Status {
+        let result = self.device.transact(|device| {
+            device.poll_peer_fully(recipient.device_id);
+            Ok(device.build_status(recipient.device_id, false)?)
+        });
+        result.unwrap()
+    }
+
     pub fn connect(&mut self) {
         self.device.handle_connected();
         let key = derive_relay_key().get_public_key();
@@ -238,6 +247,7 @@ pub fn sign_removal(
         target: target.device_id,
         heads: Vec::new(),
         contiguous_seq: 0,
+        awaited_seq: 0,
         entry_ids: kept_entries.iter().map(Entry::compute_id).collect(),
     };
     edit(&mut cutoff);

@@ -18,6 +18,14 @@ fn deliver_entries(fixture: &mut Fixture, entries: &[Entry]) {
     fixture.deliver_cells(cells);
 }
 
+/// Lets the device under test remove `peers.other`. Returns the heads of its cutoff.
+fn remove_other(fixture: &mut Fixture, peers: &Peers) -> Vec<Position> {
+    fixture.device.remove_device(peers.other.device_id).unwrap();
+    fixture.deliver_cells(Vec::new());
+    let entries = fixture.device.state.roster.get_entries();
+    entries.last().unwrap().get_cutoff().unwrap().heads.clone()
+}
+
 fn create_unknown_head(seq: u64) -> Position {
     let hash = RecordHash([7; 32]);
     Position { seq, hash }
@@ -217,10 +225,57 @@ fn names_parent_of_orphan_run_in_cutoff() {
     let (_, parent) = fixture.seal_record(&peers.other, &peers.other);
     let (cells, head) = fixture.seal_successor(&peers.other, &peers.other, parent, b"note");
     fixture.deliver_cells(cells);
-    fixture.device.remove_device(peers.other.device_id).unwrap();
-    fixture.deliver_cells(Vec::new());
-
-    let entries = fixture.device.state.roster.get_entries();
-    let heads = &entries.last().unwrap().get_cutoff().unwrap().heads;
+    let heads = remove_other(&mut fixture, &peers);
     assert!(heads.contains(&head) && heads.contains(&parent));
+}
+
+#[test]
+fn names_missing_parent_of_two_orphans_in_cutoff() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let (_, parent) = fixture.seal_record(&peers.other, &peers.other);
+    for payload in [b"left", b"next"] {
+        let (cells, _) = fixture.seal_successor(&peers.other, &peers.other, parent, payload);
+        fixture.deliver_cells(cells);
+    }
+    let heads = remove_other(&mut fixture, &peers);
+    assert!(heads.len() == 3 && heads.contains(&parent));
+}
+
+#[test]
+fn names_orphan_run_of_another_member_in_cutoff() {
+    let (mut witness, peers) = Fixture::join_group();
+    let (_, parent) = witness.seal_record(&peers.other, &peers.other);
+    let (cells, head) = witness.seal_successor(&peers.other, &peers.other, parent, b"note");
+    witness.deliver_cells(cells);
+    let missing_heads = witness.build_full_status(&peers.founder).missing_heads;
+
+    let (mut remover, peers) = Fixture::join_group();
+    let cells = remover.seal_status(&peers.founder, |status| {
+        status.missing_heads = missing_heads
+    });
+    remover.deliver_cells(cells);
+    let heads = remove_other(&mut remover, &peers);
+    assert!(heads.contains(&head) && heads.contains(&parent));
+}
+
+#[test]
+fn keeps_orphan_from_before_removal_and_none_that_arrives_with_it() {
+    for blob_bytes in [4, 10_000] {
+        let (mut fixture, peers) = Fixture::join_group();
+        let (author, payload) = (&peers.other, vec![0; blob_bytes]);
+        let (first_cells, first) = fixture.seal_record(&peers.founder, author);
+        let (cells, second) = fixture.seal_successor(author, author, first, &payload);
+        fixture.deliver_cells(cells);
+
+        let (mut cells, _) = fixture.seal_successor(author, author, second, &payload);
+        cells.extend(
+            fixture
+                .seal_successor(author, author, first, &payload[1..])
+                .0,
+        );
+        fixture.push_cells(&cells, false);
+        deliver_entries(&mut fixture, &[sign_first_removal(&peers)]);
+        fixture.deliver_cells(first_cells);
+        assert_eq!(fixture.device.read_inbox(None, 9).unwrap().len(), 2);
+    }
 }
