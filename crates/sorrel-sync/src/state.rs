@@ -48,8 +48,7 @@ pub(crate) struct Core {
     pub inbox: InboxBounds,
     pub mailboxes: Mailboxes,
     pub fragments: FragmentCounters,
-    /// Entries in both tables of the spool, which is emptied as a whole.
-    pub spool_entry_count: u64,
+    pub spool: SpoolCounters,
     pub undecryptable: UndecryptableCounters,
     pub restore: RestoreState,
     pub progress: JoinProgress,
@@ -77,6 +76,15 @@ pub(crate) struct FragmentCounters {
     pub partial_count: u64,
     /// Counts changes to them, and so orders them by age without a clock.
     pub change_count: u64,
+    /// Fragments of statuses and introductions that were stored since the last sweep.
+    pub unswept_control_count: u64,
+}
+
+/// What was appended to both tables of the spool since it was last empty.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SpoolCounters {
+    pub entry_count: u64,
+    pub size_bytes: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -17,6 +17,10 @@ const MAX_PARTIALS_PER_SENDER: usize = 128;
 /// Most fragments kept per sender after a drain.
 const MAX_FRAGMENTS_PER_SENDER: usize = 3 * MAX_FRAGMENT_COUNT;
 
+/// Fragments of statuses and introductions after which a sweep does not wait for a drain: twice a
+/// default mailbox. Their senders include removed devices and anyone with the link code.
+pub(super) const MAX_UNSWEPT_CONTROL_FRAGMENTS: u64 = 131_072;
+
 /// Names a message. Fragments that disagree about the kind or the count belong to different ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct MessageId {
@@ -42,6 +46,7 @@ struct MessageBuffer {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Partial {
     sender: DeviceId,
+    kind: MessageKind,
     /// One bit per fragment.
     received_bits: Vec<u8>,
     received_count: usize,
@@ -70,13 +75,19 @@ impl<S: Storage> Device<S> {
     /// `drain_start`: the mailbox does not have their missing fragments. Most are remains of
     /// replaced statuses and of duplicates. No clock is involved, so a wrong one drops nothing.
     pub(super) fn sweep_fragments(&mut self, drain_start: u64) -> Result<(), StorageError> {
+        self.trim_partials(|partial| partial.changed_at < drain_start)
+    }
+
+    /// Applies each sender's limits to the incomplete messages that satisfy `is_stale`.
+    fn trim_partials(&mut self, is_stale: impl Fn(&Partial) -> bool) -> Result<(), StorageError> {
+        self.state.core.fragments.unswept_control_count = 0;
         if self.state.core.fragments.partial_count == 0 {
             return Ok(());
         }
         let mut stale_by_sender = BTreeMap::<_, Vec<_>>::new();
         let mut scan = PagedScan::<Partial>::with_prefix(Key::new(Table::Partial));
         while let Some((key, partial)) = scan.read_next(&mut self.database)? {
-            if partial.changed_at < drain_start {
+            if is_stale(&partial) {
                 let stale = stale_by_sender.entry(partial.sender).or_default();
                 stale.push((partial.changed_at, partial.received_count, key));
             }
@@ -131,12 +142,16 @@ impl<S: Storage> Device<S> {
         counters.partial_count += u64::from(stored.is_none());
         let mut partial = stored.unwrap_or_else(|| Partial {
             sender: id.sender,
+            kind: id.kind,
             received_bits: vec![0; fragment_count.div_ceil(8)],
             received_count: 0,
             changed_at: 0,
         });
         partial.changed_at = counters.change_count;
         counters.change_count += 1;
+        if id.kind != MessageKind::Records {
+            counters.unswept_control_count += pieces.len() as u64;
+        }
         for index in pieces.keys() {
             partial.received_bits[usize::from(index / 8)] |= 1 << (index % 8);
             partial.received_count += 1;
@@ -147,6 +162,9 @@ impl<S: Storage> Device<S> {
             self.database.put(pieces_key, &pieces)?;
         }
         self.database.put(key, &partial)?;
+        if counters.unswept_control_count > MAX_UNSWEPT_CONTROL_FRAGMENTS {
+            self.trim_partials(|partial| partial.kind != MessageKind::Records)?;
+        }
         Ok(None)
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sorrel_wire::codec;
 
 use super::Device;
 use super::reassembly::{FragmentGroups, MessageId, Pieces};
@@ -19,7 +20,12 @@ use super::records::ArrivedRecord;
 use crate::database::{Key, Table};
 use crate::envelope::MessageKind;
 use crate::record::RecordId;
+use crate::state::SpoolCounters;
 use crate::storage::{Storage, StorageError};
+
+/// Twice a default mailbox. Beyond it, arrivals are stored as orphans and incomplete messages, which
+/// is slower and discards duplicates, so a relay that replays cells cannot fill the storage.
+pub(super) const MAX_SPOOL_BYTES: u64 = 128 * 1024 * 1024;
 
 /// A larger blob is stored as an orphan at once, because writing it twice would cost more.
 const MAX_SPOOLED_BLOB_BYTES: u32 = 4096;
@@ -48,7 +54,7 @@ impl<S: Storage> Device<S> {
         groups: &mut FragmentGroups,
     ) -> Result<(), StorageError> {
         let is_spooled = |id: &MessageId, pieces: &mut Pieces| {
-            id.kind == MessageKind::Records
+            self.has_spool_room() && id.kind == MessageKind::Records
                 && id.fragment_count <= MAX_SPOOLED_FRAGMENT_COUNT
                 && pieces.len() < id.fragment_count.into()
         };
@@ -68,15 +74,15 @@ impl<S: Storage> Device<S> {
         &mut self,
         arrived: Vec<ArrivedRecord>,
     ) -> Result<(), StorageError> {
-        let is_small =
-            |arrival: &ArrivedRecord| arrival.record.header.payload_bytes <= MAX_SPOOLED_BLOB_BYTES;
-        let (mut small, large): (Vec<_>, _) = arrived.into_iter().partition(is_small);
-        small.sort_by_key(|arrival| arrival.record.id);
+        let is_spooled =
+            |arrival: &ArrivedRecord| self.has_spool_room() && arrival.record.header.payload_bytes <= MAX_SPOOLED_BLOB_BYTES;
+        let (mut spooled, others): (Vec<_>, _) = arrived.into_iter().partition(is_spooled);
+        spooled.sort_by_key(|arrival| arrival.record.id);
         let get_bucket = |arrival: &ArrivedRecord| get_bucket_key(arrival.record.id);
-        for group in small.chunk_by(|first, second| *get_bucket(first) == *get_bucket(second)) {
+        for group in spooled.chunk_by(|first, second| *get_bucket(first) == *get_bucket(second)) {
             self.append_to_spool(get_bucket(&group[0]), &group)?;
         }
-        self.store_records(large, false)
+        self.store_records(others, false)
     }
 
     /// Applies a step of a long spool, so that no transaction grows with the backlog. Returns whether
@@ -88,7 +94,7 @@ impl<S: Storage> Device<S> {
         &mut self,
         arrived: &mut Vec<ArrivedRecord>,
     ) -> Result<bool, StorageError> {
-        if self.state.core.spool_entry_count > 0 && !self.state.deferred.has_entries() {
+        if self.state.core.spool.entry_count > 0 && !self.state.deferred.has_entries() {
             // It exceeds what has arrived, so the spool shrinks under any traffic.
             let budget = STEP_LENGTH + arrived.len();
             self.spool_records(std::mem::take(arrived))?;
@@ -105,7 +111,7 @@ impl<S: Storage> Device<S> {
         &mut self,
         arrived: Vec<ArrivedRecord>,
     ) -> Result<(), StorageError> {
-        if self.state.core.spool_entry_count == 0 {
+        if self.state.core.spool.entry_count == 0 {
             return self.store_records(arrived, true);
         }
         self.spool_records(arrived)?;
@@ -130,7 +136,7 @@ impl<S: Storage> Device<S> {
             }
             let records = self.take_bucket(Table::RecordSpool, |_| 1)?;
             if records.is_empty() {
-                self.state.core.spool_entry_count = 0;
+                self.state.core.spool = SpoolCounters::default();
                 return Ok(true);
             }
             budget = budget.saturating_sub(records.len());
@@ -157,9 +163,15 @@ impl<S: Storage> Device<S> {
     }
 
     fn append_to_spool(&mut self, bucket: Key, value: &impl Serialize) -> Result<(), StorageError> {
-        let key = bucket.with_integer(self.state.core.spool_entry_count);
-        self.state.core.spool_entry_count += 1;
-        self.database.put(key, value)
+        let (spool, encoded) = (&mut self.state.core.spool, codec::encode(value));
+        let key = bucket.with_integer(spool.entry_count);
+        spool.entry_count += 1;
+        spool.size_bytes += encoded.len() as u64;
+        self.database.put_bytes(key, encoded.into())
+    }
+
+    fn has_spool_room(&self) -> bool {
+        self.state.core.spool.size_bytes < MAX_SPOOL_BYTES
     }
 
     /// Returns whether the spool has the record `id` with its blob.

@@ -3,12 +3,14 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use sorrel_wire::{Cell, codec};
+use sorrel_wire::{Cell, CellId, codec};
 
 use super::fixture::{Fixture, sign_removal};
 use crate::Event;
 use crate::database::{Key, Table};
-use crate::envelope::MessageKind;
+use crate::device::reassembly::MAX_UNSWEPT_CONTROL_FRAGMENTS;
+use crate::device::spool::MAX_SPOOL_BYTES;
+use crate::envelope::{CellKey, CellSealer, FragmentHeader, MessageKind};
 use crate::identity::Identity;
 use crate::message::{PayloadCopy, RecordBatch, RecordCopy, RepairRequest, TransferPart};
 use crate::peer::OpenRepair;
@@ -150,4 +152,61 @@ fn applies_blob_that_follows_its_pruned_record_in_backlog() {
     fixture.push_cells(&cells, true);
 
     assert_inbox_has(&mut fixture, 1);
+}
+
+#[test]
+fn bounds_spool_while_relay_replays_backlog() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let (cells, _) = seal_backlog(&mut fixture, &peers.founder);
+    // Earlier replays have left room for a part of the backlog.
+    fixture.device.state.core.spool.size_bytes = MAX_SPOOL_BYTES - 1_000_000;
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        for cells in cells.chunks(700) {
+            fixture.push_cells(cells, false);
+        }
+        let (start, last) = (Key::new(Table::RecordSpool), Key::new(Table::FragmentSpool));
+        let storage = &mut fixture.device.database.storage;
+        let entries = storage.scan(&start, &last.get_prefix_end(), usize::MAX).unwrap();
+        entries.iter().map(|(_, value)| value.len()).sum::<usize>()
+    });
+    assert_eq!(first_bytes, second_bytes);
+
+    fixture.push_cells(&[], true);
+    while !fixture.device.is_drained() {
+        fixture.accept_subscriptions();
+    }
+    assert_inbox_has(&mut fixture, BLOB_COUNT);
+}
+
+#[test]
+fn bounds_incomplete_introductions_during_drain_and_keeps_incomplete_blobs() {
+    const PUSH_CELLS: u64 = 2048;
+    let (mut fixture, peers) = Fixture::join_group();
+    let (mut backlog, _) = seal_backlog(&mut fixture, &peers.founder);
+    fixture.device.state.core.spool.size_bytes = MAX_SPOOL_BYTES;
+    fixture.push_cells(&backlog.split_off(backlog.len() - PUSH_CELLS as usize), false);
+    let counters = &mut fixture.device.state.core.fragments;
+    counters.unswept_control_count = MAX_UNSWEPT_CONTROL_FRAGMENTS - PUSH_CELLS + 1;
+    let initial_count = counters.partial_count;
+
+    let secret = &fixture.get_card().introduction_secret;
+    let sealer = CellSealer::new(CellKey::new(secret, fixture.device.get_device_id()));
+    let mut rng = StdRng::seed_from_u64(2);
+    let cells = Vec::from_iter((0..PUSH_CELLS).map(|message_id| {
+        let header = FragmentHeader {
+            kind: MessageKind::Introduction,
+            message_id,
+            index: 0,
+            count: 2,
+        };
+        sealer.seal(CellId([0; 16]), header, &[b"entry"], &[], &mut rng)
+    }));
+    fixture.push_cells(&cells, false);
+    assert_eq!(fixture.device.state.core.fragments.partial_count, initial_count + 128);
+
+    for cells in backlog.chunks(700) {
+        fixture.push_cells(cells, false);
+    }
+    fixture.deliver_cells(Vec::new());
+    assert_inbox_has(&mut fixture, BLOB_COUNT);
 }
