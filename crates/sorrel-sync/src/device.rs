@@ -7,6 +7,7 @@ mod control;
 mod custody;
 mod cutoffs;
 mod events;
+mod full_relay;
 mod holders;
 mod lanes;
 mod liveness;
@@ -89,6 +90,7 @@ pub struct Device<S> {
     keyring: Vec<receive::KeyringEntry>,
     /// The uploads in progress, by recipient.
     lanes: BTreeMap<DeviceId, Box<lanes::Lane>>,
+    full_relay_retry: full_relay::FullRelayRetry,
     /// A connection has ended, so the requests that the lanes wait for will not be answered.
     has_lost_requests: bool,
     /// Own records through here may have been uploaded by an earlier process.
@@ -299,6 +301,7 @@ impl<S: Storage> Device<S> {
             subscriptions: mailboxes::Subscriptions::default(),
             keyring: Vec::new(),
             lanes: BTreeMap::new(),
+            full_relay_retry: full_relay::FullRelayRetry::default(),
             has_lost_requests: false,
             seq_at_open,
             gaps: repair::Gaps::default(),

@@ -175,6 +175,11 @@ impl Backoff {
         delay
     }
 
+    /// Allows an attempt now. If it fails, the delays keep growing.
+    pub fn skip_delay(&mut self) {
+        self.retry_at = Instant::default();
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failure_count > 0
     }

@@ -35,6 +35,9 @@ pub(crate) const FAILURE_BACKOFF: BackoffLimits = BackoffLimits {
     longest: Duration::from_secs(30),
 };
 
+/// Longest time between a device's retries while the relay is full. They are about as frequent as pings.
+pub(crate) const FULL_RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -158,6 +158,29 @@ fn a_full_relay_frees_itself_through_eviction() {
 }
 
 #[test]
+fn resumes_sending_within_a_minute_after_hours_of_a_full_relay() {
+    let mut simulation = Simulation::from_seed(20);
+    let [author, sleepers @ ..]: [_; 8] = simulation.create_group();
+    simulation.set_presences(&sleepers, Presence::Asleep);
+    send_until_sent(&mut simulation, author, 500);
+    simulation.set_relay_limits(RelayLimits {
+        watermark_cells: 400,
+        ..RelayLimits::default()
+    });
+    let blob = simulation.send_blob(author, b"note");
+    simulation.run_for(180 * MINUTE);
+    let initial_count = simulation.get_relay_traffic().write_requests;
+    simulation.run_for(60 * MINUTE);
+    // Under one request per 10 s, for all seven mailboxes together.
+    assert!(simulation.get_relay_traffic().write_requests - initial_count < 360);
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+
+    simulation.set_relay_limits(RelayLimits::default());
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Sent);
+}
+
+#[test]
 fn keeps_retrying_a_refused_copy_after_the_holders_have_released_past_it() {
     let mut simulation = build_simulation_with_quota(9, 64);
     let [author, _, _, sleeper] = simulation.create_group();

@@ -30,7 +30,7 @@ pub(super) struct ControlQueue {
     requests: VecDeque<ControlRequest>,
     open_tag: Option<Tag>,
     release_plan: Option<ReleasePlan>,
-    backoff: Backoff,
+    pub backoff: Backoff,
     pub refusal: Option<RefusalReason>,
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_wire::frame::Tag;
-use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
+use sorrel_wire::mailbox::{RefusalReason, WriteOperation, WriteResponse};
 use sorrel_wire::{MailboxId, WriteKey};
 
 use super::Device;
@@ -42,6 +42,17 @@ impl Lane {
         self.outbox.retry_refused();
         self.transfer.retry_refused();
         self.control.retry_refused();
+    }
+
+    pub fn is_relay_full(&self) -> bool {
+        let refusals = [self.outbox.refusal, self.transfer.refusal, self.control.refusal];
+        refusals.contains(&Some(RefusalReason::RelayFull))
+    }
+
+    pub fn skip_backoff_delays(&mut self) {
+        self.outbox.backoff.skip_delay();
+        self.transfer.backoff.skip_delay();
+        self.control.backoff.skip_delay();
     }
 
     fn is_empty(&self) -> bool {
@@ -103,6 +114,7 @@ impl<S: Storage> Device<S> {
                 .for_each(|lane| lane.rewind_uploads());
             self.cancel_control_requests();
         }
+        self.retry_full_relay();
         // Data goes first, because its padding can carry an acknowledgment that is due.
         self.drive_data_uploads()?;
         let is_drained = self.is_drained();
