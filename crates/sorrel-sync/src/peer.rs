@@ -69,7 +69,9 @@ pub(crate) struct Exchange {
     pub stored_parcels: Vec<(u64, ParcelKeys)>,
     /// The peer consumed a status without answering, so it may not know this device.
     pub is_introduction_due: bool,
-    pub home_copy: HomeCopy,
+    /// The next status also goes to the peer's home mailbox. A peer that was restored from before a
+    /// move does not read the mailbox that this device writes to.
+    pub is_home_copy_due: bool,
     /// The peer's home mailbox must get the roster, because one of the two devices is removed.
     pub owes_notice: bool,
 }
@@ -95,16 +97,6 @@ pub(crate) enum RosterNotice {
     Unsent,
     /// The counter of the first status that had it.
     Uploading(u64),
-}
-
-/// Whether a status also goes to the peer's home mailbox. After a restore, either device may be
-/// writing to a mailbox that the other no longer reads.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum HomeCopy {
-    #[default]
-    None,
-    IfUnread,
-    Due,
 }
 
 #[derive(Default, Serialize, Deserialize)]

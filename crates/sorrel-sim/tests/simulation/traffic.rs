@@ -6,7 +6,8 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use sorrel_sim::simulate::{
-    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, UpdateFault,
+    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, SimulationConfig,
+    UpdateFault,
 };
 use sorrel_sim::workload::derive_rng;
 use sorrel_sync::BlobState;
@@ -259,4 +260,24 @@ fn find_max_delivery_delay(simulation: &Simulation, sends: &[(BlobId, Duration)]
 
 fn count_control_cells(simulation: &Simulation) -> u64 {
     simulation.get_relay_traffic().appended.control_cells
+}
+
+#[test]
+fn restarts_add_no_cells_to_the_home_mailbox_of_a_sleeper() {
+    let mut simulation = Simulation::new(SimulationConfig {
+        may_be_restored: true,
+        ..SimulationConfig::from_seed(21)
+    });
+    let [member, sleeper, removed] = simulation.create_group();
+    simulation.remove_device(member, removed);
+    simulation.run_for(10 * MINUTE);
+    simulation.set_presence(sleeper, Presence::Asleep);
+    let [first_count, second_count] = [(); 2].map(|()| {
+        for _ in 0..10 {
+            simulation.restart(member);
+            simulation.run_sessions(3 * DAY, 3);
+        }
+        simulation.count_stored_cells(sleeper).control_cells
+    });
+    assert_eq!(first_count, second_count);
 }

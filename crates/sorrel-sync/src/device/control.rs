@@ -14,7 +14,7 @@ use super::release::{ReleaseChunk, ReleasePlan};
 use crate::identity::DeviceId;
 use crate::message::MailboxAddress;
 use crate::parcel::Parcel;
-use crate::peer::{HomeCopy, RosterNotice, Standing};
+use crate::peer::{RosterNotice, Standing};
 use crate::roster::Entry;
 use crate::storage::{Storage, StorageError};
 use crate::time::Backoff;
@@ -276,12 +276,9 @@ impl<S: Storage> Device<S> {
             // The oldest were confirmed, and the newest are in flight.
             exchange.stored_parcels.remove(MAX_STORED_PARCELS / 2);
         }
-        match (exchange.home_copy, mailbox.generation) {
-            (_, 0) => exchange.home_copy = HomeCopy::None,
-            (HomeCopy::Due, _) => {
-                self.plan_home_upload(peer_id, queue, &parcels, Effect::HomeCopyStored)
-            }
-            (HomeCopy::None | HomeCopy::IfUnread, _) => {}
+        exchange.is_home_copy_due &= mailbox.generation > 0;
+        if exchange.is_home_copy_due {
+            self.plan_home_upload(peer_id, queue, &parcels, Effect::HomeCopyStored);
         }
         Ok(())
     }
@@ -350,7 +347,7 @@ impl<S: Storage> Device<S> {
                 }
                 (self.state.get_peer_mut(peer_id).link).renew_lease(self.timers.now);
             }
-            Effect::HomeCopyStored => exchange.home_copy = HomeCopy::None,
+            Effect::HomeCopyStored => exchange.is_home_copy_due = false,
             Effect::NoticeStored => exchange.owes_notice = false,
             Effect::Released(chunk) => {
                 self.record_release(peer_id, chunk)?;
@@ -385,7 +382,7 @@ impl<S: Storage> Device<S> {
             .find(|effects| !effects.is_empty());
         match effects.as_ref().and_then(|effects| effects.first()) {
             // A removed device may have filled the home mailbox for good, so these are not retried.
-            Some(Effect::HomeCopyStored) => return exchange.home_copy = HomeCopy::None,
+            Some(Effect::HomeCopyStored) => return exchange.is_home_copy_due = false,
             Some(Effect::NoticeStored) => return exchange.owes_notice = false,
             Some(Effect::StatusStored(_)) => exchange.upload_deadline = Some(self.timers.now),
             _ => {}

@@ -45,7 +45,11 @@ impl Lane {
     }
 
     pub fn is_relay_full(&self) -> bool {
-        let refusals = [self.outbox.refusal, self.transfer.refusal, self.control.refusal];
+        let refusals = [
+            self.outbox.refusal,
+            self.transfer.refusal,
+            self.control.refusal,
+        ];
         refusals.contains(&Some(RefusalReason::RelayFull))
     }
 

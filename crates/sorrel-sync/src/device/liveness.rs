@@ -12,7 +12,7 @@ use super::Device;
 use super::control::{ControlQueue, ControlRequest, Effect};
 use super::release::CellRange;
 use crate::identity::DeviceId;
-use crate::peer::{HomeCopy, RosterNotice, Standing};
+use crate::peer::{RosterNotice, Standing};
 use crate::storage::{Storage, StorageError};
 use crate::time::PeriodCounter;
 
@@ -195,8 +195,6 @@ impl<S: Storage> Device<S> {
             && (peer.liveness.silent_since)
                 .is_some_and(|time| now >= time + timing.get_poll_timeout())
             && !std::mem::replace(&mut peer.liveness.has_tried_home, true);
-        let tries_home =
-            is_long_silence || is_unread && peer.exchange.home_copy == HomeCopy::IfUnread;
         // An unknown cell may have been acked by a peer that cannot decrypt it, and its tombstone has
         // expired. Uploading it again would then repeat forever.
         let is_record_gone = record_states
@@ -204,12 +202,10 @@ impl<S: Storage> Device<S> {
             .any(|&state| state != CellState::Stored);
         peer.exchange.is_introduction_due |=
             is_status_gone || is_long_silence || record_states.contains(&CellState::Unknown);
-        if tries_home {
-            peer.exchange.home_copy = HomeCopy::Due;
-        }
+        peer.exchange.is_home_copy_due |= is_long_silence;
         // A removed record cell proves nothing, and appending it again would hit its tombstone. The
         // poll names the head, so a peer that lacks the record fetches it under fresh cell IDs.
-        if is_status_gone || tries_home || is_record_gone && !is_unread {
+        if is_status_gone || is_long_silence || is_record_gone && !is_unread {
             self.poll_peer(peer_id);
         }
     }

@@ -11,7 +11,7 @@ use crate::error::DeviceError;
 use crate::identity::{DeviceId, LinkCode, Secret};
 use crate::link::Link;
 use crate::message::MailboxAddress;
-use crate::peer::{Custody, HomeCopy, Obligation, Outbox, Peer, Repair, RosterNotice, Standing};
+use crate::peer::{Custody, Obligation, Outbox, Peer, Repair, RosterNotice, Standing};
 use crate::roster::{Candidate, Change, Entry, EntryId, MAX_GROUP_DEVICES, Membership, Roster};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
@@ -342,7 +342,7 @@ impl<S: Storage> Device<S> {
             has_redeposit: peer.custody.has_redeposit,
             ..Custody::default()
         };
-        peer.exchange.home_copy = HomeCopy::None;
+        peer.exchange.is_home_copy_due = false;
         for id in self
             .state
             .list_branch_ids()

@@ -12,7 +12,6 @@ use sorrel_wire::Cell;
 use super::Device;
 use crate::database::{Key, Table};
 use crate::error::DeviceError;
-use crate::peer::HomeCopy;
 use crate::storage::{Storage, StorageError};
 use crate::time::Instant;
 use crate::timing::RESTORE_CHECK_BURST;
@@ -26,9 +25,11 @@ impl<S: Storage> Device<S> {
         self.transact(|device| {
             for peer in device.state.peers.values_mut() {
                 peer.link.end_lease();
+                // The peer may have moved so often that it no longer reads the known mailbox.
+                peer.exchange.is_home_copy_due = peer.is_recipient();
             }
             device.state.deferred.received_at = Instant::default();
-            device.poll_all_members(HomeCopy::Due);
+            device.poll_all_members();
             Ok(())
         })
     }
@@ -73,18 +74,14 @@ impl<S: Storage> Device<S> {
             let restore = &mut self.state.core.restore;
             restore.budget_full_at = restore.budget_full_at.max(self.timers.now) + interval;
             restore.check_due = None;
-            self.poll_all_members(HomeCopy::IfUnread);
+            self.poll_all_members();
         }
         Ok(())
     }
 
-    fn poll_all_members(&mut self, home_copy: HomeCopy) {
+    fn poll_all_members(&mut self) {
         for peer_id in self.state.list_recipient_ids() {
             self.poll_peer(peer_id);
-            let exchange = &mut self.state.get_peer_mut(peer_id).exchange;
-            if exchange.home_copy != HomeCopy::Due {
-                exchange.home_copy = home_copy;
-            }
         }
     }
 

@@ -54,7 +54,8 @@ impl<S: Storage> Device<S> {
         groups: &mut FragmentGroups,
     ) -> Result<(), StorageError> {
         let is_spooled = |id: &MessageId, pieces: &mut Pieces| {
-            self.has_spool_room() && id.kind == MessageKind::Records
+            self.has_spool_room()
+                && id.kind == MessageKind::Records
                 && id.fragment_count <= MAX_SPOOLED_FRAGMENT_COUNT
                 && pieces.len() < id.fragment_count.into()
         };
@@ -74,8 +75,9 @@ impl<S: Storage> Device<S> {
         &mut self,
         arrived: Vec<ArrivedRecord>,
     ) -> Result<(), StorageError> {
-        let is_spooled =
-            |arrival: &ArrivedRecord| self.has_spool_room() && arrival.record.header.payload_bytes <= MAX_SPOOLED_BLOB_BYTES;
+        let is_spooled = |arrival: &ArrivedRecord| {
+            self.has_spool_room() && arrival.record.header.payload_bytes <= MAX_SPOOLED_BLOB_BYTES
+        };
         let (mut spooled, others): (Vec<_>, _) = arrived.into_iter().partition(is_spooled);
         spooled.sort_by_key(|arrival| arrival.record.id);
         let get_bucket = |arrival: &ArrivedRecord| get_bucket_key(arrival.record.id);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Device;
 use crate::identity::DeviceId;
 use crate::message::Status;
-use crate::peer::{HomeCopy, Obligation, RosterNotice};
+use crate::peer::{Obligation, RosterNotice};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
 
@@ -41,7 +41,7 @@ impl<S: Storage> Device<S> {
         // only ever grows is safe to take from it, and the reply shows a restored sender its state.
         let is_newest = status.counter > seen_counter;
         if status.mailbox.generation < peer.mailbox.generation && (is_newest || status.is_poll) {
-            peer.exchange.home_copy = HomeCopy::Due;
+            peer.exchange.is_home_copy_due = true;
         }
 
         let has_unknown_head = self.apply_report(sender, &status.report)?;
@@ -136,9 +136,6 @@ impl<S: Storage> Device<S> {
         exchange
             .stored_parcels
             .retain(|&(counter, _)| counter > echoed_counter);
-        if exchange.home_copy == HomeCopy::IfUnread {
-            exchange.home_copy = HomeCopy::None;
-        }
         if echoed_counter > exchange.sent_counter {
             // The peer has taken this device's statuses for old ones.
             exchange.sent_counter = echoed_counter;
@@ -156,7 +153,7 @@ impl<S: Storage> Device<S> {
             peer.exchange.stored_parcels.clear();
             needs_status = true;
         }
-        if needs_status || peer.exchange.home_copy == HomeCopy::Due {
+        if needs_status || peer.exchange.is_home_copy_due {
             let delay = get_reply_delay(peer.exchange.poll_streak);
             self.schedule_status(sender, delay);
         }

@@ -166,7 +166,9 @@ fn bounds_spool_while_relay_replays_backlog() {
         }
         let (start, last) = (Key::new(Table::RecordSpool), Key::new(Table::FragmentSpool));
         let storage = &mut fixture.device.database.storage;
-        let entries = storage.scan(&start, &last.get_prefix_end(), usize::MAX).unwrap();
+        let entries = storage
+            .scan(&start, &last.get_prefix_end(), usize::MAX)
+            .unwrap();
         entries.iter().map(|(_, value)| value.len()).sum::<usize>()
     });
     assert_eq!(first_bytes, second_bytes);
@@ -184,7 +186,10 @@ fn bounds_incomplete_introductions_during_drain_and_keeps_incomplete_blobs() {
     let (mut fixture, peers) = Fixture::join_group();
     let (mut backlog, _) = seal_backlog(&mut fixture, &peers.founder);
     fixture.device.state.core.spool.size_bytes = MAX_SPOOL_BYTES;
-    fixture.push_cells(&backlog.split_off(backlog.len() - PUSH_CELLS as usize), false);
+    fixture.push_cells(
+        &backlog.split_off(backlog.len() - PUSH_CELLS as usize),
+        false,
+    );
     let counters = &mut fixture.device.state.core.fragments;
     counters.unswept_control_count = MAX_UNSWEPT_CONTROL_FRAGMENTS - PUSH_CELLS + 1;
     let initial_count = counters.partial_count;
@@ -202,7 +207,10 @@ fn bounds_incomplete_introductions_during_drain_and_keeps_incomplete_blobs() {
         sealer.seal(CellId([0; 16]), header, &[b"entry"], &[], &mut rng)
     }));
     fixture.push_cells(&cells, false);
-    assert_eq!(fixture.device.state.core.fragments.partial_count, initial_count + 128);
+    assert_eq!(
+        fixture.device.state.core.fragments.partial_count,
+        initial_count + 128
+    );
 
     for cells in backlog.chunks(700) {
         fixture.push_cells(cells, false);
