@@ -4,18 +4,23 @@
 
 mod config;
 mod control;
+mod counters;
 mod custody;
 mod cutoffs;
+mod deferred;
 mod events;
 mod full_relay;
 mod holders;
 mod lanes;
+mod link_keys;
 mod liveness;
 mod lost_history;
 mod mailboxes;
 mod membership;
+mod orphans;
 mod outbox;
 mod own_blobs;
+mod pruning;
 mod reading;
 mod reassembly;
 mod receive;
@@ -24,6 +29,9 @@ mod release;
 mod repair;
 mod reports;
 mod restore;
+mod roster_effects;
+mod sending;
+mod share_exchange;
 #[cfg(feature = "simulation")]
 pub(crate) mod simulation;
 mod spool;
@@ -32,6 +40,7 @@ mod status_send;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod undecryptable;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -42,10 +51,11 @@ use rand::{RngExt, SeedableRng};
 use sorrel_wire::MailboxId;
 
 pub use self::config::{DeviceConfig, RuntimeConfig};
-pub use self::events::{Counters, Event};
-pub use self::outbox::{BlobState, MAX_KEY_BYTES, SendReceipt};
+pub use self::counters::Counters;
+pub use self::events::Event;
 pub use self::own_blobs::OwnBlob;
 pub use self::reading::{MemberStatus, Status};
+pub use self::sending::{BlobState, MAX_KEY_BYTES, SendReceipt};
 use crate::database::{Database, FORMAT_VERSION, Key, Table};
 use crate::error::{CloseReason, DeviceError};
 use crate::identity::{DeviceId, Identity, LinkCode, RelayTag, Secret, derive_relay_tag};
@@ -87,7 +97,7 @@ pub struct Device<S> {
     reconnect_backoff: Backoff,
     subscriptions: mailboxes::Subscriptions,
     /// The keys of incoming cells, most recently used first. Empty until it is rebuilt.
-    keyring: Vec<receive::KeyringEntry>,
+    keyring: Vec<link_keys::KeyringEntry>,
     /// The uploads in progress, by recipient.
     lanes: BTreeMap<DeviceId, Box<lanes::Lane>>,
     full_relay_retry: full_relay::FullRelayRetry,
@@ -366,10 +376,9 @@ impl<S: Storage> Device<S> {
         if self.session.is_established() {
             self.store_relay_key();
         }
-        self.expire_key_leases();
         self.apply_responses(inbound.responses)?;
         self.receive_pushes(inbound.pushes)?;
-        // A status that was deferred for long grants a lease that has already ended.
+        // After the statuses: one that was deferred for long grants a lease that has already ended.
         self.expire_key_leases();
         let ack_delay = match self.should_flush_acknowledgments {
             true => Duration::ZERO,
@@ -392,10 +401,10 @@ impl<S: Storage> Device<S> {
     fn store_relay_key(&mut self) {
         if let Some(stored_key) = self.state.core.relay_key {
             // A stored key that does not verify is from an earlier relay URL.
-            self.session.adopt_relay_key(stored_key).ok();
+            self.session.channels.adopt_relay_key(stored_key).ok();
         }
-        if self.session.get_relay_key() != self.state.core.relay_key {
-            self.state.core.relay_key = self.session.get_relay_key();
+        if self.session.channels.get_relay_key() != self.state.core.relay_key {
+            self.state.core.relay_key = self.session.channels.get_relay_key();
         }
     }
 

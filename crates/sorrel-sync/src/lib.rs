@@ -16,7 +16,6 @@ mod link;
 mod message;
 mod parcel;
 mod peer;
-mod pending_ack;
 mod record;
 mod roster;
 mod session;
@@ -27,7 +26,6 @@ mod stream;
 mod time;
 mod timing;
 mod upload;
-mod upload_window;
 
 #[cfg(feature = "simulation")]
 pub use device::simulation::{AppliedRecord, CellTrace, Forgery, SeededBug};

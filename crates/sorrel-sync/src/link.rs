@@ -160,9 +160,12 @@ impl Link {
         self.lease = None;
     }
 
-    /// Records that the peer's mailbox has a new cell that uses or names the sending key.
+    /// Records that the peer's mailbox has a new cell that uses or names the sending key. That does
+    /// not revive an expired lease.
     pub fn renew_lease(&mut self, now: Instant) {
-        if let Some(lease) = &mut self.lease {
+        if !self.has_expired_lease(now)
+            && let Some(lease) = &mut self.lease
+        {
             lease.renewed_at = now;
         }
     }

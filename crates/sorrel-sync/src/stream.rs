@@ -100,6 +100,13 @@ pub(crate) struct CutoffChain {
 }
 
 impl Marks {
+    pub fn from_acknowledged(acknowledged: u64) -> Self {
+        Self {
+            acknowledged,
+            ..Self::default()
+        }
+    }
+
     /// Returns the sequence number through which the device needs no copy in its mailbox.
     pub fn get_settled_seq(self) -> u64 {
         self.acknowledged.max(self.released)
@@ -322,10 +329,7 @@ mod tests {
         }
         let restored = stream.append(0, create_position(90, 0), create_position(91, 1));
 
-        let marks = Marks {
-            acknowledged: 100,
-            ..Marks::default()
-        };
+        let marks = Marks::from_acknowledged(100);
         stream.raise_marks(0, peer_id, true, marks);
 
         assert_eq!(

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use sorrel_wire::frame::{Failure, Tag};
 use sorrel_wire::mailbox::{
-    MAX_BATCH_CELLS, MAX_BATCH_IDS, RefusalReason, WriteOperation, WriteResponse,
+    MAX_BATCH_CELLS, MAX_BATCH_IDS, RefusalReason, WriteOperation, WriteRequest, WriteResponse,
 };
 use sorrel_wire::{Cell, ReleaseKey, WriteKey};
 
@@ -35,8 +35,7 @@ pub(super) struct ControlQueue {
 }
 
 pub(super) struct ControlRequest {
-    pub write_key: WriteKey,
-    pub operation: WriteOperation,
+    pub write: WriteRequest,
     pub effects: Vec<Effect>,
 }
 
@@ -109,8 +108,10 @@ impl ControlQueue {
         for (append, release, effects) in updates.chain([(last_append, last_release, effects)]) {
             let operation = WriteOperation::Update { append, release };
             self.push_request(ControlRequest {
-                write_key: write_key.clone(),
-                operation,
+                write: WriteRequest {
+                    write_key: write_key.clone(),
+                    operation,
+                },
                 effects,
             });
         }
@@ -147,22 +148,10 @@ impl<S: Storage> Device<S> {
         if let Some(request) = queue.requests.front()
             && self.session.can_send_control(&self.timers)
         {
-            match &request.operation {
-                WriteOperation::Update { append, .. } => {
-                    self.counters.control_cells_appended += append.len() as u64
-                }
-                WriteOperation::Probe { cell_ids } => {
-                    self.counters.cells_probed += cell_ids.len() as u64
-                }
-            }
-            let (write_key, operation) = (request.write_key.clone(), request.operation.clone());
-            queue.open_tag = Some(self.session.send_write(
-                peer_id,
-                write_key,
-                operation,
-                self.timers.now,
-                &mut self.rng,
-            ));
+            self.counters.count_write(&request.write.operation, false);
+            let tag =
+                (self.session).send_write(peer_id, &request.write, self.timers.now, &mut self.rng);
+            queue.open_tag = Some(tag);
         }
         Ok(())
     }
@@ -193,7 +182,8 @@ impl<S: Storage> Device<S> {
             .requests
             .pop_front()
             .expect("the first request was in flight");
-        let is_current_mailbox = request.write_key == self.state.peers[&peer_id].mailbox.write_key;
+        let is_current_mailbox =
+            request.write.write_key == self.state.peers[&peer_id].mailbox.write_key;
         if let WriteResponse::Refused(reason) = *response {
             self.apply_control_refusal(peer_id, queue, request, reason);
             return Ok(is_current_mailbox);

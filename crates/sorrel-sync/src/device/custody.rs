@@ -11,7 +11,7 @@ use super::Device;
 use super::holders::Holders;
 use super::release::{CellRange, ReleasePlan};
 use crate::identity::DeviceId;
-use crate::message::{MAX_STATUS_SHARES, RecordRange};
+use crate::message::RecordRange;
 use crate::peer::Peer;
 use crate::storage::{Storage, StorageError};
 use crate::stream::{BranchId, Watch};
@@ -291,60 +291,6 @@ impl<S: Storage> Device<S> {
                 .share_request
                 .take_if(|(range, _)| range.author == id.author);
         }
-    }
-
-    /// Asks a holder for its shares of the records after `after_seq`, and one more holder each time
-    /// that `timeout` passes without an answer.
-    fn request_shares(
-        &mut self,
-        id: BranchId,
-        after_seq: u64,
-        laggard_id: DeviceId,
-        holders: &Holders,
-        timeout: Duration,
-        timers: &Timers,
-    ) -> Result<(), StorageError> {
-        let requests = self
-            .state
-            .peers
-            .values()
-            .filter_map(|peer| peer.custody.share_request);
-        let last_requested_at = requests
-            .filter(|(range, _)| range.author == id.author)
-            .map(|(_, time)| time)
-            .max();
-        if last_requested_at.is_some_and(|time| !timers.is_due(time + timeout)) {
-            return Ok(());
-        }
-        // A holder that answered the takeover's poll is online, and one that has been a member for
-        // long has shares of its own rather than forwarded ones.
-        let candidates = holders
-            .iterate_others(laggard_id)
-            .filter(|&(holder_id, held_seq)| {
-                held_seq > after_seq && self.state.peers[&holder_id].custody.share_request.is_none()
-            });
-        let rank = |&(holder_id, _): &(DeviceId, u64)| {
-            (
-                self.is_polled(holder_id),
-                self.state.roster.get_seniority(holder_id),
-            )
-        };
-        if let Some((holder_id, held_seq)) = candidates.min_by_key(rank) {
-            let last_seq = held_seq.min(after_seq + MAX_STATUS_SHARES as u64);
-            let last = self.state.streams[&id.author]
-                .read_record(&mut self.database, id.index, last_seq)?
-                .id
-                .position;
-            let range = RecordRange {
-                author: id.author,
-                after_seq,
-                last,
-            };
-            self.state.get_peer_mut(holder_id).custody.share_request = Some((range, timers.now));
-            self.schedule_status(holder_id, Duration::ZERO);
-            timers.wake_at(timers.now + timeout);
-        }
-        Ok(())
     }
 
     /// Sends the aggregate to the holders that no data cell has brought it to.

@@ -105,7 +105,6 @@ impl<S: Storage> Device<S> {
                 .roster
                 .merge_entries([Entry::sign(&self.identity, Change::Keep(cutoff))]);
         }
-        self.create_peers();
     }
 
     pub(super) fn update_cutoffs(&mut self) {

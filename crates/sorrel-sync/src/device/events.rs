@@ -63,31 +63,6 @@ pub enum Event {
     Removed,
 }
 
-/// Totals since a device was opened.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Counters {
-    /// Appended cells that carry records, replays included.
-    pub data_cells_appended: u64,
-    /// Appended cells that carry no record.
-    pub control_cells_appended: u64,
-    /// Received cells that carry records, duplicates included.
-    pub data_cells_received: u64,
-    /// Received cells that carry no record.
-    pub control_cells_received: u64,
-    /// Received cells that no key decrypted, not even after the rest of the mailbox was read.
-    pub invalid_cells: u64,
-    /// Cells and messages that decrypted, and were malformed or wrongly signed.
-    pub invalid_records: u64,
-    /// Release keys of records that the relay has confirmed.
-    pub cells_released: u64,
-    /// Cells probed.
-    pub cells_probed: u64,
-    /// Bytes of the messages to the gateway.
-    pub uploaded_bytes: u64,
-    /// Bytes of the messages from the gateway.
-    pub downloaded_bytes: u64,
-}
-
 /// What this process has told the app.
 #[derive(Clone)]
 pub(super) struct Reported {

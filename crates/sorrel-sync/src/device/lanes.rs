@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_wire::frame::Tag;
-use sorrel_wire::mailbox::{RefusalReason, WriteOperation, WriteResponse};
+use sorrel_wire::mailbox::{RefusalReason, WriteRequest, WriteResponse};
 use sorrel_wire::{MailboxId, WriteKey};
 
 use super::Device;
@@ -123,13 +123,14 @@ impl<S: Storage> Device<S> {
         self.drive_data_uploads()?;
         let is_drained = self.is_drained();
         if is_drained {
-            self.update_liveness();
+            self.erase_expired_keys();
+            self.apply_flush_request();
             for peer_id in self.state.peers.keys().copied().collect::<Vec<_>>() {
                 if self.lanes.contains_key(&peer_id) || self.has_control_work(peer_id) {
                     self.with_lane(peer_id, |device, lane| device.drive_control(peer_id, lane))?;
                 }
             }
-            self.update_liveness();
+            self.update_probe_timers();
         }
         self.is_idle = is_drained
             && self.are_old_mailboxes_drained()
@@ -267,16 +268,12 @@ impl<S: Storage> Device<S> {
             &sealer,
             &mut self.rng,
             |operation, rng| -> Tag {
-                match &operation {
-                    WriteOperation::Update { append, .. } => {
-                        self.counters.data_cells_appended += append.len() as u64
-                    }
-                    WriteOperation::Probe { cell_ids } => {
-                        self.counters.cells_probed += cell_ids.len() as u64
-                    }
-                }
-                self.session
-                    .send_write(peer_id, write_key, operation, self.timers.now, rng)
+                self.counters.count_write(&operation, true);
+                let request = WriteRequest {
+                    write_key,
+                    operation,
+                };
+                (self.session).send_write(peer_id, &request, self.timers.now, rng)
             },
         );
         true

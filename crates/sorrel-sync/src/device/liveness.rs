@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
-use sorrel_wire::mailbox::{CellState, WriteOperation};
+use sorrel_wire::mailbox::{CellState, WriteOperation, WriteRequest};
 
 use super::Device;
 use super::control::{ControlQueue, ControlRequest, Effect};
 use super::release::CellRange;
 use crate::identity::DeviceId;
-use crate::peer::{RosterNotice, Standing};
+use crate::peer::{Peer, RosterNotice};
 use crate::storage::{Storage, StorageError};
+use crate::stream::Branch;
 use crate::time::PeriodCounter;
 
 /// Most status cells, and most record cells, in one probe. Successive probes cover the other records.
@@ -55,60 +56,37 @@ impl<S: Storage> Device<S> {
         }
     }
 
-    /// Starts or stops each peer's probe timer, and erases the keys whose time is up.
-    pub(super) fn update_liveness(&mut self) {
-        let (now, timing, roster_length) = (
-            self.timers.now,
-            self.get_timing(),
-            self.state.get_roster_length(),
-        );
-        let is_member = self.is_member();
-        let should_flush = std::mem::take(&mut self.should_flush_acknowledgments);
+    /// Starts or stops each peer's probe timer.
+    pub(super) fn update_probe_timers(&mut self) {
+        if !self.is_member() {
+            return;
+        }
+        let (now, timing) = (self.timers.now, self.get_timing());
+        let roster_length = self.state.get_roster_length();
         let own_branch = &self.state.streams[&self.identity.device_id].branches[0];
-        for (&peer_id, peer) in &mut self.state.peers {
-            if let Standing::Removed { since } = peer.standing
-                && self.timers.is_due(since + timing.release_after)
-            {
-                peer.standing = Standing::Retired;
-                peer.link.erase_all_keys();
-                self.keyring.clear();
-            }
-            if peer.link.is_retention_due(&self.timers, timing) {
-                peer.link.advance_retention(&self.timers, timing);
-                self.keyring.clear();
-            }
-            if !peer.is_recipient() || !is_member {
-                continue;
-            }
-            if should_flush && peer.exchange.ack_due.or(peer.exchange.status_due).is_some() {
-                peer.exchange.status_due = Some(now);
-            }
-
-            let attempted_seq = if peer.outbox.refusal.is_some() {
-                own_branch.head.seq
-            } else {
-                peer.outbox.confirmed_seq
-            };
-            let is_answer_due = peer.is_reply_pending(roster_length)
-                || own_branch.get_marks(peer_id).get_settled_seq() < attempted_seq;
+        for (&peer_id, peer) in
+            (self.state.peers.iter_mut()).filter(|(_, peer)| peer.is_recipient())
+        {
             let liveness = &peer.liveness;
-            if is_answer_due && (liveness.silent_since.is_none() || liveness.probe_due.is_none()) {
-                let delay = timing.draw_probe_delay(liveness.probe_count, &mut self.rng);
-                peer.liveness.silent_since.get_or_insert(now);
-                self.timers
-                    .wake_at(*peer.liveness.probe_due.get_or_insert(now + delay));
-            } else if !is_answer_due
-                && liveness.probe_due.is_some()
-                && peer.exchange.status_due.is_none()
-            {
+            if is_answer_due(peer_id, peer, own_branch, roster_length) {
+                if liveness.silent_since.is_none() || liveness.probe_due.is_none() {
+                    let delay = timing.draw_probe_delay(liveness.probe_count, &mut self.rng);
+                    peer.liveness.silent_since.get_or_insert(now);
+                    (self.timers).wake_at(*peer.liveness.probe_due.get_or_insert(now + delay));
+                }
+            } else if liveness.probe_due.is_some() && peer.exchange.status_due.is_none() {
                 (peer.liveness.silent_since, peer.liveness.probe_due) = (None, None);
             }
         }
     }
 
+    /// Returns whether the probe timer has expired, and this commit is not about to stop it.
     pub(super) fn is_probe_due(&self, peer_id: DeviceId) -> bool {
-        self.timers
-            .has_expired(self.state.peers[&peer_id].liveness.probe_due)
+        let (peer, roster_length) = (&self.state.peers[&peer_id], self.state.get_roster_length());
+        let get_own_branch = || self.state.get_branch(self.get_own_branch_id());
+        self.timers.has_expired(peer.liveness.probe_due)
+            && (peer.exchange.status_due.is_some()
+                || is_answer_due(peer_id, peer, get_own_branch(), roster_length))
     }
 
     pub(super) fn plan_probe(
@@ -160,8 +138,10 @@ impl<S: Storage> Device<S> {
                 .collect();
             let operation = WriteOperation::Probe { cell_ids };
             queue.push_request(ControlRequest {
-                write_key,
-                operation,
+                write: WriteRequest {
+                    write_key,
+                    operation,
+                },
                 effects: vec![Effect::Probed { status_cell_count }],
             });
         }
@@ -209,4 +189,19 @@ impl<S: Storage> Device<S> {
             self.poll_peer(peer_id);
         }
     }
+}
+
+/// Returns whether `peer` owes a reply to a status, or an acknowledgment of `own_branch`.
+fn is_answer_due(
+    peer_id: DeviceId,
+    peer: &Peer,
+    own_branch: &Branch,
+    roster_length: usize,
+) -> bool {
+    let attempted_seq = match peer.outbox.refusal {
+        Some(_) => own_branch.head.seq,
+        None => peer.outbox.confirmed_seq,
+    };
+    peer.is_reply_pending(roster_length)
+        || own_branch.get_marks(peer_id).get_settled_seq() < attempted_seq
 }

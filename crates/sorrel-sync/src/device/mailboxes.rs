@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sorrel_wire::frame::Tag;
+use sorrel_wire::mailbox::SubscribeRequest;
 
 use super::Device;
 use crate::roster::Membership;
@@ -154,9 +155,11 @@ impl<S: Storage> Device<S> {
             for (generation, drain_epoch) in required {
                 let credit_cells = drain_epoch.map_or(LIMITED_CREDIT_CELLS, |_| CREDIT_CELLS);
                 let read_key = self.identity.derive_read_key(generation);
-                let tag =
-                    self.session
-                        .subscribe(read_key, credit_cells, self.timers.now, &mut self.rng);
+                let request = SubscribeRequest {
+                    read_key,
+                    credit_cells,
+                };
+                let tag = (self.session).subscribe(&request, self.timers.now, &mut self.rng);
                 subscriptions
                     .by_generation
                     .insert(generation, OpenSubscription { tag, drain_epoch });

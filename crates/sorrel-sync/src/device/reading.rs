@@ -1,17 +1,14 @@
-//! What the app reads from a device, and the pruning of what it no longer needs.
+//! What the app reads from a device.
 
 use std::time::Duration;
 
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Device;
-use crate::database::{Key, Table};
 use crate::error::DeviceError;
-use crate::history::{BranchReader, StoredRecord};
 use crate::identity::DeviceId;
 use crate::inbox::{Cursor, InboxEntry};
-use crate::storage::{Storage, StorageError};
-use crate::stream::BranchId;
+use crate::storage::Storage;
 
 /// A snapshot of a device.
 #[derive(Debug, Clone)]
@@ -95,37 +92,10 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    /// Deletes the inbox entries up to `through`, and the blobs that are out of the inbox and that
-    /// every member has acknowledged, own ones included. Returns the number of blobs deleted.
-    ///
-    /// A blob that a member lacks is kept for repair, and a later call deletes it. Devices that are
-    /// added by this one do not get pruned blobs.
-    pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
-        self.transact(|device| {
-            let through = device.validate_cursor(through)?;
-            let streams = &mut device.state.streams;
-            device
-                .state
-                .core
-                .inbox
-                .prune(&mut device.database, through, |database, id| {
-                    // An entry that follows skipped history is an orphan, and on no branch.
-                    let record: Option<StoredRecord> =
-                        database.get(Key::new(Table::Record).with_record(id))?;
-                    if let Some((record, stream)) = record.zip(streams.get_mut(&id.author)) {
-                        stream.branches[record.branch_index].consumed_seq = id.position.seq;
-                    }
-                    Ok(())
-                })?;
-            let branch_ids = device.state.list_branch_ids();
-            Ok(branch_ids
-                .into_iter()
-                .map(|id| device.prune_branch(id))
-                .sum::<Result<_, _>>()?)
-        })
-    }
-
-    fn validate_cursor(&mut self, cursor: Option<Cursor>) -> Result<Cursor, DeviceError> {
+    pub(super) fn validate_cursor(
+        &mut self,
+        cursor: Option<Cursor>,
+    ) -> Result<Cursor, DeviceError> {
         let cursor = cursor.unwrap_or_default();
         if self.state.core.inbox.contains(&mut self.database, cursor)? {
             return Ok(cursor);
@@ -153,39 +123,5 @@ impl<S: Storage> Device<S> {
             delivered_count: delivered_seq,
             refusal: refusal.filter(|_| sent_seq < head_seq),
         })
-    }
-
-    /// A pruned record keeps its header, so that positions stay resolvable and chains verifiable.
-    fn prune_branch(&mut self, id: BranchId) -> Result<u64, StorageError> {
-        let (own_id, stream) = (self.identity.device_id, &self.state.streams[&id.author]);
-        let branch = &stream.branches[id.index];
-        let member_ids = self
-            .state
-            .roster
-            .iterate_members()
-            .filter(|&member_id| member_id != own_id);
-        let acknowledged_seq = branch.find_least_mark(member_ids, |marks| marks.acknowledged);
-        #[cfg(feature = "simulation")]
-        let acknowledged_seq = self
-            .simulation
-            .distort_prunable_seq(acknowledged_seq, branch.head.seq);
-        let through_seq = if id.author == own_id || self.state.core.inbox.count_stored() == 0 {
-            acknowledged_seq
-        } else {
-            acknowledged_seq.min(branch.consumed_seq)
-        };
-        if through_seq <= branch.pruned_seq {
-            return Ok(0);
-        }
-        let mut reader = BranchReader::new(id.author, id.index, branch.pruned_seq, through_seq);
-        let mut pruned_count = 0;
-        while let Some(mut record) = reader.read_next(stream, &mut self.database)? {
-            pruned_count += u64::from(record.has_payload());
-            (record.payload_salt, record.share, record.secret) = (None, None, None);
-            self.database.delete(record.get_key(Table::Payload))?;
-            self.database.put(record.get_key(Table::Record), &record)?;
-        }
-        self.state.get_branch_mut(id).pruned_seq = through_seq;
-        Ok(pruned_count)
     }
 }

@@ -3,7 +3,7 @@
 //! A cell is acked in the commit that stores what it carries. The ack leaves only after that commit
 //! has succeeded, so a crash in between causes a redelivery and no loss.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use sorrel_wire::frame::Tag;
@@ -12,44 +12,16 @@ use sorrel_wire::{Cell, codec};
 use super::Device;
 use super::reassembly::{FragmentGroups, MessageId, group_fragments};
 use super::records::ArrivedRecord;
-use crate::database::{Key, PagedScan, Table};
-use crate::envelope::{CellKey, Fragment, MessageKind};
+use crate::envelope::{Fragment, MessageKind};
 use crate::identity::DeviceId;
-use crate::link::KeyId;
-use crate::message::{Report, Status};
 use crate::peer::Standing;
-use crate::roster::Entry;
-use crate::state::Deferred;
 use crate::storage::{Storage, StorageError};
-use crate::time::{Backoff, Instant};
+use crate::time::Backoff;
 use crate::timing::REORDER_TIMEOUT;
-
-/// Most undecryptable cells stored during a drain: twice a default mailbox, whose cells may all
-/// come before the roster entry of their sender.
-const MAX_DRAINING_UNDECRYPTABLE_CELLS: u64 = 131_072;
-
-/// Most that are kept after a drain. One that is dropped leaves a gap, which repair fills.
-const MAX_KEPT_UNDECRYPTABLE_CELLS: u64 = 4096;
-
-/// Most statuses deferred per peer. The newest replaces the others, so dropping one loses nothing.
-const MAX_DEFERRED_STATUSES: usize = 4;
-
-/// Most roster entries deferred from introductions. Their sender repeats those that are dropped.
-const MAX_DEFERRED_ENTRIES: usize = 4096;
 
 /// Bytes of complete messages above which their records are stored before the next is joined. The
 /// last cells of a backlog complete all its large blobs at once.
 const MAX_HELD_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
-
-/// Cells decrypted at a time when stored ones are retried.
-const RETRY_BATCH_CELLS: usize = 1024;
-
-pub(super) struct KeyringEntry {
-    /// `None` for the introduction key, which every member has.
-    sender: Option<DeviceId>,
-    link_key_id: Option<KeyId>,
-    key: CellKey,
-}
 
 impl<S: Storage> Device<S> {
     pub(super) fn receive_pushes(
@@ -100,30 +72,6 @@ impl<S: Storage> Device<S> {
         Ok(())
     }
 
-    /// Opens the stored cells that a new roster entry has brought the key for.
-    pub(super) fn retry_undecryptable(&mut self) -> Result<(), StorageError> {
-        let mut scan = PagedScan::<Cell>::with_prefix(Key::new(Table::Undecryptable));
-        let mut is_finished = self.state.core.undecryptable.stored_count == 0;
-        while !is_finished {
-            let mut cells = Vec::new();
-            while !is_finished && cells.len() < RETRY_BATCH_CELLS {
-                match scan.read_next(&mut self.database)? {
-                    Some((key, cell)) if self.decrypt_cell(&cell).is_some() => {
-                        self.delete_undecryptable(key)?;
-                        self.unchecked_cell_count = self.unchecked_cell_count.saturating_sub(1);
-                        cells.push(cell);
-                    }
-                    Some(_) => {}
-                    None => is_finished = true,
-                }
-            }
-            let (records, _) = self.open_cells(cells)?;
-            // They are in random order too. The spool is emptied later in this commit.
-            self.spool_records(records)?;
-        }
-        Ok(())
-    }
-
     /// Counts a cell or message that decrypts and is invalid. It may have been a record, so the
     /// members are asked for their heads.
     pub(super) fn reject_message(&mut self) {
@@ -132,7 +80,7 @@ impl<S: Storage> Device<S> {
     }
 
     /// Defers the control messages in `cells`. Returns their records and the undecryptable cells.
-    fn open_cells(
+    pub(super) fn open_cells(
         &mut self,
         cells: Vec<Cell>,
     ) -> Result<(Vec<ArrivedRecord>, Vec<Cell>), StorageError> {
@@ -228,177 +176,8 @@ impl<S: Storage> Device<S> {
             || stream.is_some_and(|stream| stream.count_missing_records() > 0)
     }
 
-    fn decrypt_cell(&mut self, cell: &Cell) -> Option<(Option<DeviceId>, Bytes)> {
-        if self.keyring.is_empty() {
-            self.keyring = self.build_keyring();
-        }
-        let mut entries = self.keyring.iter().enumerate();
-        let (index, plaintext) =
-            entries.find_map(|(index, entry)| Some((index, entry.key.open(cell)?)))?;
-        self.keyring[..=index].rotate_right(1);
-        let entry = &self.keyring[0];
-        if let Some(sender) = entry.sender {
-            let link = &mut self.state.get_peer_mut(sender).link;
-            link.restart_retention(entry.link_key_id, self.timers.now);
-        }
-        Some((entry.sender, plaintext))
-    }
-
     fn is_from_member(&mut self, cell: &Cell) -> bool {
         let sender = self.decrypt_cell(cell).and_then(|(sender, _)| sender);
         sender.is_some_and(|sender| self.state.roster.is_member(sender))
-    }
-
-    fn build_keyring(&self) -> Vec<KeyringEntry> {
-        let peers = self
-            .state
-            .peers
-            .iter()
-            .filter(|(_, peer)| peer.standing != Standing::Retired);
-        let link_secrets = peers.flat_map(|(&peer_id, peer)| {
-            peer.link
-                .iterate_secrets()
-                .map(move |(key_id, secret)| (Some(peer_id), key_id, secret))
-        });
-        link_secrets
-            .chain([(None, None, &self.identity.card.introduction_secret)])
-            .map(|(sender, link_key_id, secret)| KeyringEntry {
-                sender,
-                link_key_id,
-                key: CellKey::new(secret, self.identity.device_id),
-            })
-            .collect()
-    }
-
-    fn apply_deferred_messages(&mut self) -> Result<(), StorageError> {
-        if self.state.deferred.statuses.is_empty() && self.state.deferred.reports.is_empty() {
-            return Ok(());
-        }
-        let mut statuses = std::mem::take(&mut self.state.deferred.statuses);
-        let reports = std::mem::take(&mut self.state.deferred.reports);
-        statuses.sort_by_key(|(_, status)| status.counter);
-        for (sender, mut status) in statuses {
-            self.apply_history_seqs(sender, &status);
-            if self.is_exchanging_with(sender) {
-                self.apply_status(sender, status)?;
-            } else if self.state.peers[&sender].standing
-                == (Standing::Removed {
-                    since: self.timers.now,
-                })
-            {
-                // It may have released cells as a member, and only this status names them. Its
-                // aggregates could make this device prune records that a member lacks.
-                for summary in &mut status.report.summaries {
-                    summary.lags = None;
-                }
-                self.apply_report(sender, &status.report)?;
-            } else if !self.is_member() && self.state.roster.is_member(sender) {
-                // A member that still writes to this device may lack the entry that removed it.
-                let has_other_roster =
-                    status.report.roster_digest != self.state.roster.get_digest();
-                self.state.get_peer_mut(sender).exchange.owes_notice |= has_other_roster;
-            }
-        }
-        for (sender, report) in reports {
-            if self.is_exchanging_with(sender) {
-                self.apply_report(sender, &report)?;
-                self.offer_link_key(sender);
-            }
-        }
-        Ok(())
-    }
-
-    fn is_exchanging_with(&self, peer_id: DeviceId) -> bool {
-        self.is_member() && self.state.peers[&peer_id].is_recipient()
-    }
-
-    fn store_undecryptable(&mut self, cell: &Cell) -> Result<(), StorageError> {
-        self.unchecked_cell_count += 1;
-        let counters = &mut self.state.core.undecryptable;
-        if counters.stored_count < MAX_DRAINING_UNDECRYPTABLE_CELLS {
-            let key = Key::new(Table::Undecryptable).with_integer(counters.next_index);
-            self.database.put(key, cell)?;
-            counters.stored_count += 1;
-            counters.next_index += 1;
-        }
-        self.timers.start(&mut counters.check_due, REORDER_TIMEOUT);
-        Ok(())
-    }
-
-    fn trim_undecryptable(&mut self) -> Result<(), StorageError> {
-        let mut scan = PagedScan::<Cell>::with_prefix(Key::new(Table::Undecryptable));
-        // A device that waits to be added has no member's key yet, so any cell may be a record.
-        while self.state.core.undecryptable.stored_count > MAX_KEPT_UNDECRYPTABLE_CELLS
-            && self.state.get_roster_length() > 0
-            && let Some((key, _)) = scan.read_next(&mut self.database)?
-        {
-            self.delete_undecryptable(key)?;
-        }
-        Ok(())
-    }
-
-    fn delete_undecryptable(&mut self, key: Key) -> Result<(), StorageError> {
-        self.state.core.undecryptable.stored_count -= 1;
-        self.database.delete(key)
-    }
-}
-
-impl Deferred {
-    pub(super) fn has_entries(&self) -> bool {
-        let mut statuses = self.statuses.iter();
-        !self.introduced_entries.is_empty()
-            || statuses.any(|(_, status)| !status.roster_entries.is_empty())
-    }
-
-    fn push_status(&mut self, sender: DeviceId, status: Status, now: Instant) {
-        if self.statuses.is_empty() {
-            self.received_at = now;
-        }
-        self.statuses.push((sender, status));
-        let from_sender = self
-            .statuses
-            .iter()
-            .enumerate()
-            .filter(|(_, (id, _))| *id == sender);
-        if from_sender.clone().count() > MAX_DEFERRED_STATUSES
-            && let Some((oldest_index, _)) =
-                from_sender.min_by_key(|(_, (_, status))| status.counter)
-        {
-            self.statuses.remove(oldest_index);
-        }
-    }
-
-    fn push_report(&mut self, sender: DeviceId, report: Report) {
-        // The acknowledgment ranks first: the sender does not repeat it, and a newer report may have
-        // had no room for the sender's own stream.
-        let rank_report = |report: &Report| {
-            [false, true].map(|is_own_stream| {
-                let summaries = report.summaries.iter();
-                summaries
-                    .filter(|summary| (summary.author == sender) == is_own_stream)
-                    .map(|summary| u128::from(summary.head.seq))
-                    .sum::<u128>()
-            })
-        };
-        if self
-            .reports
-            .get(&sender)
-            .is_none_or(|known| rank_report(known) <= rank_report(&report))
-        {
-            self.reports.insert(sender, report);
-        }
-    }
-
-    fn push_entries(&mut self, entries: Vec<Entry>) {
-        let mut known_ids: BTreeSet<_> = self
-            .introduced_entries
-            .iter()
-            .map(Entry::compute_id)
-            .collect();
-        let room = MAX_DEFERRED_ENTRIES.saturating_sub(known_ids.len());
-        let new_entries = entries
-            .into_iter()
-            .filter(|entry| entry.is_within_limits() && known_ids.insert(entry.compute_id()));
-        self.introduced_entries.extend(new_entries.take(room));
     }
 }

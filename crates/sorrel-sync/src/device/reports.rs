@@ -117,14 +117,7 @@ impl<S: Storage> Device<S> {
 
             if let (Some(index), Some(_)) = (branch_index, known_length) {
                 let id = BranchId { author, index };
-                self.raise_marks(
-                    id,
-                    sender,
-                    Marks {
-                        acknowledged: head.seq,
-                        ..Marks::default()
-                    },
-                );
+                self.raise_marks(id, sender, Marks::from_acknowledged(head.seq));
                 for (device_id, mut marks) in aggregate {
                     // `delivered` and pruning of own blobs rest on first-hand acknowledgments only.
                     if author == own_id {
@@ -161,14 +154,7 @@ impl<S: Storage> Device<S> {
     pub(super) fn acknowledge_all(&mut self, peer_id: DeviceId) {
         for id in self.state.list_branch_ids() {
             let acknowledged = self.state.get_branch(id).head.seq;
-            self.raise_marks(
-                id,
-                peer_id,
-                Marks {
-                    acknowledged,
-                    ..Marks::default()
-                },
-            );
+            self.raise_marks(id, peer_id, Marks::from_acknowledged(acknowledged));
         }
     }
 

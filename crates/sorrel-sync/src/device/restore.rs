@@ -7,10 +7,7 @@
 
 use std::time::Duration;
 
-use sorrel_wire::Cell;
-
 use super::Device;
-use crate::database::{Key, Table};
 use crate::error::DeviceError;
 use crate::storage::{Storage, StorageError};
 use crate::time::Instant;
@@ -32,17 +29,6 @@ impl<S: Storage> Device<S> {
             device.poll_all_members();
             Ok(())
         })
-    }
-
-    /// Stops using link keys that peers may have erased. After a silence on a link, this device
-    /// cannot tell whether another copy of it has gone on to a new key.
-    pub(super) fn expire_key_leases(&mut self) {
-        let is_age_unknown = self.clock.has_jumped_back_since(self.committed_clock);
-        for peer in self.state.peers.values_mut() {
-            if is_age_unknown || peer.link.has_expired_lease(self.timers.now) {
-                peer.link.end_lease();
-            }
-        }
     }
 
     /// Tells the app of a restore that a peer's message has proven, once per process.
@@ -83,25 +69,5 @@ impl<S: Storage> Device<S> {
         for peer_id in self.state.list_recipient_ids() {
             self.poll_peer(peer_id);
         }
-    }
-
-    /// Returns whether a cell has stayed undecryptable. It may be damaged, or sealed under a link key
-    /// that this device has lost.
-    fn has_new_undecryptable_cell(&mut self) -> Result<bool, StorageError> {
-        if !self
-            .timers
-            .has_expired(self.state.core.undecryptable.check_due)
-        {
-            return Ok(false);
-        }
-        self.counters.invalid_cells += std::mem::take(&mut self.unchecked_cell_count);
-        let counters = &mut self.state.core.undecryptable;
-        let prefix = Key::new(Table::Undecryptable);
-        let start = prefix.with_integer(counters.checked_index);
-        (counters.checked_index, counters.check_due) = (counters.next_index, None);
-        Ok(!self
-            .database
-            .scan::<Cell>(start, prefix.get_prefix_end(), 1)?
-            .is_empty())
     }
 }

@@ -88,23 +88,6 @@ impl<S: Storage> Device<S> {
         Ok(())
     }
 
-    /// Starts a key exchange if one is due. It runs when the peer was heard from, so a group in
-    /// which nothing happens stays silent.
-    pub(super) fn offer_link_key(&mut self, peer_id: DeviceId) {
-        let now = self.timers.now;
-        if self.identity.device_id < peer_id
-            && self.state.peers[&peer_id]
-                .link
-                .is_offer_due(now, self.get_timing())
-        {
-            self.state
-                .get_peer_mut(peer_id)
-                .link
-                .start_offer(now, &mut self.rng);
-            self.schedule_status(peer_id, Duration::ZERO);
-        }
-    }
-
     fn apply_exchange_state(&mut self, sender: DeviceId, status: &Status) {
         let known_length = self
             .state
@@ -161,24 +144,6 @@ impl<S: Storage> Device<S> {
             self.adopt_generation(status.known_generation);
             self.record_restore();
         }
-    }
-
-    fn apply_link_summary(&mut self, sender: DeviceId, status: &Status) {
-        let received_at = self.state.deferred.received_at;
-        let link = &mut self.state.get_peer_mut(sender).link;
-        let update = link.apply_summary(&status.link, received_at, self.timers.now, &mut self.rng);
-        if update.has_new_key {
-            self.keyring.clear();
-            self.schedule_status(sender, Duration::ZERO);
-        } else if update.has_switched {
-            let delay = self.draw_ack_delay();
-            self.schedule_status(sender, delay);
-        }
-        if update.has_lost_key {
-            self.record_restore();
-            self.schedule_status(sender, Duration::ZERO);
-        }
-        self.offer_link_key(sender);
     }
 
     fn schedule_reply(&mut self, sender: DeviceId, status: &Status, has_same_holdings: bool) {

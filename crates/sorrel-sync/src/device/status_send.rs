@@ -52,6 +52,18 @@ impl<S: Storage> Device<S> {
         }
     }
 
+    /// Makes every scheduled status due, if the app has asked for that.
+    pub(super) fn apply_flush_request(&mut self) {
+        if !std::mem::take(&mut self.should_flush_acknowledgments) {
+            return;
+        }
+        for peer in self.state.peers.values_mut() {
+            if peer.is_recipient() && peer.exchange.ack_due.or(peer.exchange.status_due).is_some() {
+                peer.exchange.status_due = Some(self.timers.now);
+            }
+        }
+    }
+
     pub(super) fn draw_ack_delay(&mut self) -> Duration {
         self.get_timing().draw_ack_delay(&mut self.rng)
     }

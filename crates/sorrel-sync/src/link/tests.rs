@@ -111,3 +111,11 @@ fn falls_back_to_identity_secret_when_peer_has_lost_the_key() {
     deliver_summary(&restored, &mut initiator, rng);
     assert_eq!(*initiator.get_sending_secret(), initiator.identity_secret);
 }
+
+#[test]
+fn does_not_renew_expired_lease() {
+    let [_, _, mut backup] = create_links_with_backup(&mut StdRng::seed_from_u64(1));
+    let now = START + TIMING.get_key_lease();
+    backup.renew_lease(now);
+    assert!(backup.has_expired_lease(now));
+}
