@@ -32,7 +32,8 @@ Findings 1 to 11 and 13 each have a test in `sorrel-sync` that failed before the
 | 13 | Medium | A device whose removal turned out void wrote a `Keep` of that removal, which is valid only if it is void. Breaking that cycle voided every later removal of it by a device that it had added. A simulator seed found it. | A `Keep` does not count for its author's own removal. |
 
 A fourteenth, of high severity, was found later: an accomplice that disputes the remover's addition
-([forks-and-removal.md](forks-and-removal.md#cycles-in-the-roster)).
+([forks-and-removal.md](forks-and-removal.md#cycles-in-the-roster)). One of low severity was fixed later too: the holder of a
+link code could grow incomplete introductions during one long connection. They are now trimmed after twice a mailbox's worth.
 
 ## The counter-removal
 
@@ -58,7 +59,6 @@ Each is stated in the threat model, except the last three.
 | Medium | A removed device that fills a sleeper's mailbox or its 4,096 deferred entries first can keep the removal out, and the sleeper accepts its later writes. | The blind relay cannot revoke a write key. |
 | Medium | A signed relay key never expires, so a gateway can withhold its successor. A device that has seen the successor stores it and never goes back; that part was fixed after the review. | Devices must connect with a wrong clock. |
 | Medium | A member can fill storage or the roster, name false aggregates, and get a second share by asking. | Members are trusted with availability. |
-| Low | Fragments of introductions are trimmed only when a drain completes, so the holder of a link code can grow them during one long connection. | It needs a sweep that does not depend on a drain, and must not drop a sleeper's real fragments. |
 | Low | A node can withhold statuses to delay a key exchange, and replay cells to make a lost holder look alive. | It can delete the cells anyway. |
 | Low | The author's device can derive a pruned blob's salt again. | A random salt would double a blob that a restored device sends again. |
 | Low | Resuming one snapshot of a running process twice repeats nonces. Hashing, read and SQLite buffers are not zeroized; the encoded peer state now is. | The state machine reads no random source after it opens. A restored or cloned directory is safe. |
@@ -97,13 +97,13 @@ unit test with one real device showed the failure.
 | 16 | High | Of two removed devices, one voided the other's removal with a counter-removal. The other then removed the member whose `Keep` upheld it, and was the only member. Reproduced. | Fixed for members that have both removals: they drop such an entry unless a member passes it on. |
 | 17 | High | Staged admission did not stop an accomplice at a sleeper that learned of the remover in the same backlog. The removed device and its accomplice were both members. Reproduced. | The remover now removes both. Until then they are members. |
 | 18 | High | A pruned original copy was accepted from any author. A removed device could replace its kept blobs with their headers, which the recipient applied. Reproduced. | Fixed: only from the adder, until the history is complete. |
-| 19 | Medium | A replayed cell or status restarts a superseded key's retention, so a node can prevent its erasure. | In the threat model. A clone's status can look equally old. |
+| 19 | Medium | A replayed cell or status restarts a superseded key's retention, so a node can prevent its erasure. | In the threat model. A clone's status can look equally old, and erasing its key would lose `sent` blobs. |
 | 20 | Low | The spool applied a pruned copy of a record before a copy with the blob. Reproduced. | Fixed. |
-| 21 | Low | The spool keeps duplicates until a drain completes, so a gateway or a node can grow it without a bound. Reproduced. | In the threat model. |
+| 21 | Low | The spool keeps duplicates until a drain completes, so a gateway or a node can grow it without a bound. Reproduced. | Fixed: beyond 128 MiB, arrivals are stored by ID. |
 | 22 | Low | A removed device that keeps an old mailbox full starves a backup's blobs there. | In the threat model. |
-| 23 | Low | A status passes on only the highest missing head, so finding 15 remains for a remover that has only heard of the run. Two orphans with one missing parent also drop that parent from the cutoff. | Open. The first needs the second holder to be lost too, and the second a fork. |
-| 24 | Low | A false or lost head now reaches every member, and each reports `waiting` until all others have answered. | Open. Members are trusted with availability. |
-| 25 | Low | A lost member that once acknowledged the history counts as its second holder, so a new device gets no upload before the redeposit. | Open. A loss needs the author to be lost too. |
+| 23 | Low | A status passes on only the highest missing head, so finding 15 remains for a remover that has only heard of the run. Two orphans with one missing parent also drop that parent from the cutoff. | Fixed: a status names four positions per stream, orphans included, holders serve orphans, and the parent stays. |
+| 24 | Low | A false or lost head now reaches every member, and each reports `waiting` until all others have answered. | Fixed for heads that are passed on as missing: only a joining device waits for them. A member that claims to hold a false head still causes it. |
+| 25 | Low | A lost member that once acknowledged the history counts as its second holder, so a new device gets no upload before the redeposit. | The later blobs no longer depend on it ([lost-history.md](lost-history.md)). The history itself is lost if the author is lost too. |
 
 No finding in: the lease arithmetic, delayed acks (none precedes its commit), the order of spool steps and roster entries,
 reassembly, own-blob reads, the relay tag, zero-copy decoding and the HPKE receiver. No change reuses a nonce or a key, and none was

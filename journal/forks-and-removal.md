@@ -38,6 +38,21 @@ about 300 bytes per blob forever, or 22 MB a year at 200 blobs a day.
   home mailbox that is always read with limited credit.
 - Announcing every move to a sleeper would make each member read one old mailbox per removal. A move is
   announced only after the previous one is acknowledged, which bounds it at two per peer.
+- The poll at each start also went to the peer's home mailbox if it stayed unread, and nothing replaced it there: 2 cells per
+  start for every sleeper, after any removal. Old mailboxes are read now, so only the one copy after a long silence remains.
+
+## Sent blobs that a removal voids
+
+The threat model has the argument that a blob without a witness cannot be kept. These attempts to find a witness are on paper,
+except the last.
+
+| Option | Result |
+|---|---|
+| The remover extends its cutoff once the sleepers have answered | Whatever a thief writes until a sleeper wakes gets in. |
+| The blob names the roster that its author had | A thief signs the old roster. |
+| A remover that sees that it was removed first leaves the cutoff open | It may be the owner, and the first remover the thief. |
+| `sent` waits for a drain that starts after the confirmation, so that the author knows every earlier addition | A second round trip for every send, and no help for a mutual removal. |
+| **A member that holds the blob behind a gap writes a `Keep`** | Chosen. Only applied records had counted, so a woken sleeper with evicted predecessors was no witness. |
 
 ## Cycles in the roster
 
@@ -65,8 +80,8 @@ Other defects from the same sweeps:
   down to a `sent` record in its own mailbox. A cutoff now names the last 16 positions too. Accepting by number was rejected: the
   removed device could sign another record with that number.
 - Found by the independent promise check: a device alone in its group added a second, sent more, and was lost. The new device had
-  the later blobs and not their predecessors. Starting a stream at the join point would need floors (see Pruning), so history
-  without a second holder is now uploaded like any copy. It costs a cell per small blob, and counts against the quota.
+  the later blobs and not their predecessors. History without a second holder is now uploaded like any
+  copy. It costs a cell per small blob, and counts against the quota. [lost-history.md](lost-history.md) covers the loss of several holders.
 - Also found by that check: after a refusal, the copies for a new device were retried before its introduction. They were `sent`
   and undecryptable when the adder was lost. Records now wait for the introduction.
 - Found by reading the model's output: a removed founder could add an accomplice that removes the founder while omitting the
