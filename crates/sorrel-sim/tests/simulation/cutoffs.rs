@@ -80,7 +80,10 @@ fn keeps_sent_blobs_that_a_member_received_behind_a_gap_before_the_removal() {
         simulation.remove_device(remover, author);
         simulation.run_for(MINUTE);
 
-        simulation.set_presences(&[adder, witness], Presence::Online);
+        // The blobs are void for the others until `witness` has seen the removal.
+        simulation.set_presence(witness, Presence::Online);
+        simulation.run_for(MINUTE);
+        simulation.set_presence(adder, Presence::Online);
         simulation.run_until_converged();
         for member in [adder, witness, remover] {
             assert_eq!(simulation.list_inbox(member), blobs);

@@ -147,7 +147,8 @@ fn delivers_blobs_of_restored_author_that_reuse_skipped_sequence_numbers() {
     assert_eq!(simulation.list_inbox(new_device), expected_blobs);
 
     let restored = simulation.restore_backup(&backup);
-    simulation.run_for(MINUTE);
+    simulation.run_sessions(4 * DAY, 4);
+    assert!(simulation.list_roster(restored).contains(&new_device));
     expected_blobs.extend(send_until_sent(&mut simulation, restored, 9));
     simulation.run_for(MINUTE);
     assert_eq!(simulation.list_inbox(new_device), expected_blobs);
