@@ -30,5 +30,7 @@ Argued on paper; only the last was built.
 
 - Naming orphans in statuses spread `waiting` for an unsent blob from one member to all, for as long as any member slept. A stream
   now has a separate mark for what the app waits for.
+- The boundary was first a sequence number. In a simulator run, a new device then skipped into a clone's unsent branch below that
+  number, and showed blobs that no other member could. It is now a position, and a later blob must follow it.
 - An author restored from an old backup reuses the skipped sequence numbers for blobs that are promised. Its status lowers the
   boundary again. If a holder of the skipped branch then returns too, that branch's blobs above the new boundary appear late.

@@ -11,7 +11,7 @@ use sorrel_wire::WriteKey;
 
 use crate::identity::{DeviceId, Secret};
 use crate::link::LinkSummary;
-use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader};
+use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader, RecordId};
 use crate::roster::{Entry, RosterDigest};
 use crate::shares::Share;
 
@@ -159,9 +159,9 @@ pub(crate) struct Status {
     pub missing_heads: BTreeMap<DeviceId, Vec<Position>>,
     /// The sender's records through here were `sent` before it knew the recipient.
     pub history_seq: u64,
-    /// From the recipient's adder: the `history_seq` that it was told for each stream in which it has
-    /// orphans. The recipient joined later, and those authors may never write to it.
-    pub inherited_history_seqs: BTreeMap<DeviceId, u64>,
+    /// The last of those records, until the recipient has acknowledged it. Its adder also passes on
+    /// the ones that it was told and lacks, because their authors may never write to the recipient.
+    pub history_heads: Vec<RecordId>,
     /// The roster entries that the recipient may lack.
     pub roster_entries: Vec<Entry>,
     pub mailbox: MailboxAddress,

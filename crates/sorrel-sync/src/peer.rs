@@ -46,8 +46,6 @@ pub(crate) struct Exchange {
     pub seen_counter: u64,
     /// The peer has this many leading entries of this device's roster.
     pub known_roster_length: usize,
-    /// The peer's records through here are history: they were `sent` before it knew this device.
-    pub history_seq: u64,
     /// Whether a roster change still has to reach the peer's mailbox.
     pub roster_notice: RosterNotice,
     /// The generation of this device's mailbox that statuses name. It advances only after the peer

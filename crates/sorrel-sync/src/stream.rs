@@ -33,6 +33,9 @@ pub(crate) struct Stream {
     /// The app hears of missing records through here: a peer has held them, or their author has sent
     /// this device a successor. Later ones may exist nowhere, and a sleeper would never say so.
     pub awaited_seq: u64,
+    /// Where the history ends that this device lacks: the next record was sent to it or to its adder.
+    /// A fork has several.
+    pub history_heads: Vec<Position>,
     /// The inbox has skipped the records through here that it does not have, so none enters it later.
     pub skipped_seq: u64,
     /// The last orphan that has entered the inbox, or zero.
@@ -138,6 +141,7 @@ impl Stream {
             highest_orphan_seq: 0,
             has_unchecked_orphans: false,
             awaited_seq: 0,
+            history_heads: Vec::new(),
             skipped_seq: 0,
             delivered_orphan_seq: 0,
             claims: Vec::new(),
@@ -194,6 +198,7 @@ impl Stream {
     /// Extends the stream with `position`, whose `parent` is on branch `parent_index`. Returns the
     /// branch that it is on: a new one if `parent` already has a successor.
     pub fn append(&mut self, parent_index: usize, parent: Position, position: Position) -> usize {
+        self.history_heads.retain(|&head| head != position);
         let parent_branch = &mut self.branches[parent_index];
         if parent_branch.head == parent {
             parent_branch.head = position;

@@ -153,3 +153,25 @@ fn delivers_blobs_of_restored_author_that_reuse_skipped_sequence_numbers() {
     simulation.run_for(MINUTE);
     assert_eq!(simulation.list_inbox(new_device), expected_blobs);
 }
+
+#[test]
+fn shows_no_unsent_blob_of_another_branch_below_the_end_of_the_history() {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, witness, member] = simulation.create_group();
+    let backup = simulation.take_backup(author);
+    simulation.set_presence(witness, Presence::Asleep);
+    simulation.drop_updates(author, member);
+    let unsent_blobs = simulation.send_blobs(author, 3, 200);
+    simulation.run_for(MINUTE);
+    simulation.destroy(author);
+    simulation.damage_cell(witness, unsent_blobs[0]);
+    simulation.cancel_update_faults();
+
+    let restored = simulation.restore_backup(&backup);
+    let history = send_until_sent(&mut simulation, restored, 2);
+    simulation.set_presence(witness, Presence::Online);
+    simulation.run_for(MINUTE);
+    let new_device = simulation.add_device(restored);
+    simulation.run_for(HOUR);
+    assert_eq!(simulation.list_inbox(new_device), history);
+}

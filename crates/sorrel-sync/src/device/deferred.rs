@@ -11,7 +11,7 @@ use crate::state::Deferred;
 use crate::storage::{Storage, StorageError};
 use crate::time::Instant;
 
-/// Most statuses deferred per peer. The newest replaces the others, so dropping one loses nothing.
+/// Most statuses deferred per peer.
 const MAX_DEFERRED_STATUSES: usize = 4;
 
 /// Most roster entries deferred from introductions. Their sender repeats those that are dropped.
@@ -26,7 +26,7 @@ impl<S: Storage> Device<S> {
         let reports = std::mem::take(&mut self.state.deferred.reports);
         statuses.sort_by_key(|(_, status)| status.counter);
         for (sender, mut status) in statuses {
-            self.apply_history_seqs(sender, &status);
+            self.apply_history_heads(sender, &status)?;
             if self.is_exchanging_with(sender) {
                 self.apply_status(sender, status)?;
             } else if self.state.peers[&sender].standing
@@ -73,17 +73,21 @@ impl Deferred {
             self.received_at = now;
         }
         self.statuses.push((sender, status));
-        let from_sender = self
-            .statuses
-            .iter()
-            .enumerate()
-            .filter(|(_, (id, _))| *id == sender);
-        if from_sender.clone().count() > MAX_DEFERRED_STATUSES
-            && let Some((oldest_index, _)) =
-                from_sender.min_by_key(|(_, (_, status))| status.counter)
-        {
-            self.statuses.remove(oldest_index);
+        let mut indexes: Vec<_> = (0..self.statuses.len())
+            .filter(|&index| self.statuses[index].0 == sender)
+            .collect();
+        if indexes.len() <= MAX_DEFERRED_STATUSES {
+            return;
         }
+        // The newest replaces the others, unless its sender was restored from a backup. Only an
+        // older one then names the records that it had released.
+        indexes.sort_by_key(|&index| self.statuses[index].1.counter);
+        indexes.pop();
+        indexes.sort_by_key(|&index| {
+            let (_, status) = &self.statuses[index];
+            (status.has_released, sum_head_seqs(&status.report, |_| true))
+        });
+        self.statuses.remove(indexes[0]);
     }
 
     pub(super) fn push_report(&mut self, sender: DeviceId, report: Report) {
@@ -91,11 +95,7 @@ impl Deferred {
         // had no room for the sender's own stream.
         let rank_report = |report: &Report| {
             [false, true].map(|is_own_stream| {
-                let summaries = report.summaries.iter();
-                summaries
-                    .filter(|summary| (summary.author == sender) == is_own_stream)
-                    .map(|summary| u128::from(summary.head.seq))
-                    .sum::<u128>()
+                sum_head_seqs(report, |author| (author == sender) == is_own_stream)
             })
         };
         if self
@@ -119,4 +119,11 @@ impl Deferred {
             .filter(|entry| entry.is_within_limits() && known_ids.insert(entry.compute_id()));
         self.introduced_entries.extend(new_entries.take(room));
     }
+}
+
+fn sum_head_seqs(report: &Report, is_counted: impl Fn(DeviceId) -> bool) -> u128 {
+    (report.summaries.iter())
+        .filter(|summary| is_counted(summary.author))
+        .map(|summary| u128::from(summary.head.seq))
+        .sum()
 }

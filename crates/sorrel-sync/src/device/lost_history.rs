@@ -3,46 +3,63 @@
 //! Only the inbox skips the history. The later records stay orphans, so the device neither
 //! acknowledges them nor counts as a holder of records that it lacks, and repair continues.
 
-use std::collections::BTreeMap;
-
 use super::Device;
 use crate::identity::DeviceId;
 use crate::message::Status;
+use crate::record::{Position, RecordId};
 use crate::storage::{Storage, StorageError};
 
+/// Most history heads kept per stream. Each restored copy of its author can name another.
+const MAX_HISTORY_HEADS: usize = 8;
+
 impl<S: Storage> Device<S> {
-    /// Builds [`Status::inherited_history_seqs`] for `peer_id`.
-    pub(super) fn list_inherited_history_seqs(&self, peer_id: DeviceId) -> BTreeMap<DeviceId, u64> {
-        let is_adder = self.state.roster.get_adder(peer_id) == Some(self.identity.device_id);
-        (self.state.streams.values())
-            .filter(|stream| is_adder && stream.orphan_count > 0)
-            .map(|stream| (stream.author, self.get_history_seq(stream.author)))
-            .collect()
+    /// Builds [`Status::history_heads`] for `peer_id`.
+    pub(super) fn list_history_heads(
+        &mut self,
+        peer_id: DeviceId,
+    ) -> Result<Vec<RecordId>, StorageError> {
+        let (own_id, mut heads) = (self.identity.device_id, Vec::new());
+        let history_seq = self.state.peers[&peer_id].outbox.owed_after_seq;
+        if self.get_own_marks(peer_id).acknowledged < history_seq {
+            let stream = &self.state.streams[&own_id];
+            heads.push(stream.read_record(&mut self.database, 0, history_seq)?.id);
+        }
+        if self.state.roster.get_adder(peer_id) == Some(own_id) {
+            for (&author, stream) in &self.state.streams {
+                let positions = stream.history_heads.iter();
+                heads.extend(positions.map(|&position| RecordId { author, position }));
+            }
+        }
+        Ok(heads)
     }
 
     /// Stores where history ends. `sender` may be removed: that does not void its earlier blobs.
-    pub(super) fn apply_history_seqs(&mut self, sender: DeviceId, status: &Status) {
-        let exchange = &mut self.state.get_peer_mut(sender).exchange;
-        if status.counter <= exchange.seen_counter {
-            return;
-        }
-        exchange.history_seq = status.history_seq;
-        // A restored author reuses skipped sequence numbers for blobs that are sent to this device.
-        if let Some(stream) = self.state.streams.get_mut(&sender)
-            && stream.skipped_seq > status.history_seq
-        {
-            stream.skipped_seq = status.history_seq;
-        }
-        let roster = &self.state.roster;
-        if roster.is_member(sender) && roster.get_adder(self.identity.device_id) == Some(sender) {
-            for (author, &history_seq) in &status.inherited_history_seqs {
-                if let Some(peer) = self.state.peers.get_mut(author)
-                    && peer.exchange.seen_counter == 0
+    pub(super) fn apply_history_heads(
+        &mut self,
+        sender: DeviceId,
+        status: &Status,
+    ) -> Result<(), StorageError> {
+        let is_adder = self.state.roster.get_adder(self.identity.device_id) == Some(sender)
+            && self.state.roster.is_member(sender);
+        for &RecordId { author, position } in &status.history_heads {
+            if (author == sender || is_adder) && self.state.peers.contains_key(&author) {
+                let stream = self.state.get_stream_mut(author);
+                if stream.history_heads.len() < MAX_HISTORY_HEADS
+                    && !stream.history_heads.contains(&position)
+                    && stream.find_branch(&mut self.database, position)?.is_none()
                 {
-                    peer.exchange.history_seq = peer.exchange.history_seq.max(history_seq);
+                    stream.history_heads.push(position);
                 }
             }
         }
+        // A restored author reuses skipped sequence numbers for blobs that are sent to this device.
+        if let Some(stream) = self.state.streams.get_mut(&sender)
+            && stream.skipped_seq > status.history_seq
+            && status.counter > self.state.peers[&sender].exchange.seen_counter
+        {
+            stream.skipped_seq = status.history_seq;
+        }
+        Ok(())
     }
 
     /// Puts orphans into the inbox: those that follow one which is there, and those that follow
@@ -56,35 +73,61 @@ impl<S: Storage> Device<S> {
             .map(|stream| stream.author)
             .collect();
         for author in authors {
-            if exhausted_authors.contains(&author) {
-                self.deliver_stream_orphans(author, self.get_history_seq(author))?;
-            } else if self.state.streams[&author].delivered_orphan_seq > 0 {
-                self.deliver_stream_orphans(author, 0)?;
+            let gap_end = match exhausted_authors.contains(&author) {
+                true => self.find_history_gap_end(author)?,
+                false => None,
+            };
+            if gap_end.is_some() || self.state.streams[&author].delivered_orphan_seq > 0 {
+                self.deliver_stream_orphans(author, gap_end)?;
             }
         }
         Ok(())
     }
 
-    /// Skips missing records only through `skippable_seq`.
+    /// Returns the last missing record of the history, if a later blob waits for nothing else.
+    fn find_history_gap_end(&mut self, author: DeviceId) -> Result<Option<Position>, StorageError> {
+        let stream = &self.state.streams[&author];
+        let mut heads = stream.history_heads.clone();
+        heads.retain(|head| head.seq > stream.delivered_orphan_seq);
+        heads.sort_unstable();
+        for head in heads {
+            let mut successors = stream.scan_orphans(head.seq);
+            while let Some((_, mut orphan)) = successors.read_next(&mut self.database)?
+                && orphan.header.parent.seq == head.seq
+            {
+                if orphan.header.parent == head && stream.is_valid_orphan(&orphan) {
+                    while let Some(parent) =
+                        stream.get_orphan(&mut self.database, orphan.header.parent)?
+                        && stream.is_valid_orphan(&parent)
+                    {
+                        orphan = parent;
+                    }
+                    return Ok(Some(orphan.header.parent));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     fn deliver_stream_orphans(
         &mut self,
         author: DeviceId,
-        skippable_seq: u64,
+        gap_end: Option<Position>,
     ) -> Result<(), StorageError> {
-        let stream = &self.state.streams[&author];
+        let gap_end_seq = gap_end.map_or(0, |position| position.seq);
+        let stream = self.state.streams.get_mut(&author).expect("it has orphans");
         let mut orphans = stream.scan_orphans(stream.delivered_orphan_seq);
-        while let Some((key, mut orphan)) = orphans.read_next(&mut self.database)? {
-            let (stream, parent) = (self.state.get_stream_mut(author), orphan.header.parent);
-            if parent.seq > skippable_seq.max(stream.delivered_orphan_seq) {
-                break;
-            }
-            if !stream.is_valid_orphan(&orphan) {
+        while let Some((key, mut orphan)) = orphans.read_next(&mut self.database)?
+            && orphan.header.parent.seq <= gap_end_seq.max(stream.delivered_orphan_seq)
+        {
+            let parent = stream.get_orphan(&mut self.database, orphan.header.parent)?;
+            let is_first = gap_end == Some(orphan.header.parent);
+            let is_next = parent.is_some_and(|parent| parent.is_delivered_early);
+            if !(stream.is_valid_orphan(&orphan) && (is_first || is_next)) {
                 continue;
             }
-            match stream.get_orphan(&mut self.database, parent)? {
-                Some(parent) if parent.is_delivered_early => {}
-                _ if parent.seq <= skippable_seq => stream.skipped_seq = parent.seq,
-                _ => continue,
+            if is_first {
+                stream.skipped_seq = gap_end_seq;
             }
             stream.delivered_orphan_seq = orphan.id.position.seq;
             orphan.is_delivered_early = true;
@@ -94,10 +137,5 @@ impl<S: Storage> Device<S> {
             }
         }
         Ok(())
-    }
-
-    fn get_history_seq(&self, author: DeviceId) -> u64 {
-        let peer = self.state.peers.get(&author);
-        peer.map_or(0, |peer| peer.exchange.history_seq)
     }
 }

@@ -123,6 +123,7 @@ impl<S: Storage> Device<S> {
             .map(|range| self.collect_shares(range))
             .transpose()?
             .flatten();
+        let history_heads = self.list_history_heads(peer_id)?;
         let mut missing_heads = BTreeMap::new();
         for stream in self.state.streams.values().filter(|_| is_full) {
             let positions = stream.list_unapplied_positions(&mut self.database)?;
@@ -146,7 +147,7 @@ impl<S: Storage> Device<S> {
             report,
             missing_heads,
             history_seq: peer.outbox.owed_after_seq,
-            inherited_history_seqs: self.list_inherited_history_seqs(peer_id),
+            history_heads,
             roster_entries: self.state.roster.get_entries()[known_length..].to_vec(),
             mailbox: MailboxAddress {
                 generation,

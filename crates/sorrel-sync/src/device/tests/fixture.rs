@@ -172,7 +172,7 @@ impl Fixture {
             is_full: false,
             missing_heads: Default::default(),
             history_seq: 0,
-            inherited_history_seqs: Default::default(),
+            history_heads: Default::default(),
             has_released: false,
             holdings_digest: [0; 16],
             report: Report {

@@ -30,3 +30,19 @@ fn asks_holder_again_at_once_only_if_its_holdings_have_changed() {
         assert_eq!(repair.last_answer.is_none(), is_expected_again);
     }
 }
+
+#[test]
+fn waits_for_released_blob_that_newer_statuses_of_its_restored_author_omit() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let (_, head) = fixture.seal_record(&peers.other, &peers.other);
+    let mut cells = fixture.seal_status(&peers.other, |status| {
+        let (author, lags) = (peers.other.device_id, None);
+        status.has_released = true;
+        status.report.summaries = vec![BranchSummary { author, head, lags }];
+    });
+    for counter in 2..10 {
+        cells.extend(fixture.seal_status(&peers.other, |status| status.counter = counter));
+    }
+    fixture.deliver_cells(cells);
+    assert_eq!(fixture.device.get_status().unwrap().missing_count, 1);
+}
