@@ -1,7 +1,7 @@
 //! The stored state that a device keeps in memory: everything except records, fragments and the
 //! inbox. Its size depends on the group, not on the number of blobs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -11,7 +11,7 @@ use sorrel_wire::relay_key::SignedRelayKey;
 use crate::database::{Cached, Database, Key, Table};
 use crate::identity::{Card, DeviceId, Secret};
 use crate::inbox::InboxBounds;
-use crate::message::{Report, Status};
+use crate::message::{RecordRange, Report, Status};
 use crate::peer::Peer;
 use crate::roster::{Entry, Roster};
 use crate::storage::{Storage, StorageError};
@@ -52,8 +52,8 @@ pub(crate) struct Core {
     pub undecryptable: UndecryptableCounters,
     pub restore: RestoreState,
     pub progress: JoinProgress,
-    /// Some holder has pruned missing records, and no other could supply them.
-    pub accepts_pruned: bool,
+    /// Missing records that some holder has pruned, and that no other could supply.
+    pub pruned_ranges: VecDeque<RecordRange>,
     /// Once no record is missing, every member must hear so: their copies were released, and the
     /// authors, who get the usual acknowledgments, may be gone.
     pub owes_announcement: bool,

@@ -5,7 +5,10 @@ use sorrel_sim::simulate::{
 };
 use sorrel_sync::{BlobState, DeviceError, Event, Forgery, StorageError};
 
-use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent};
+use crate::{
+    SMALL_BLOB_BYTES, build_simulation_with_quota, list_missing_counts, list_sorted_inbox,
+    send_until_sent,
+};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -68,6 +71,42 @@ fn a_restored_device_continues_past_blobs_that_every_peer_has_pruned() {
     let blobs = send_until_sent(&mut simulation, author, 5);
     simulation.run_until_converged();
     assert_eq!(simulation.list_inbox(restored), blobs);
+}
+
+/// The clone is suspended at each step of the repair of blobs that every peer has pruned.
+#[test]
+fn a_clone_that_accepts_pruned_records_still_fetches_later_blobs_that_one_peer_has_kept() {
+    for step_index in 0..16 {
+        let mut simulation = Simulation::from_seed(3);
+        let [author, holder, original] = simulation.create_group();
+        let backup = simulation.take_backup(original);
+        let deliver_and_prune = |simulation: &mut Simulation, pruners: &[_]| {
+            simulation.set_presence(original, Presence::Online);
+            let blobs = send_until_sent(simulation, author, 3);
+            simulation.run_sessions(DAY, 3);
+            for &pruner in pruners {
+                assert_eq!(simulation.prune(pruner), 3);
+            }
+            simulation.set_presence(original, Presence::Asleep);
+            blobs
+        };
+        deliver_and_prune(&mut simulation, &[author, holder]);
+        let clone = simulation.restore_backup(&backup);
+        simulation.run_until(|simulation| !list_missing_counts(simulation, clone).is_empty());
+        simulation.run_for(step_index / 2 * SECOND / 25);
+        simulation.set_presence(clone, Presence::Asleep);
+        let pruner = [author, holder][step_index as usize % 2];
+        let expected_blobs = deliver_and_prune(&mut simulation, &[pruner]);
+
+        simulation.set_presence(clone, Presence::Online);
+        simulation.restart(clone);
+        simulation.run_for(MINUTE);
+        assert_eq!(
+            simulation.list_inbox(clone),
+            expected_blobs,
+            "step_index={step_index}"
+        );
+    }
 }
 
 #[test]

@@ -231,7 +231,7 @@ impl<S: Storage> Device<S> {
             self.gaps.invalidate_ranges();
             (ranges, digest) = self.list_missing_ranges(authors)?;
         }
-        self.update_pruning_acceptance(digest);
+        self.update_pruned_ranges(&ranges, digest);
 
         let adder_id = self.state.roster.get_adder(self.identity.device_id);
         let is_joining = self.state.core.progress != JoinProgress::Joined;
@@ -269,7 +269,8 @@ impl<S: Storage> Device<S> {
             return Ok(true);
         }
         // A new device gets the history that its adder has kept.
-        let accepts_pruned = self.state.core.accepts_pruned || is_own_adder(holder_id);
+        let accepts_pruned =
+            ranges.iter().all(|range| self.is_pruned(range)) || is_own_adder(holder_id);
         let now = self.timers.now;
         self.state.get_peer_mut(holder_id).repair.request = Some(OpenRepair {
             request: RepairRequest {
@@ -288,11 +289,11 @@ impl<S: Storage> Device<S> {
         Ok(true)
     }
 
-    /// Accepts records without their blobs once no member is left that might have kept them.
+    /// Accepts `ranges` without their blobs once no member is left that might have kept them.
     ///
     /// A blob is pruned only after every member has acknowledged it. So this device was added later,
     /// or had the blob before it was restored from a backup.
-    fn update_pruning_acceptance(&mut self, digest: [u8; 16]) {
+    fn update_pruned_ranges(&mut self, ranges: &VecDeque<RecordRange>, digest: [u8; 16]) {
         let has_failed = |(_, peer): (DeviceId, &Peer)| match &peer.repair.request {
             Some(open) => self.timers.is_due(open.progressed_at + self.release_after),
             None => matches!(
@@ -303,13 +304,21 @@ impl<S: Storage> Device<S> {
         if self.has_answer(digest, RepairOutcome::Pruned)
             && self.state.iterate_recipients().all(has_failed)
         {
-            self.state.core.accepts_pruned = true;
+            self.state.core.pruned_ranges = ranges.clone();
             for peer in self.state.peers.values_mut() {
                 peer.repair
                     .last_answer
                     .take_if(|(_, outcome)| *outcome == RepairOutcome::Pruned);
             }
         }
+    }
+
+    /// Returns whether every member was asked for `range`. One may have the blobs of a later gap.
+    fn is_pruned(&self, range: &RecordRange) -> bool {
+        self.state.core.pruned_ranges.iter().any(|pruned| {
+            (pruned.author, pruned.last) == (range.author, range.last)
+                && pruned.after_seq <= range.after_seq
+        })
     }
 
     fn has_answer(&self, digest: [u8; 16], outcome: RepairOutcome) -> bool {
@@ -348,11 +357,11 @@ impl<S: Storage> Device<S> {
     fn finish_repair(&mut self) {
         self.cancel_repair_requests();
         let core = &self.state.core;
-        if !core.owes_announcement && !core.accepts_pruned {
+        if !core.owes_announcement && core.pruned_ranges.is_empty() {
             return;
         }
         let core = &mut *self.state.core;
-        core.accepts_pruned = false;
+        core.pruned_ranges.clear();
         if std::mem::take(&mut core.owes_announcement) {
             for peer_id in self.state.list_recipient_ids() {
                 self.poll_peer_fully(peer_id);
