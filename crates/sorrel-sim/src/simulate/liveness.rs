@@ -55,10 +55,7 @@ impl Simulation {
         self.run_for(SECOND);
         while let Err(violation) = self.oracle.check_convergence() {
             let elapsed = self.get_now() - start_time;
-            let takeover_timeout = WAIT_TIMEOUT + TAKEOVER_PERIODS * self.config.release_after;
-            if elapsed > takeover_timeout
-                || elapsed > WAIT_TIMEOUT && !self.oracle.is_awaiting_takeover()
-            {
+            if elapsed > WAIT_TIMEOUT && elapsed > WAIT_TIMEOUT + self.compute_timeout_extension() {
                 for device in self.list_live_devices() {
                     let (roster, status) = (self.list_roster(device), self.get_status(device));
                     let (queued_count, missing_count) = (status.queued_count, status.missing_count);
@@ -72,6 +69,15 @@ impl Simulation {
             let result = self.oracle.check_pruning(device);
             self.enforce(result);
         }
+    }
+
+    /// Returns the time for the protocol timers, if any, that convergence is waiting for.
+    fn compute_timeout_extension(&mut self) -> Duration {
+        let period_count = match self.oracle.is_awaiting_takeover() {
+            true => TAKEOVER_PERIODS,
+            false => self.oracle.is_awaiting_repair_timeout().into(),
+        };
+        period_count * self.config.release_after
     }
 
     /// Lets `duration` pass cheaply: `session_count` times, every device is suspended and then has

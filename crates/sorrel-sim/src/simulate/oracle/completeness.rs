@@ -13,6 +13,7 @@ impl Oracle {
             self.get_identity_mut(device).is_established = true;
             self.finish_recovery(device);
         }
+        self.has_recent_cell_loss = false;
         self.first_protected_blob = self.first_protected_blob.min(self.blobs.len());
         Ok(())
     }
@@ -58,6 +59,21 @@ impl Oracle {
     /// a destroyed author never reported sent, and that one of them has read.
     pub fn is_awaiting_takeover(&mut self) -> bool {
         self.check_group(false).is_ok()
+    }
+
+    /// Returns whether a new or recovering member may be waiting for a destroyed one to time out,
+    /// before it accepts a pruned record.
+    pub fn is_awaiting_repair_timeout(&mut self) -> bool {
+        self.has_destroyed_member()
+            && self.list_members().into_iter().any(|device| {
+                let is_missing = |blob: BlobId| {
+                    self.blobs[blob.0].is_pruned_anywhere
+                        && !self.get_app(device).seen_blobs.contains(&blob)
+                };
+                (!self.get_identity(device).is_established
+                    || self.installations[device.0].is_recovering)
+                    && self.iterate_blobs().any(is_missing)
+            })
     }
 
     /// Ends a copy of the history now, and requires a clean verdict.

@@ -146,6 +146,8 @@ pub(super) struct Oracle {
     replicated_cells: HashMap<(DeviceId, RecordId), usize>,
     /// Blobs below this index may have lost their cells to a fault beyond the relay's promise.
     first_intact_blob: usize,
+    /// Such a fault has occurred since the group last converged.
+    has_recent_cell_loss: bool,
     /// Blobs below this index may have lost every holder to removals and destruction.
     first_protected_blob: usize,
     /// Record cells that releases have named.
@@ -171,6 +173,7 @@ impl Oracle {
             released_copies: HashSet::new(),
             replicated_cells: HashMap::new(),
             first_intact_blob: 0,
+            has_recent_cell_loss: false,
             first_protected_blob: 0,
             released_cell_count: 0,
         }
@@ -241,6 +244,7 @@ impl Oracle {
     /// Records that confirmed cells were lost or damaged, so that their absence is undetectable.
     pub fn record_cell_loss(&mut self) {
         self.first_intact_blob = self.blobs.len();
+        self.has_recent_cell_loss = true;
     }
 
     pub fn get_device_id(&self, device: DeviceHandle) -> DeviceId {
