@@ -296,6 +296,8 @@ impl<S: Storage> Device<S> {
     fn update_pruned_ranges(&mut self, ranges: &VecDeque<RecordRange>, digest: [u8; 16]) {
         let has_failed = |(_, peer): (DeviceId, &Peer)| match &peer.repair.request {
             Some(open) => self.timers.is_due(open.progressed_at + self.release_after),
+            // Its roster has entries that this device lacks, which may add a holder.
+            None if peer.exchange.known_roster_length == 0 => false,
             None => matches!(
                 get_outcome(peer, digest),
                 Some(RepairOutcome::Complete | RepairOutcome::Pruned)

@@ -1,7 +1,10 @@
 //! When a holder that has answered is asked again.
 
+use sorrel_wire::codec;
+
 use super::fixture::Fixture;
-use crate::message::{BranchSummary, RepairOutcome};
+use crate::envelope::MessageKind;
+use crate::message::{BranchSummary, RecordBatch, RepairOutcome, TransferPart};
 use crate::record::{Position, RecordHash};
 
 #[test]
@@ -45,4 +48,43 @@ fn waits_for_released_blob_that_newer_statuses_of_its_restored_author_omit() {
     }
     fixture.deliver_cells(cells);
     assert_eq!(fixture.device.get_status().unwrap().missing_count, 1);
+}
+
+#[test]
+fn accepts_no_pruned_record_while_peer_knows_further_roster_entries() {
+    for is_roster_known in [true, false] {
+        let (mut fixture, peers) = Fixture::join_group();
+        let (founder, other) = (&peers.founder, &peers.other);
+        let (_, parent) = fixture.seal_record(founder, founder);
+        let (mut cells, _) = fixture.seal_successor(founder, founder, parent, b"second");
+        cells.extend(fixture.seal_status(founder, |_| {}));
+        cells.extend(fixture.seal_status(other, |status| {
+            if !is_roster_known {
+                status.report.roster_digest = Default::default();
+            }
+        }));
+        fixture.deliver_cells(cells);
+
+        for holder in [founder, other] {
+            let open = fixture.device.state.peers[&holder.device_id]
+                .repair
+                .request
+                .as_ref();
+            let part = Some(TransferPart {
+                nonce: open.unwrap().request.nonce,
+                index: 0,
+                outcome: Some(RepairOutcome::Pruned),
+            });
+            let batch = codec::encode(&RecordBatch {
+                part,
+                records: Vec::new(),
+            });
+            let secret = holder.derive_shared_secret(fixture.get_card()).unwrap();
+            let cells = fixture.seal_message(&secret, MessageKind::Records, batch);
+            fixture.deliver_cells(cells);
+        }
+
+        let range_count = fixture.device.state.core.pruned_ranges.len();
+        assert_eq!(range_count, usize::from(is_roster_known));
+    }
 }
