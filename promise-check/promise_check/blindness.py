@@ -36,6 +36,7 @@ class SecretScanner:
 
     def __init__(self, secrets: dict[bytes, str]) -> None:
         """`secrets` maps each value of 15 or more bytes to its description."""
+        self.scanned_byte_count = 0
         # Any 15 bytes contain an aligned word, so it is enough to look up the aligned words.
         self._patterns_by_word: dict[int, list[tuple[bytes, str]]] = {}
         for secret, description in secrets.items():
@@ -48,6 +49,7 @@ class SecretScanner:
         descriptions = set()
         tail = b""
         for chunk in chunks:
+            self.scanned_byte_count += len(chunk)
             data = tail + chunk
             tail = data[-OVERLAP_BYTES:]
             words = memoryview(data)[: len(data) // WORD_BYTES * WORD_BYTES].cast("Q")
@@ -109,7 +111,7 @@ def find_log_violations(root: Path, client_addresses: list[str]) -> list[Violati
 
 
 def read_process_memory(pid: int) -> Iterator[bytes]:
-    """Yields the non-zero parts of a child process's writable memory."""
+    """Yields the non-zero parts of a process's writable memory. Needs the right to trace it."""
     zeros = bytes(CHUNK_BYTES)
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():

@@ -92,19 +92,22 @@ def _run_workload(arguments: argparse.Namespace) -> list[Violation]:
 
 
 def _run_scan(arguments: argparse.Namespace) -> list[Violation]:
-    if not (arguments.data_directories or arguments.logs or arguments.pids):
-        raise CommandError("scan needs --data-directories, --logs or --pids")
+    directories = arguments.data_directories + arguments.live_data_directories
+    if not (directories or arguments.logs or arguments.pids):
+        raise CommandError("scan needs data directories, --logs or --pids")
     secrets = blindness.list_secrets(merge_histories(arguments.histories))
     scanner = blindness.SecretScanner(secrets)
     violations = []
-    for path in arguments.data_directories:
-        violations += scanner.scan_files(path) + blindness.find_repeated_ciphertext(path)
-    for path in arguments.logs:
+    for path in directories + arguments.logs:
         violations += scanner.scan_files(path)
+    for path in arguments.data_directories:
+        violations += blindness.find_repeated_ciphertext(path)
+    for path in arguments.logs:
         violations += blindness.find_log_violations(path, arguments.client_addresses)
     for pid in arguments.pids:
         memory = blindness.read_process_memory(pid)
         violations += scanner.scan_chunks(f"the memory of process {pid}", memory)
+    print(f"searched {scanner.scanned_byte_count} bytes for {len(secrets)} secrets")
     return violations
 
 
@@ -165,6 +168,7 @@ def _build_parser() -> argparse.ArgumentParser:
     for option, value_type, description in [
         ("--histories", Path, "add their device IDs to the plaintext and name markers"),
         ("--data-directories", Path, "of stopped nodes"),
+        ("--live-data-directories", Path, "of running nodes, whose merges repeat ciphertext"),
         ("--logs", Path, "log files and saved metrics"),
         ("--client-addresses", str, "IP addresses that the logs must not name"),
         ("--pids", int, "nodes and gateways whose memory to search"),
