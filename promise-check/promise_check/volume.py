@@ -14,8 +14,10 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class Volume:
-    def __init__(self, mount_directory: Path) -> None:
+    def __init__(self, mount_directory: Path, has_direct_io: bool = True) -> None:
+        """Direct writes survive a power loss. With `data=journal`, ext4 buffers them instead."""
         self.mount_directory = mount_directory
+        self._mount_options = "loop" if has_direct_io else "loop,data=journal"
         self._image_path = mount_directory.with_name(f"{mount_directory.name}.img")
         self._filler_path = mount_directory / "filler"
 
@@ -27,7 +29,9 @@ class Volume:
         await self.mount()
 
     async def mount(self) -> None:
-        await run_command("mount", "-o", "loop", self._image_path, self.mount_directory)
+        await run_command(
+            "mount", "-o", self._mount_options, self._image_path, self.mount_directory
+        )
 
     async def unmount(self) -> None:
         await run_command("umount", self.mount_directory)

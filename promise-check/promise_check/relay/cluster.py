@@ -18,6 +18,7 @@ FIRST_PORT = 23_000
 PORTS_PER_SERVER = 3
 GATEWAY_COUNT = 2
 VOLUME_SIZE_MIB = 512
+REPLACE_AFTER_S = 15
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,7 @@ class Cluster:
             "tombstone_retention_s": generator.choice(["5", "600"]),
             "repair_rate": generator.choice(['"4MiB"', '"32MiB"']),
         }
+        self._has_direct_io = generator.random() < 0.5
         # An address for each process ID keeps concurrent runs apart.
         pid = os.getpid()
         self._host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
@@ -74,6 +76,7 @@ class Cluster:
             *("--gateway", *(f"{host}:{port}" for host, port in gateway_addresses)),
             f"--replicas={self.replica_count}",
             f"--pod-size={self._shape.pod_size}",
+            f"--replace-after={REPLACE_AFTER_S}s",
             f"--mailbox-quota={self.options.mailbox_quota_bytes}",
             f"--metrics-ip={self._host}",
         )
@@ -124,7 +127,7 @@ class Cluster:
         node = await self._insert_server(f"node-{node_id}", address, self._node_settings, None)
         self.nodes.append(node)
         if self.options.has_volumes:
-            node.volume = Volume(node.data_directory.parent)
+            node.volume = Volume(node.data_directory.parent, self._has_direct_io)
             await node.volume.create(VOLUME_SIZE_MIB)
         await node.start()
         return node

@@ -11,6 +11,7 @@ import signal
 
 from ..backups import restore_directory
 from ..commands import CommandError
+from .cluster import REPLACE_AFTER_S
 from .injector import Fault, Injector, exclude_servers
 from .server import Server
 from .transient_faults import TRANSIENT_FAULTS
@@ -100,6 +101,19 @@ async def resize_cluster(injector: Injector) -> None:
     await cluster.run_waiting_command("remove", node.number)
     cluster.nodes.remove(node)
     await node.terminate()
+
+
+async def replace_silent_node(injector: Injector) -> None:
+    """A node returns with its old disk while its vote and its shards move to other nodes."""
+    (node,) = injector.choose_nodes(1)
+    if injector.random.random() < 0.5:
+        await injector.crash_nodes([node])
+    else:
+        injector.isolate_nodes([node], exclude_servers(injector.cluster.nodes, [node]))
+    await asyncio.sleep(REPLACE_AFTER_S + injector.random.uniform(1, 10))
+    injector.heal_network()
+    await injector.start_servers([node])
+    await _disturb_recovery(injector)
 
 
 async def rotate_relay_key(injector: Injector) -> None:
@@ -194,6 +208,7 @@ DATA_FAULTS: list[Fault] = [
     expose_stale_majority,
     hide_rollback,
     resize_cluster,
+    replace_silent_node,
     rotate_relay_key,
 ]
 VOLUME_FAULTS: list[Fault] = [fill_disks]
