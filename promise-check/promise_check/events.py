@@ -63,6 +63,15 @@ class DiskFilled(DeviceEvent):
 
 
 @dataclass(frozen=True)
+class DirectoryScanned(DeviceEvent):
+    """The device is encrypted, or has pruned every blob."""
+
+    plaintext_paths: list[str]
+    shared_paths: list[str]
+    """With a permission bit for another user."""
+
+
+@dataclass(frozen=True)
 class RemovalStarted(DeviceEvent):
     target_id: str
 
@@ -91,7 +100,7 @@ class CommandFinished(DeviceEvent):
 
 @dataclass(frozen=True)
 class SessionStarted(DeviceEvent):
-    """One `sorrel device run` process."""
+    """One `sorrel device run` or `recv` process."""
 
     after_cursor: str | None
 
@@ -170,6 +179,11 @@ class ErrorReported(DeviceEvent):
 @dataclass(frozen=True)
 class QuotaConfigured(Event):
     mailbox_quota_bytes: int
+
+
+@dataclass(frozen=True)
+class ReleaseConfigured(Event):
+    release_after_s: int
 
 
 @dataclass(frozen=True)

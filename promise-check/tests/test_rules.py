@@ -70,6 +70,9 @@ FORK = [*COMPLETE_PAIR, e.DeviceCopied("a'", "a"), *list_members("a", "b")] + [
 OUTAGE = [*COMPLETE_PAIR, e.QuorumLost(), submit_blob(3), report_state("queued", 3)]
 SLEEPER_OUTAGE = [*form_group("a", "b"), e.QuorumLost(), *send_blob(1), *WAKE[:2]]
 QUOTA = [e.QuotaConfigured(2 << 20), *form_group("a", "b"), *send_blob(1, size=2 << 20)]
+ADD_C = [e.DeviceAdded("c", "C", "code", "a"), *list_members("a", "b", "c"), start_session("c")]
+SKIP = [*COMPLETE_PAIR, *ADD_C, *send_blob(3), receive_blob(3), receive_blob(3, "c")]
+"""Device c skips two blobs, 9 s after its addition."""
 
 CORRECT_HISTORIES: dict[str, Events] = {
     "a pair": [*COMPLETE_PAIR, e.Synced("b", 2), report_state("delivered", 1)],
@@ -98,7 +101,15 @@ CORRECT_HISTORIES: dict[str, Events] = {
     ],
     "a fork": [*FORK, receive_blob(2, author="a'"), receive_blob(3, author="a'")],
     "a removal": [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), *send_blob(1, "c")],
+    "history whose holders stay silent": [e.ReleaseConfigured(3), *SKIP],
+    "history whose holders are removed": [
+        *SKIP[:-1],
+        *(e.RemovalStarted("c", device_id) for device_id in "AB"),
+        *list_members("c"),
+        SKIP[-1],
+    ],
     "a refusal": [*QUOTA, e.Refused("a", "a2", "B", "mailbox_quota"), *WAKE[:2]],
+    "a private directory": [*COMPLETE_PAIR, e.DirectoryScanned("a", [], [])],
     "an invalid line": [
         *COMPLETE_PAIR,
         e.InvalidInputSubmitted("a"),
@@ -114,6 +125,18 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ("exactly_once", [*COMPLETE_PAIR, kill_session("b"), start_session("b", "cursor a2"), WAKE[1]]),
     ("order", [*PAIR, start_session("b"), receive_blob(2), receive_blob(1)]),
     ("order", [*FORK, receive_blob(3, author="a'"), receive_blob(2, author="a'")]),
+    ("order", [e.ReleaseConfigured(3), *SKIP, receive_blob(1, "c")]),
+    ("order", [e.ReleaseConfigured(4), *SKIP, e.DeviceDestroyed("c")]),
+    (
+        "order",
+        [*SKIP[:-1], e.RemovalStarted("c", "A"), *list_members("b", "c"), SKIP[-1]]
+        + [e.DeviceDestroyed("c")],
+    ),
+    (
+        "order",
+        [e.ReleaseConfigured(3), *SKIP[:-1], *send_blob(4), receive_blob(4), receive_blob(4, "c")]
+        + [e.DeviceDestroyed("c")],
+    ),
     ("stable_inbox", [*COMPLETE_PAIR, kill_session("b"), *WAKE[:2], e.Synced("b", 2)]),
     ("stable_inbox", [*COMPLETE_PAIR, kill_session("b"), start_session("b"), receive_blob(2)]),
     ("idempotency", [*COMPLETE_PAIR, e.StateReported("a", "a1", 3, "sent", True)]),
@@ -155,6 +178,8 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ("roster", [*COMPLETE_TRIO, *REMOVE_C, e.MembersListed("b", ["A", "B", "C"])]),
     ("false_report", [*COMPLETE_PAIR, e.RestoreReported("b")]),
     ("false_report", [*COMPLETE_PAIR, e.RemovalReported("b")]),
+    ("device_files", [*COMPLETE_PAIR, e.DirectoryScanned("a", ["a/device.sqlite-wal"], [])]),
+    ("device_files", [*COMPLETE_PAIR, e.DirectoryScanned("a", [], ["a/device.sqlite"])]),
     ("failure", [*COMPLETE_PAIR, e.ErrorReported("a", "a1", "database is locked")]),
     ("failure", [*COMPLETE_PAIR, e.ProcessFailed("node-0 exited with 101")]),
     ("progress", [*COMPLETE_PAIR, e.WaitFinished("b is drained", 240, is_timeout=True)]),

@@ -63,6 +63,7 @@ def list_missing_blobs(group: GroupState, device: DeviceState) -> list[Blob]:
         blob
         for blob in group.blobs.values()
         if blob not in device.received_blobs
+        and blob not in device.skipped_blobs
         and blob.author.device_id != device.device_id
         and is_promised(blob)
     ]

@@ -1,4 +1,4 @@
-"""Members agree on the roster, a removed device stays out, and nothing fails without a cause."""
+"""Members agree on the roster, outsiders get no blob, and nothing fails without a cause."""
 
 from collections.abc import Iterator
 
@@ -29,6 +29,12 @@ def check_false_report(group: GroupState, event: events.Event) -> Iterator[str]:
         yield f"{event.device} reported a restore, but its directory was never copied"
     if isinstance(event, events.RemovalReported) and device_id not in group.removal_times:
         yield f"{event.device} reported its removal, but nobody removed it"
+
+
+def check_device_files(group: GroupState, event: events.Event) -> Iterator[str]:
+    if isinstance(event, events.DirectoryScanned):
+        yield from (f"{path} contains plaintext" for path in event.plaintext_paths)
+        yield from (f"{path} is accessible to other users" for path in event.shared_paths)
 
 
 def check_failure(group: GroupState, event: events.Event) -> Iterator[str]:

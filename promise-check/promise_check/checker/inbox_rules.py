@@ -28,6 +28,8 @@ def check_order(group: GroupState, event: events.Event) -> Iterator[str]:
     blob = group.find_received_blob(event)
     if device is None or blob is None or blob in device.received_blobs:
         return
+    if group.list_skippable_blobs(event):
+        return
     seqs = device.received_seqs.get(event.sender_id, set())
     if event.sender_id not in group.copied_ids:
         if event.seq != len(seqs) + 1:

@@ -27,6 +27,7 @@ RULES: dict[str, Rule] = {
     "removal": group_rules.check_removal,
     "roster": group_rules.check_roster,
     "false_report": group_rules.check_false_report,
+    "device_files": group_rules.check_device_files,
     "failure": group_rules.check_failure,
     "progress": group_rules.check_progress,
 }
@@ -57,17 +58,29 @@ def judge_history(records: Iterable[Record]) -> Verdict:
     counts: Counter[str] = Counter()
     for record in records:
         group = groups[record.group]
-        for name, rule in RULES.items():
-            for message in rule(group, record.event):
-                location = f"{record.group or 'the relay'} at {record.time:.3f}"
-                violations.setdefault((name, record.group), Violation(name, location, message))
+        for violation in judge_record(group, record):
+            violations.setdefault((violation.rule, record.group), violation)
         counts.update(_list_count_names(relay, record.event))
         if isinstance(record.event, events.QuorumLost):
             relay.quorum_loss_time = record.time
         elif isinstance(record.event, events.QuorumRestored):
             relay.quorum_loss_time = math.inf
-        group.apply_record(record)
+    counts["history blobs skipped"] = sum(
+        len(device.skipped_blobs) for group in groups.values() for device in group.devices.values()
+    )
     return Verdict([*violations.values(), *_check_coverage(groups, counts)], counts)
+
+
+def judge_record(group: GroupState, record: Record) -> list[Violation]:
+    """Also applies `record` to `group`."""
+    group.time = record.time
+    violations = [
+        Violation(name, f"{record.group or 'the relay'} at {record.time:.3f}", message)
+        for name, rule in RULES.items()
+        for message in rule(group, record.event)
+    ]
+    group.apply_record(record)
+    return violations
 
 
 def _check_coverage(groups: dict[str | None, GroupState], counts: Counter[str]) -> list[Violation]:

@@ -7,6 +7,8 @@ from .. import events
 from ..history import Record
 
 STATES = ("queued", "sent", "delivered")
+HISTORY_TIMEOUT_PERIOD_COUNT = 3
+"""A new device waits this many times `release_after` for a silent holder of its history."""
 
 
 @dataclass(eq=False)
@@ -58,7 +60,9 @@ class DeviceState:
     sent_seq: int = 0
     inbox: list[events.Received] = field(default_factory=list)
     received_blobs: set[Blob] = field(default_factory=set)
+    skipped_blobs: set[Blob] = field(default_factory=set)
     received_seqs: dict[str, set[int]] = field(default_factory=dict)
+    """By sender ID. Includes those of `skipped_blobs`."""
 
     def was_online_since(self, start_time: float) -> bool:
         return self.process_count > 0 or self.last_offline_time > start_time
@@ -79,10 +83,14 @@ class GroupState:
     devices: dict[str, DeviceState] = field(default_factory=dict)
     blobs: dict[str, Blob] = field(default_factory=dict)
     blobs_by_content: dict[tuple[str, str], list[Blob]] = field(default_factory=dict)
+    addition_times: dict[str, float] = field(default_factory=dict)
     removal_times: dict[str, float] = field(default_factory=dict)
     copied_ids: set[str] = field(default_factory=set)
     refused_ids: set[str] = field(default_factory=set)
     mailbox_quota_bytes: int | None = None
+    release_after_s: float = math.inf
+    time: float = -math.inf
+    """Of the record that is being judged."""
     is_finished: bool = False
 
     def list_remaining_devices(self) -> list[DeviceState]:
@@ -110,17 +118,37 @@ class GroupState:
             return self.devices[event.device].outbox.get(event.seq)
         return self.blobs.get(event.key)
 
+    def list_skippable_blobs(self, event: events.Received) -> list[Blob]:
+        """Lists the blobs that `event` skips, if all of them are history that it may give up on."""
+        device = self.devices[event.device]
+        seqs = device.received_seqs.get(event.sender_id, set())
+        if event.seq == 1 or event.seq - 1 in seqs:
+            return []
+        skipped_seqs = set(range(1, event.seq)) - seqs
+        blobs = [
+            blob
+            for blob in self.blobs.values()
+            if blob.author.device_id == event.sender_id and blob.seq in skipped_seqs
+        ]
+        is_skippable = {blob.seq for blob in blobs} == skipped_seqs and all(
+            self._is_unreachable_history(device, blob) for blob in blobs
+        )
+        return blobs if is_skippable else []
+
     def apply_record(self, record: Record) -> None:
         match event := record.event:
             case events.GroupFinished():
                 self.is_finished = True
             case events.QuotaConfigured():
                 self.mailbox_quota_bytes = event.mailbox_quota_bytes
+            case events.ReleaseConfigured():
+                self.release_after_s = event.release_after_s
             case events.Refused():
                 self.refused_ids.add(event.recipient_id)
             case events.DeviceCreated():
                 self._insert_device(event.device, event.device_id, {event.device_id})
             case events.DeviceAdded():
+                self.addition_times[event.device_id] = record.time
                 adder = self.devices[event.adder]
                 adder.known_ids.add(event.device_id)
                 self._insert_device(event.device, event.device_id, set(adder.known_ids))
@@ -130,6 +158,16 @@ class GroupState:
                 self._insert_device(event.device, device_id, {device_id})
             case events.DeviceEvent():
                 self._apply_device_event(self.devices[event.device], event, record.time)
+
+    def _is_unreachable_history(self, device: DeviceState, blob: Blob) -> bool:
+        if device.device_id in blob.recipient_ids:
+            return False
+        membership_s = self.time - self.addition_times.get(device.device_id, math.inf)
+        return membership_s >= HISTORY_TIMEOUT_PERIOD_COUNT * self.release_after_s or all(
+            other.device_id in self.removal_times
+            for other in self.devices.values()
+            if other is blob.author or blob in other.received_blobs
+        )
 
     def _insert_device(self, name: str, device_id: str, known_ids: set[str]) -> None:
         self.devices[name] = DeviceState(name, device_id, known_ids)
@@ -216,7 +254,10 @@ class GroupState:
     def _apply_reception(self, device: DeviceState, event: events.Received) -> None:
         if not device.is_replaying():
             device.inbox.append(event)
-            device.received_seqs.setdefault(event.sender_id, set()).add(event.seq)
+            skipped_blobs = self.list_skippable_blobs(event)
+            device.skipped_blobs.update(skipped_blobs)
+            seqs = device.received_seqs.setdefault(event.sender_id, set())
+            seqs.update(range(1 if skipped_blobs else event.seq, event.seq + 1))
             if blob := self.find_received_blob(event):
                 device.received_blobs.add(blob)
                 _assign_seq(blob, event.seq)

@@ -23,6 +23,7 @@ class Device:
         self.name = directory.name
         self.directory = directory
         self.device_id = ""
+        self.storage_key_path: Path | None = None
         self.cursor: str | None = None
         self.last_drain: events.Synced | events.Waiting | None = None
         """The latest `synced` or `waiting` of the running process."""
@@ -111,23 +112,42 @@ class Device:
         for key, data in list(self.unqueued_blobs.items()):
             self.send_blob(data, key)
 
-    async def send_blob_by_command(self, data: bytes) -> None:
-        key = self._record_submission(data, None)
+    async def send_blob_by_command(self, data: bytes, key: str | None = None) -> bool:
+        """Returns False after a refusal, which leaves the blob in the outbox."""
+        key = self._record_submission(data, key)
         try:
             await self.run_online_command("send", "--key", key, data=data)
         except CommandError as error:
-            # After a refusal the blob stays in the outbox, and the running process reports it.
             if "the relay refused" in str(error):
-                return
+                return False
             raise
         self._record_event(events.SendCommandSucceeded(self.name, key))
+        return True
+
+    async def receive_by_command(self) -> bool:
+        """Returns whether `recv` succeeded, which promises as much as `synced`. `run` must be stopped."""
+        member_count = len((await self.get_status())["members"])
+        arguments = ["--json", *(["--after", self.cursor] if self.cursor else [])]
+        self._record_event(events.SessionStarted(self.name, self.cursor))
+        try:
+            output = await run_command(*self._build_arguments("recv"), *arguments)
+        except CommandError:
+            return False
+        else:
+            for line in output.splitlines():
+                self._handle_output(json.loads(line))
+            self._record_event(events.Synced(self.name, member_count))
+            return True
+        finally:
+            self._record_event(events.SessionEnded(self.name, is_killed=False))
 
     def send_invalid_line(self, line: bytes) -> None:
         self._record_event(events.InvalidInputSubmitted(self.name))
         self._write_line(line)
 
     def _build_arguments(self, command: str) -> list[str | Path]:
-        return [self._sorrel_path, "device", command, "--dir", self.directory]
+        options = [f"--storage-key-file={self.storage_key_path}"] if self.storage_key_path else []
+        return [self._sorrel_path, "device", command, "--dir", self.directory, *options]
 
     def _record_submission(self, data: bytes, key: str | None) -> str:
         if key is None:

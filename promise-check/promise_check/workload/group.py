@@ -14,7 +14,7 @@ from pathlib import Path
 from .. import events
 from ..backups import restore_directory
 from ..checker.delivery_rules import list_missing_blobs
-from ..checker.judge import RULES
+from ..checker.judge import judge_record
 from ..checker.state import GroupState
 from ..commands import COMMAND_TIMEOUT_S
 from ..history import HistoryWriter
@@ -54,12 +54,10 @@ class Group:
         self.has_violation = False
         """Whether to keep the directories as evidence. The verdict comes from the history file."""
         self._history = history
-        self._release_after_s = 0
 
     def record_event(self, event: events.Event) -> None:
         record = self._history.append_event(event, self.name)
-        self.has_violation |= any(any(rule(self.state, event)) for rule in RULES.values())
-        self.state.apply_record(record)
+        self.has_violation |= bool(judge_record(self.state, record))
 
     def list_remaining_devices(self) -> list[Device]:
         names = {device.name for device in self.state.list_remaining_devices()}
@@ -67,7 +65,7 @@ class Group:
 
     async def create_devices(self, device_count: int, release_after_s: int) -> list[Device]:
         """Returns running devices that all know each other."""
-        self._release_after_s = release_after_s
+        self.record_event(events.ReleaseConfigured(release_after_s))
         founder = self._insert_device(self.directory / "d0")
         founder.device_id = await self._initialize_directory(founder, "create")
         self.record_event(events.DeviceCreated(founder.name, founder.device_id))
@@ -82,9 +80,13 @@ class Group:
         adder: Device,
         parent_directory: Path | None = None,
         timeout_s: int = COMMAND_TIMEOUT_S,
+        is_encrypted: bool = False,
     ) -> Device:
         directory = (parent_directory or self.directory) / f"d{len(self.devices)}"
         device = self._insert_device(directory)
+        if is_encrypted:
+            device.storage_key_path = self.directory / f"{device.name}.key"
+            device.storage_key_path.write_text(self.random.randbytes(32).hex())
         link_code = await self._initialize_directory(device, "link")
         device.device_id = await adder.run_online_command("add", link_code, timeout_s=timeout_s)
         self.record_event(events.DeviceAdded(device.name, device.device_id, link_code, adder.name))
@@ -215,5 +217,5 @@ class Group:
             command,
             f"--relay={self.settings.relay_url}",
             f"--name={NAME_MARKER}-{device.name}",
-            f"--release-after={self._release_after_s}s",
+            f"--release-after={self.state.release_after_s}s",
         )

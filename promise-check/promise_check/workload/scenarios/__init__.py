@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 
 from ..group import Group
-from . import copies, custody, delivery, roster
+from . import copies, custody, delivery, directory, roster
 
 Scenario = Callable[[Group], Awaitable[None]]
 
@@ -13,6 +13,10 @@ SCENARIOS: dict[str, Scenario] = {
     "flood": delivery.run_flood,
     "pruning": delivery.run_pruning,
     "input_limits": delivery.run_input_limits,
+    "largest_blob": delivery.run_largest_blob,
+    "one_shot_commands": directory.run_one_shot_commands,
+    "stopped_process": directory.run_stopped_process,
+    "device_files": directory.run_device_files,
     "eviction": custody.run_eviction,
     "single_holder": custody.run_single_holder,
     "partial_holder": custody.run_partial_holder,
@@ -25,6 +29,7 @@ SCENARIOS: dict[str, Scenario] = {
     "holder_replacement": roster.run_holder_replacement,
     "changes_over_quota": roster.run_changes_over_quota,
     "lost_adder": roster.run_lost_adder,
+    "lost_history": roster.run_lost_history,
     "removal_by_new_device": roster.run_removal_by_new_device,
     "restore_after_additions": copies.run_restore_after_additions,
     "restore": copies.run_restore,
@@ -32,7 +37,4 @@ SCENARIOS: dict[str, Scenario] = {
     "stale_backup": copies.run_stale_backup,
 }
 VOLUME_SCENARIOS: dict[str, Scenario] = {"device_disk_faults": delivery.run_device_disk_faults}
-OPTIONAL_SCENARIOS: dict[str, Scenario] = {
-    "large_group": delivery.run_large_group,
-    "lost_history": roster.run_lost_history,
-}
+OPTIONAL_SCENARIOS: dict[str, Scenario] = {"large_group": delivery.run_large_group}

@@ -96,6 +96,14 @@ async def run_input_limits(group: Group) -> None:
     await group.wait_until_sent(sender)
 
 
+async def run_largest_blob(group: Group) -> None:
+    """A blob of `MAX_BLOB_BYTES` passes through a smaller quota, while both devices are stopped."""
+    sender, _ = devices = await group.create_devices(2, WEEK_S)
+    await send_traffic(group, devices, 10)
+    sender.send_blob(generate_blob(group.random, MAX_BLOB_BYTES))
+    await send_traffic(group, devices, 4, crash_probability=0.1)
+
+
 async def run_device_disk_faults(group: Group) -> None:
     """A device's disk fills up and loses power, while it sends and receives."""
     peer, *_ = await group.create_devices(group.random.randint(1, 2), WEEK_S)

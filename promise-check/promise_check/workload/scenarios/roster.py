@@ -1,10 +1,13 @@
 """Devices that join and leave."""
 
 import asyncio
+import time
 
 from ..device import Device
 from ..group import WEEK_S, Group
 from ..traffic import send_burst, send_traffic
+
+JOIN_TIMEOUT_S = 15
 
 
 async def run_membership(group: Group) -> None:
@@ -117,15 +120,24 @@ async def run_lost_adder(group: Group) -> None:
 
 
 async def run_lost_history(group: Group) -> None:
-    """Like `run_lost_adder`, with a second holder of the history that is destroyed too."""
-    adder, holder = await group.create_devices(2, WEEK_S)
+    """Like `run_lost_adder`, with a second holder of the history that is destroyed too.
+
+    The new device shows the later blobs after its timeout, or once it has removed both holders.
+    """
+    release_after_s = group.random.choice([2, WEEK_S])
+    adder, holder = await group.create_devices(2, release_after_s)
     await send_traffic(group, [adder], 0.5)
     await group.converge()
-    await group.add_device(adder)
+    device = await group.add_device(adder)
     await send_traffic(group, [adder], 0.5)
     await group.wait_until_sent(adder)
     await group.destroy_device(adder)
     await group.destroy_device(holder)
+    if release_after_s == WEEK_S:
+        await group.start_devices([device])
+        await group.wait_for_roster([device])
+        for target in group.random.sample([adder, holder], 2):
+            await group.remove_device(device, target)
 
 
 async def run_removal_by_new_device(group: Group) -> None:
@@ -137,8 +149,9 @@ async def run_removal_by_new_device(group: Group) -> None:
     await target.close()
     remover = target
     for _ in range(2):
-        remover = await group.add_device(remover)
+        adder, remover = remover, await group.add_device(remover)
         await group.start_devices([remover])
+        await _wait_until_joined(group, remover, adder)
         await group.wait_for_roster([remover])
         await remover.close()
     await group.remove_device(remover, target)
@@ -157,3 +170,15 @@ async def run_concurrent_changes(group: Group) -> None:
         group.add_device(adder),
         send_traffic(group, senders, 3, crash_probability=0.05),
     )
+
+
+async def _wait_until_joined(group: Group, device: Device, adder: Device) -> None:
+    """If the relay refused the introduction, the stopped `adder` sends it at its next connection."""
+    retry_time = time.monotonic() + JOIN_TIMEOUT_S
+
+    async def has_joined() -> bool:
+        if device.last_drain is None and time.monotonic() > retry_time:
+            await adder.receive_by_command()
+        return device.last_drain is not None
+
+    await group.wait_until(f"{device.name} has joined", has_joined)
