@@ -13,7 +13,7 @@ manual and the binary alone, by a model that read neither the code nor its tests
 | Clients | One `sorrel device run` process per device, about 50 at once | The Python binding fits more devices in a process, but cannot kill one of them. |
 | Hiding a relay loss | A rule on `synced`: a process that starts after `sent` must have the blob by then | Checking only the final inboxes. After `wipe_all_disks`, the `crashes` groups were all complete in the end, because senders replay. The `synced` rule still caught one. |
 | Partitions | A proxy per process, which finds the source through `sock_diag` | Network namespaces need root. A proxy without the source can only isolate a node in one direction. |
-| Power loss | ext4 on a loop device, shut down without a log flush | SIGKILL keeps the page cache. Neither drops direct I/O, so a missing fsync of the log needs real machines or the store's simulated disk. |
+| Power loss | ext4 on a loop device, shut down without a log flush | SIGKILL keeps the page cache. The shutdown keeps direct writes, such as the log's, so half of the seeds mount with `data=journal`, under which ext4 buffers them. An unsynced direct write survived without that option and was lost with it. |
 | Blindness | Files, logs, metrics and the memory of running nodes | Files alone prove little, since a node encrypts whatever it is sent. |
 
 ## What it found
@@ -30,6 +30,38 @@ manual and the binary alone, by a model that read neither the code nor its tests
 
 Random relay faults alone found no loss. Every loss needed a scripted sequence with the right devices offline.
 
+## On several machines
+
+Sixteen VMs: eight nodes of 2 vCPUs (six at first, in two pods and three zones), two gateways, an operator, and five
+device machines of 8 vCPUs, with about 300 groups and 400 connected device processes at a time. The load ran for 11 minutes,
+and the busiest nodes used 60 to 95% of their CPUs.
+
+| Commit | Groups | Blobs sent | Received | Devices killed | Submitted without a quorum | Violations |
+|---|---|---|---|---|---|---|
+| 8767929 | 11,256 | 4,033,042 | 10,922,992 | 93,200 | 48,107 | 0 |
+
+"Received" includes entries that a restarted device read again. The scan for 54,262 secrets in the servers' memory, files,
+logs and metrics found none.
+
+| Fault | Evidence that it happened |
+|---|---|
+| Power loss of all nodes (7 times, once during shard moves under a partition), of a zone (9) and of gateways (2) | An unsynced file on the same disk lost its last writes. |
+| Partitions: all zones apart (2), one way (4), others (4). Pauses of zones for 7 to 25 s, and of a gateway. | Each machine logged UDP heartbeats from the others. The outage file was computed from these logs. |
+| A zone wiped (3), rolled back (2) or corrupted (1). After one wipe and both rollbacks, only stale replicas ran at first. | File counts, and the nodes' logs of a new incarnation. |
+| Full disks on a zone and then on all nodes, with a power loss meanwhile | 195,201 refusals with `relay_full`. |
+| A zone added, another drained and removed, the relay key rotated | `cluster status` showed moves in progress when the power was cut. |
+
+The VMs' power loss keeps direct writes too, so half of the nodes ran under a seccomp filter that refuses `O_DIRECT`.
+Two negative controls with `absent_sender` showed that the round can fail:
+
+| Control | Groups with a violation |
+|---|---|
+| The filter also turns fsync into a no-op, and all nodes lose power | 92 of 131 |
+| All disks are wiped | 94 of 115 |
+
+The manual's steps were wrong in three places. Its `--groups 20` left out the last scenarios. Its scan never saw the
+write-ahead log, which a graceful stop empties. And it collected the histories, which had about 1 GB per machine.
+
 ## Wrong guesses
 
 - A restore made with a plain copy lost nothing, because the client detects new inodes. The loss appeared only when the
@@ -39,3 +71,6 @@ Random relay faults alone found no loss. Every loss needed a scripted sequence w
   process ID was known. The nodes' own count of silent peers showed it.
 - The first rule for new devices demanded the whole history, even with every holder destroyed or removed. Only the
   blobs that were sent to a device, or that a remaining member has, are promised.
+- `removal_by_new_device` timed out once, when all disks filled during an `add`. The scenario never started the adder again,
+  although the manual says that it sends the change at its next connection. It now does so if the new device has not joined
+  after 15 s.
