@@ -20,9 +20,9 @@ has_two_standbys() {
 start_cluster() {
     local index
     if ((EUID == 0)); then chown "$POSTGRES_USER" "$run_directory"; fi
-    taskset -c "$DRIVER_CPUS" "${user_prefix[@]}" initdb -D "$run_directory/node0" -U benchmark -A trust \
+    taskset -c "$DRIVER_CPUS" "${user_prefix[@]}" initdb -D "$run_directory/server0" -U benchmark -A trust \
         --locale C --no-sync --no-data-checksums >/dev/null
-    cat >>"$run_directory/node0/postgresql.conf" <<CONFIG
+    cat >>"$run_directory/server0/postgresql.conf" <<CONFIG
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
 fsync = on
@@ -44,14 +44,14 @@ enable_mergejoin = off
 $POSTGRES_OPTIONS
 CONFIG
     for index in 1 2; do
-        cp -a "$run_directory/node0" "$run_directory/node$index"
-        touch "$run_directory/node$index/standby.signal"
+        cp -a "$run_directory/server0" "$run_directory/server$index"
+        touch "$run_directory/server$index/standby.signal"
         echo "primary_conninfo = 'host=127.0.0.1 port=$BASE_PORT user=benchmark application_name=node$index'" \
-            >>"$run_directory/node$index/postgresql.conf"
+            >>"$run_directory/server$index/postgresql.conf"
     done
     sync -f "$run_directory"
     for index in 0 1 2; do
-        start_server "node$index" "${user_prefix[@]}" postgres -D "$run_directory/node$index" -p $((BASE_PORT + index))
+        start_server "node$index" "${user_prefix[@]}" postgres -D "$run_directory/server$index" -p $((BASE_PORT + index))
         wait_until pg_isready -h 127.0.0.1 -p "$BASE_PORT" -U benchmark -d postgres
     done
     wait_until has_two_standbys
