@@ -32,5 +32,6 @@ Argued on paper; only the last was built.
   now has a separate mark for what the app waits for.
 - The boundary was first a sequence number. In a simulator run, a new device then skipped into a clone's unsent branch below that
   number, and showed blobs that no other member could. It is now a position, and a later blob must follow it.
-- An author restored from an old backup reuses the skipped sequence numbers for blobs that are promised. Its status lowers the
-  boundary again. If a holder of the skipped branch then returns too, that branch's blobs above the new boundary appear late.
+- An author restored from an old backup reuses the skipped sequence numbers for blobs that are promised. Lowering the skipped
+  number for it let the old history in, out of order, when a holder returned too; a second model found that by reading. The author
+  now names the first record of its new branch, and only that record's descendants are exempt.

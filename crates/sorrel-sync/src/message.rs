@@ -157,11 +157,13 @@ pub(crate) struct Status {
     pub report: Report,
     /// If `is_full`: for each stream, some positions that the sender knows of and has not applied.
     pub missing_heads: BTreeMap<DeviceId, Vec<Position>>,
-    /// The sender's records through here were `sent` before it knew the recipient.
-    pub history_seq: u64,
-    /// The last of those records, until the recipient has acknowledged it. Its adder also passes on
-    /// the ones that it was told and lacks, because their authors may never write to the recipient.
+    /// The sender's last record that was `sent` before it knew the recipient, until the recipient has
+    /// acknowledged it. Its adder also passes on the ones that it was told and lacks, because their
+    /// authors may never write to the recipient.
     pub history_heads: Vec<RecordId>,
+    /// The first record that a restored sender wrote for the recipient, until that is acknowledged.
+    /// It may reuse a sequence number of skipped history, and is not history.
+    pub restored_start: Option<Position>,
     /// The roster entries that the recipient may lack.
     pub roster_entries: Vec<Entry>,
     pub mailbox: MailboxAddress,

@@ -8,6 +8,7 @@ use sorrel_wire::mailbox::RefusalReason;
 use crate::link::Link;
 use crate::message::{MailboxAddress, RecordRange, RepairOutcome, RepairRequest};
 use crate::parcel::ParcelKeys;
+use crate::record::Position;
 use crate::time::{Instant, PeriodCounter};
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +47,10 @@ pub(crate) struct Exchange {
     pub seen_counter: u64,
     /// The peer has this many leading entries of this device's roster.
     pub known_roster_length: usize,
+    /// The own records through here were `sent` before the peer was first a member.
+    pub history_seq: Option<u64>,
+    /// See [`Status::restored_start`](crate::message::Status).
+    pub restored_start: Option<Position>,
     /// Whether a roster change still has to reach the peer's mailbox.
     pub roster_notice: RosterNotice,
     /// The generation of this device's mailbox that statuses name. It advances only after the peer

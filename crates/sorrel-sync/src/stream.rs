@@ -38,6 +38,8 @@ pub(crate) struct Stream {
     pub history_heads: Vec<Position>,
     /// The inbox has skipped the records through here that it does not have, so none enters it later.
     pub skipped_seq: u64,
+    /// The next or last record of a restored author's branch, to which `skipped_seq` does not apply.
+    pub restored_head: Option<Position>,
     /// The last orphan that has entered the inbox, or zero.
     pub delivered_orphan_seq: u64,
     /// Heads that peers have named and this device lacks. A later status withdraws none: its sender
@@ -143,6 +145,7 @@ impl Stream {
             awaited_seq: 0,
             history_heads: Vec::new(),
             skipped_seq: 0,
+            restored_head: None,
             delivered_orphan_seq: 0,
             claims: Vec::new(),
             cutoffs: (!is_member).then(Vec::new),
@@ -199,6 +202,9 @@ impl Stream {
     /// branch that it is on: a new one if `parent` already has a successor.
     pub fn append(&mut self, parent_index: usize, parent: Position, position: Position) -> usize {
         self.history_heads.retain(|&head| head != position);
+        if self.restored_head == Some(parent) {
+            self.restored_head = Some(position);
+        }
         let parent_branch = &mut self.branches[parent_index];
         if parent_branch.head == parent {
             parent_branch.head = position;
@@ -251,6 +257,11 @@ impl Stream {
             }
         }
         has_risen
+    }
+
+    /// Returns whether the record `position`, which was just appended, is skipped history.
+    pub fn is_skipped(&self, position: Position) -> bool {
+        position.seq <= self.skipped_seq && self.restored_head != Some(position)
     }
 
     pub fn raise_awaited_seq(&mut self, seq: u64) {

@@ -175,3 +175,25 @@ fn shows_no_unsent_blob_of_another_branch_below_the_end_of_the_history() {
     simulation.run_for(HOUR);
     assert_eq!(simulation.list_inbox(new_device), history);
 }
+
+#[test]
+fn shows_no_skipped_blob_when_a_holder_returns_after_its_author_was_restored() {
+    let mut simulation = Simulation::from_seed(2);
+    let [author, holder] = simulation.create_group();
+    let backup = simulation.take_backup(author);
+    send_until_sent(&mut simulation, author, 5);
+    simulation.run_until_converged();
+    let new_device = simulation.add_device(author);
+    simulation.set_presence(new_device, Presence::Asleep);
+    let expected_blobs = send_until_sent(&mut simulation, author, 2);
+    simulation.destroy(author);
+    simulation.set_presence(holder, Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(25 * DAY, 25);
+    simulation.restore_backup(&backup);
+    simulation.run_sessions(4 * DAY, 4);
+
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_for(HOUR);
+    assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+}

@@ -6,6 +6,7 @@
 use super::Device;
 use crate::identity::DeviceId;
 use crate::message::Status;
+use crate::peer::RosterNotice;
 use crate::record::{Position, RecordId};
 use crate::storage::{Storage, StorageError};
 
@@ -19,7 +20,7 @@ impl<S: Storage> Device<S> {
         peer_id: DeviceId,
     ) -> Result<Vec<RecordId>, StorageError> {
         let (own_id, mut heads) = (self.identity.device_id, Vec::new());
-        let history_seq = self.state.peers[&peer_id].outbox.owed_after_seq;
+        let history_seq = self.state.peers[&peer_id].exchange.history_seq.unwrap_or(0);
         if self.get_own_marks(peer_id).acknowledged < history_seq {
             let stream = &self.state.streams[&own_id];
             heads.push(stream.read_record(&mut self.database, 0, history_seq)?.id);
@@ -52,12 +53,36 @@ impl<S: Storage> Device<S> {
                 }
             }
         }
-        // A restored author reuses skipped sequence numbers for blobs that are sent to this device.
-        if let Some(stream) = self.state.streams.get_mut(&sender)
-            && stream.skipped_seq > status.history_seq
-            && status.counter > self.state.peers[&sender].exchange.seen_counter
+        Ok(())
+    }
+
+    /// After a restore, holds the new own record `position` until a status has named it, for each peer
+    /// that it is the first one for.
+    pub(super) fn announce_restored_start(&mut self, position: Position) {
+        if self.state.core.restore.count == 0 {
+            return;
+        }
+        for peer in self.state.peers.values_mut() {
+            if peer.is_recipient() && peer.exchange.restored_start.is_none() {
+                peer.exchange.restored_start = Some(position);
+                peer.exchange.roster_notice = RosterNotice::Unsent;
+            }
+        }
+    }
+
+    /// Applies [`Status::restored_start`]. It is not deferred, because records apply before statuses.
+    pub(super) fn apply_restored_start(
+        &mut self,
+        sender: DeviceId,
+        status: &Status,
+    ) -> Result<(), StorageError> {
+        if let Some((start, stream)) = status
+            .restored_start
+            .zip(self.state.streams.get_mut(&sender))
+            && start.seq <= stream.skipped_seq
+            && stream.find_branch(&mut self.database, start)?.is_none()
         {
-            stream.skipped_seq = status.history_seq;
+            stream.restored_head = Some(start);
         }
         Ok(())
     }

@@ -119,11 +119,14 @@ impl<S: Storage> Device<S> {
             let content = self.simulation.distort_plaintext(content);
             let is_valid = match kind {
                 MessageKind::Records => self.parse_records(sender, content, &mut records).is_some(),
-                MessageKind::Status => codec::decode(&content)
-                    .map(|status| {
-                        (self.state.deferred).push_status(sender, status, self.timers.now)
-                    })
-                    .is_ok(),
+                MessageKind::Status => match codec::decode(&content) {
+                    Ok(status) => {
+                        self.apply_restored_start(sender, &status)?;
+                        (self.state.deferred).push_status(sender, status, self.timers.now);
+                        true
+                    }
+                    Err(_) => false,
+                },
                 MessageKind::Introduction => codec::decode(&content)
                     .map(|entries| self.state.deferred.push_entries(entries))
                     .is_ok(),

@@ -192,8 +192,7 @@ impl<S: Storage> Device<S> {
         if author != self.identity.device_id {
             let marks = Marks::from_acknowledged(position.seq);
             stream.raise_marks(record.branch_index, author, stream.cutoffs.is_none(), marks);
-            let is_inbox_past = record.is_delivered_early || position.seq <= stream.skipped_seq;
-            if record.has_payload() && !is_inbox_past {
+            if record.has_payload() && !record.is_delivered_early && !stream.is_skipped(position) {
                 self.state
                     .core
                     .inbox

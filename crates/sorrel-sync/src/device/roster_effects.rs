@@ -117,6 +117,7 @@ impl<S: Storage> Device<S> {
             peer.exchange.announced_generation = generation;
         }
         peer.outbox.owed_after_seq = sent_seq;
+        peer.exchange.history_seq.get_or_insert(sent_seq);
         (peer.exchange.poll, peer.exchange.full) = (Obligation::Unsent, Obligation::Unsent);
     }
 

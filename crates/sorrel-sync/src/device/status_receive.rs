@@ -45,17 +45,7 @@ impl<S: Storage> Device<S> {
         }
 
         let has_unknown_head = self.apply_report(sender, &status.report)?;
-        for (author, head) in status.iterate_missing_heads() {
-            if self.is_valid_head(author, head) && author != self.identity.device_id {
-                self.find_or_claim_head(sender, author, head)?;
-                // A member hears first-hand of each blob that was `sent` to it, but not of history.
-                if self.state.core.progress != JoinProgress::Joined {
-                    self.state
-                        .get_stream_mut(author)
-                        .raise_awaited_seq(head.seq);
-                }
-            }
-        }
+        self.apply_missing_heads(sender, &status)?;
         let is_roster_known = self
             .state
             .roster
@@ -85,6 +75,31 @@ impl<S: Storage> Device<S> {
         }
         self.schedule_reply(sender, &status, has_same_holdings);
         self.schedule_review_after_status();
+        Ok(())
+    }
+
+    fn apply_missing_heads(
+        &mut self,
+        sender: DeviceId,
+        status: &Status,
+    ) -> Result<(), StorageError> {
+        for (author, head) in status.iterate_missing_heads() {
+            if author == self.identity.device_id {
+                let stream = &self.state.streams[&author];
+                // Peers keep naming a head that is lost, so it proves only the first restore.
+                if self.state.core.restore.count == 0
+                    && stream.find_branch(&mut self.database, head)?.is_none()
+                {
+                    self.record_restore();
+                }
+            } else if self.is_valid_head(author, head) {
+                self.find_or_claim_head(sender, author, head)?;
+                // A member hears first-hand of each blob that was `sent` to it, but not of history.
+                if self.state.core.progress != JoinProgress::Joined {
+                    (self.state.get_stream_mut(author)).raise_awaited_seq(head.seq);
+                }
+            }
+        }
         Ok(())
     }
 

@@ -146,7 +146,8 @@ impl<S: Storage> Device<S> {
             holdings_digest: self.compute_holdings_digest(),
             report,
             missing_heads,
-            history_seq: peer.outbox.owed_after_seq,
+            restored_start: (peer.exchange.restored_start)
+                .filter(|start| start.seq > self.get_own_marks(peer_id).acknowledged),
             history_heads,
             roster_entries: self.state.roster.get_entries()[known_length..].to_vec(),
             mailbox: MailboxAddress {

@@ -6,6 +6,7 @@ use crate::envelope::MessageKind;
 use crate::identity::Secret;
 use crate::identity::tests::create_identity;
 use crate::message::{BranchSummary, PayloadCopy};
+use crate::peer::Standing;
 use crate::record::{Position, RecordHash, RecordHeader, compute_payload_hash};
 use crate::roster::{Change, Cutoff, Entry, Roster};
 
@@ -278,4 +279,25 @@ fn keeps_orphan_from_before_removal_and_none_that_arrives_with_it() {
         fixture.deliver_cells(first_cells);
         assert_eq!(fixture.device.read_inbox(None, 9).unwrap().len(), 2);
     }
+}
+
+#[test]
+fn does_not_turn_sent_blobs_into_history_when_a_removal_turns_out_void() {
+    let (mut fixture, peers) = Fixture::join_group();
+    let remover = create_identity(3);
+    let addition = Entry::sign(&peers.founder, Change::Add(remover.card.clone()));
+    deliver_entries(&mut fixture, &[addition]);
+    fixture.device.send(None, "note".into()).unwrap();
+    fixture.device.state.core.sent_seq = 1;
+    // The next roster change finds that `other` is a member after all.
+    let since = Default::default();
+    (fixture.device.state.get_peer_mut(peers.other.device_id)).standing =
+        Standing::Removed { since };
+    deliver_entries(
+        &mut fixture,
+        &[sign_removal(&peers.founder, &remover, &[], |_| {})],
+    );
+
+    assert!(fixture.device.state.peers[&peers.other.device_id].is_recipient());
+    assert_eq!(fixture.build_full_status(&peers.other).history_heads, []);
 }
