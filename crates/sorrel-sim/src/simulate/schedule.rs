@@ -251,11 +251,11 @@ impl Schedule {
             polling_device = (!std::mem::replace(may_be_restored, true)).then_some(survivor);
             self.simulation.restart(survivor);
         }
-        // A device that was restored from before it joined knows no member, so it can only wait
-        // until one has a reason to write.
+        // A backup from before its device joined, or of a group of one, knows no other member. It can
+        // only wait until one has a reason to write.
         let simulation = &mut self.simulation;
         let is_isolated = |device: &DeviceHandle| {
-            simulation.oracle.has_copies(*device) && simulation.list_roster(*device).is_empty()
+            simulation.oracle.has_copies(*device) && simulation.list_roster(*device).len() <= 1
         };
         if self.members.iter().any(is_isolated) {
             for &member in &self.members {

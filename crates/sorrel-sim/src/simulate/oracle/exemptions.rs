@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use sorrel_sync::DeviceId;
+use sorrel_sync::{AppliedRecord, DeviceId};
 
-use super::{BlobId, DeviceHandle, Oracle, Violation};
+use super::{AppState, BlobId, DeviceHandle, Oracle, Violation};
 
 /// The periods of `release_after` for which a new device waits for a silent holder of its history.
 const HISTORY_TIMEOUT_PERIODS: u32 = 3;
@@ -49,6 +49,21 @@ impl Oracle {
         let installation = &mut self.installations[device.0];
         installation.app.unowed_blobs.extend(lost_blobs);
         installation.is_recovering = false;
+    }
+
+    /// Returns the app state for a backup. It keeps the exemption for each record that a recovering
+    /// `device` has already accepted without its blob.
+    pub fn copy_app_state(&mut self, device: DeviceHandle) -> AppState {
+        let mut app = self.get_app(device).clone();
+        for blob in self.iterate_blobs() {
+            let record_id = self.blobs[blob.0].record_id;
+            if self.is_pruned_before_recovery(device, blob)
+                && self.find_applied_record(device, record_id) == Some(AppliedRecord::Pruned)
+            {
+                app.unowed_blobs.insert(blob);
+            }
+        }
+        app
     }
 
     /// Returns whether `device` may never see `blob_id`, although it is a member.

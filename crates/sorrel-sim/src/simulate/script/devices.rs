@@ -97,7 +97,7 @@ impl Simulation {
         self.log(format_args!("{device:?} is backed up"));
         Backup {
             storage: self.hosts[device.0].disk.take_backup(),
-            app: self.oracle.get_app(device).clone(),
+            app: self.oracle.copy_app_state(device),
         }
     }
 
