@@ -20,8 +20,8 @@ Argued on paper; only the last was built.
 ## Decisions within it
 
 - **A timeout is needed.** A destroyed holder and a sleeping one look the same. The skip is irreversible, so it takes the holder
-  timeout, three times `release_after`, and not the single period after which pruned records are accepted. The periods are counted
-  separately, so one clock jump cannot cause it.
+  timeout, three times `release_after`, although pruned records are accepted after one. Silence is counted in separate periods, so
+  one clock jump cannot cause either. The older timeout had been a plain deadline, which a backup with an open request had always passed.
 - **The author says where the history ends.** Otherwise a device could not tell lost history from evicted blobs that were sent to
   it, and would show a gap in those. An adder passes its own boundary on, because a lost author never writes to the next device.
 - **Holders serve orphans.** The next device would otherwise not get blobs that its adder shows.

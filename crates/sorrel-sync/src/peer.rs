@@ -156,7 +156,7 @@ pub(crate) struct OpenRepair {
     pub ranges_digest: [u8; 16],
     /// When it was made, or when the peer last sent data.
     pub progressed_at: Instant,
-    /// Periods of `release_after` since it was made, or since the peer's last cell of any kind.
+    /// The time since it was made, or since the peer's last cell of any kind.
     pub silence: PeriodCounter,
     pub received_indexes: BTreeSet<u32>,
     pub last_part: Option<(u32, RepairOutcome)>,

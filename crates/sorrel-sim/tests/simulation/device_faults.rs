@@ -73,6 +73,30 @@ fn a_restored_device_continues_past_blobs_that_every_peer_has_pruned() {
     assert_eq!(simulation.list_inbox(restored), blobs);
 }
 
+#[test]
+fn an_open_repair_request_in_an_old_backup_does_not_count_as_timed_out() {
+    let mut simulation = Simulation::from_seed(4);
+    let [author, pruner, original] = simulation.create_group();
+    simulation.set_presence(original, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_sessions(21 * DAY, 21);
+    simulation.set_presences(&[author, pruner], Presence::Asleep);
+    simulation.set_presence(original, Presence::Online);
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_backup(original);
+    simulation.set_presences(&[author, pruner], Presence::Online);
+    simulation.run_sessions(10 * DAY, 10);
+    assert_eq!(simulation.prune(pruner), 3);
+
+    simulation.destroy(original);
+    simulation.set_presence(author, Presence::Asleep);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_sessions(2 * DAY, 2);
+    simulation.set_presence(author, Presence::Online);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_inbox(restored), blobs);
+}
+
 /// The clone is suspended at each step of the repair of blobs that every peer has pruned.
 #[test]
 fn a_clone_that_accepts_pruned_records_still_fetches_later_blobs_that_one_peer_has_kept() {

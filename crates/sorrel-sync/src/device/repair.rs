@@ -23,6 +23,10 @@ use crate::timing::{FIRST_REPLY_TIMEOUT, HOLDER_TIMEOUT_PERIODS, REORDER_TIMEOUT
 /// Least time between two requests for the same records to a holder whose holdings are unchanged.
 const RECONSIDER_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Periods of [`OpenRepair::silence`] per `release_after`. A clock jump, or the age of a backup that
+/// has an open request, ends only one.
+const SILENCE_STEP_COUNT: u32 = 2;
+
 /// Records by which a request goes back below a fork.
 const FORK_STEP: u64 = 64;
 
@@ -75,6 +79,7 @@ impl Gaps {
 
 impl<S: Storage> Device<S> {
     pub(super) fn plan_repair(&mut self) -> Result<(), StorageError> {
+        self.advance_request_timeouts();
         let authors = self.list_overdue_authors();
         self.gaps.is_request_pending = authors.len() < self.gaps.deadlines.len();
         let is_repairing = !authors.is_empty() && self.request_missing_records(&authors)?;
@@ -154,6 +159,24 @@ impl<S: Storage> Device<S> {
         }
     }
 
+    /// After a restore: the lost copy of this device may have received the answers.
+    pub(super) fn restart_request_timeouts(&mut self) {
+        for peer in self.state.peers.values_mut() {
+            if let Some(open) = &mut peer.repair.request {
+                open.silence = PeriodCounter::new(self.timers.now);
+            }
+        }
+    }
+
+    fn advance_request_timeouts(&mut self) {
+        let is_running = |open: &OpenRepair| !is_silent_for(open, HOLDER_TIMEOUT_PERIODS);
+        let peers = (self.state.peers.values_mut())
+            .filter(|peer| peer.repair.request.as_ref().is_some_and(is_running));
+        for open in peers.filter_map(|peer| peer.repair.request.as_mut()) {
+            (open.silence).advance(&self.timers, self.release_after / SILENCE_STEP_COUNT);
+        }
+    }
+
     /// Returns the authors whose gaps are overdue.
     fn list_overdue_authors(&mut self) -> Vec<DeviceId> {
         let is_drain_complete = std::mem::take(&mut self.gaps.is_drain_complete);
@@ -180,21 +203,19 @@ impl<S: Storage> Device<S> {
 
     /// Returns those of `overdue_authors` whose gaps no member can fill: each has answered that it
     /// lacks the records, or has left a request unanswered until it stopped counting as a holder.
-    fn list_exhausted_authors(&mut self, overdue_authors: &[DeviceId]) -> Vec<DeviceId> {
+    fn list_exhausted_authors(&self, overdue_authors: &[DeviceId]) -> Vec<DeviceId> {
         let current_ranges =
             (self.gaps.ranges.as_ref()).filter(|(authors, ..)| authors == overdue_authors);
         let Some((_, ranges, digest)) = current_ranges else {
             return Vec::new();
         };
-        let mut is_exhausted = true;
-        for peer in (self.state.peers.values_mut()).filter(|peer| peer.is_recipient()) {
-            let is_complete = get_outcome(peer, *digest) == Some(RepairOutcome::Complete);
-            is_exhausted &= peer.repair.request.as_mut().map_or(is_complete, |open| {
-                open.silence.elapsed_periods == HOLDER_TIMEOUT_PERIODS
-                    || open.silence.advance(&self.timers, self.release_after)
-                        == HOLDER_TIMEOUT_PERIODS
-            });
-        }
+        let is_exhausted =
+            self.state
+                .iterate_recipients()
+                .all(|(_, peer)| match &peer.repair.request {
+                    Some(open) => is_silent_for(open, HOLDER_TIMEOUT_PERIODS),
+                    None => get_outcome(peer, *digest) == Some(RepairOutcome::Complete),
+                });
         let requested_authors = ranges.iter().map(|range| range.author);
         requested_authors.filter(|_| is_exhausted).collect()
     }
@@ -295,7 +316,7 @@ impl<S: Storage> Device<S> {
     /// or had the blob before it was restored from a backup.
     fn update_pruned_ranges(&mut self, ranges: &VecDeque<RecordRange>, digest: [u8; 16]) {
         let has_failed = |(_, peer): (DeviceId, &Peer)| match &peer.repair.request {
-            Some(open) => self.timers.is_due(open.progressed_at + self.release_after),
+            Some(open) => is_silent_for(open, 1),
             // Its roster has entries that this device lacks, which may add a holder.
             None if peer.exchange.known_roster_length == 0 => false,
             None => matches!(
@@ -390,4 +411,9 @@ impl<S: Storage> Device<S> {
 fn get_outcome(peer: &Peer, digest: [u8; 16]) -> Option<RepairOutcome> {
     let (answered_digest, outcome) = peer.repair.last_answer?;
     (answered_digest == digest).then_some(outcome)
+}
+
+/// Returns whether the holder has been silent for `period_count` times `release_after`.
+fn is_silent_for(open: &OpenRepair, period_count: u32) -> bool {
+    open.silence.elapsed_periods >= period_count * SILENCE_STEP_COUNT
 }

@@ -26,6 +26,7 @@ impl<S: Storage> Device<S> {
                 peer.exchange.is_home_copy_due = peer.is_recipient();
             }
             device.state.deferred.received_at = Instant::default();
+            device.restart_request_timeouts();
             device.poll_all_members();
             Ok(())
         })

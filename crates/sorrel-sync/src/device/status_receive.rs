@@ -156,6 +156,7 @@ impl<S: Storage> Device<S> {
             self.schedule_status(sender, delay);
         }
         if is_restored {
+            self.restart_request_timeouts();
             self.adopt_generation(status.known_generation);
             self.record_restore();
         }
