@@ -1,8 +1,8 @@
 //! A note of the durable log position outside the data directory, so that the node is its own
 //! witness when only that directory is rolled back.
 //!
-//! It is written after the log's fsync and is never synced itself, so it can be behind the log, but
-//! not ahead. A node that cannot write it relies on its neighbors alone.
+//! It is written after the log's fsync, so it can be behind the log, but not ahead. It is synced, or a
+//! power loss would roll it back too. A node that cannot write it relies on its neighbors alone.
 
 use std::fs::File;
 use std::io;
@@ -26,7 +26,7 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(300);
 type Contents = (u8, [u8; 8], [u8; 8]);
 
 /// Returns what an earlier process noted in `directory`, if that can be read. A power loss can leave
-/// the file empty or zeroed, so only a later version is an error.
+/// a new file empty or zeroed, so only a later version is an error.
 pub fn read_position(directory: &Path) -> Result<Option<(Incarnation, LogPosition)>, NodeError> {
     let path = directory.join(FILE_NAME);
     let bytes = std::fs::read(&path).unwrap_or_default();
@@ -47,9 +47,14 @@ pub async fn record_positions(directory: PathBuf, status: watch::Receiver<Option
         let current =
             (status.borrow().as_ref()).map(|status| (status.incarnation, status.log_position));
         if let Some((incarnation, position)) = current.filter(|_| current != written) {
-            let path = directory.join(FILE_NAME);
-            let write =
-                tokio::task::spawn_blocking(move || write_position(&path, incarnation, position));
+            let (parent, is_first_write) = (directory.clone(), written.is_none());
+            let write = tokio::task::spawn_blocking(move || {
+                write_position(&parent.join(FILE_NAME), incarnation, position)?;
+                match is_first_write {
+                    true => File::open(parent)?.sync_all(),
+                    false => Ok(()),
+                }
+            });
             if let Ok(Err(error)) = write.await {
                 return tracing::warn!(%error, ?directory, "cannot note the log position; only other nodes can detect a restored data directory");
             }
@@ -67,7 +72,8 @@ fn write_position(path: &Path, incarnation: Incarnation, position: LogPosition) 
     );
     let mut options = File::options();
     let file = (options.write(true).create(true).truncate(false).mode(0o600)).open(path)?;
-    file.write_all_at(&codec::encode(&contents), 0)
+    file.write_all_at(&codec::encode(&contents), 0)?;
+    file.sync_data()
 }
 
 #[cfg(test)]

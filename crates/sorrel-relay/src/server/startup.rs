@@ -62,8 +62,14 @@ pub fn open_node(
     )?;
     // The options include the birth time of the directory, which the store may have just created.
     let options = build_options(config, secrets)?;
-    let seed = rand::random();
-    Ok(Node::new(options, map, store, seed, Duration::ZERO)?)
+    let noted_incarnation = options.noted_position.map(|(incarnation, _)| incarnation);
+    let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
+    if noted_incarnation.is_some_and(|noted| noted != node.get_status().incarnation) {
+        tracing::warn!(
+            "the disk has lost data that log-position records; rejoining as a new incarnation"
+        );
+    }
+    Ok(node)
 }
 
 fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptions, NodeError> {

@@ -137,6 +137,8 @@ async fn node_detects_a_restore_into_its_directory_without_any_peer() {
         get_incarnation(&cluster.get_status().await.unwrap(), 1),
         Incarnation::INITIAL
     );
+    let log = read_log(&cluster, 1);
+    assert_eq!(log.matches("the disk has lost data").count(), 1, "{log}");
 }
 
 #[tokio::test]
