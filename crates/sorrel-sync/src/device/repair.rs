@@ -210,12 +210,7 @@ impl<S: Storage> Device<S> {
             return Vec::new();
         };
         let is_exhausted =
-            self.state
-                .iterate_recipients()
-                .all(|(_, peer)| match &peer.repair.request {
-                    Some(open) => is_silent_for(open, HOLDER_TIMEOUT_PERIODS),
-                    None => get_outcome(peer, *digest) == Some(RepairOutcome::Complete),
-                });
+            self.have_all_holders_failed(*digest, RepairOutcome::Complete, HOLDER_TIMEOUT_PERIODS);
         let requested_authors = ranges.iter().map(|range| range.author);
         requested_authors.filter(|_| is_exhausted).collect()
     }
@@ -315,17 +310,8 @@ impl<S: Storage> Device<S> {
     /// A blob is pruned only after every member has acknowledged it. So this device was added later,
     /// or had the blob before it was restored from a backup.
     fn update_pruned_ranges(&mut self, ranges: &VecDeque<RecordRange>, digest: [u8; 16]) {
-        let has_failed = |(_, peer): (DeviceId, &Peer)| match &peer.repair.request {
-            Some(open) => is_silent_for(open, 1),
-            // Its roster has entries that this device lacks, which may add a holder.
-            None if peer.exchange.known_roster_length == 0 => false,
-            None => matches!(
-                get_outcome(peer, digest),
-                Some(RepairOutcome::Complete | RepairOutcome::Pruned)
-            ),
-        };
         if self.has_answer(digest, RepairOutcome::Pruned)
-            && self.state.iterate_recipients().all(has_failed)
+            && self.have_all_holders_failed(digest, RepairOutcome::Pruned, 1)
         {
             self.state.core.pruned_ranges = ranges.clone();
             for peer in self.state.peers.values_mut() {
@@ -334,6 +320,23 @@ impl<S: Storage> Device<S> {
                     .take_if(|(_, outcome)| *outcome == RepairOutcome::Pruned);
             }
         }
+    }
+
+    /// Returns whether every member has answered the ranges of `digest` with at most `max_outcome`,
+    /// or has been silent for `period_count` times `release_after`.
+    fn have_all_holders_failed(
+        &self,
+        digest: [u8; 16],
+        max_outcome: RepairOutcome,
+        period_count: u32,
+    ) -> bool {
+        let mut recipients = self.state.iterate_recipients();
+        recipients.all(|(_, peer)| match &peer.repair.request {
+            Some(open) => is_silent_for(open, period_count),
+            // Its roster has entries that this device lacks, which may add a holder.
+            None if peer.exchange.known_roster_length == 0 => false,
+            None => get_outcome(peer, digest).is_some_and(|outcome| outcome <= max_outcome),
+        })
     }
 
     /// Returns whether every member was asked for `range`. One may have the blobs of a later gap.

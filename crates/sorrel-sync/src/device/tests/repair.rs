@@ -5,7 +5,7 @@ use sorrel_wire::codec;
 use super::fixture::Fixture;
 use crate::envelope::MessageKind;
 use crate::message::{BranchSummary, RecordBatch, RepairOutcome, TransferPart};
-use crate::record::{Position, RecordHash};
+use crate::record::{Position, RecordHash, RecordId};
 
 #[test]
 fn asks_holder_again_at_once_only_if_its_holdings_have_changed() {
@@ -86,5 +86,38 @@ fn accepts_no_pruned_record_while_peer_knows_further_roster_entries() {
 
         let range_count = fixture.device.state.core.pruned_ranges.len();
         assert_eq!(range_count, usize::from(is_roster_known));
+    }
+}
+
+#[test]
+fn skips_history_only_if_no_peer_knows_of_further_members() {
+    for is_roster_known in [true, false] {
+        let (mut fixture, peers) = Fixture::join_group();
+        let author = &peers.founder;
+        let (_, position) = fixture.seal_record(author, author);
+        let (mut cells, _) = fixture.seal_successor(author, author, position, b"later");
+        cells.extend(fixture.seal_status(author, |status| {
+            let author = author.device_id;
+            status.history_heads = vec![RecordId { author, position }];
+        }));
+        cells.extend(fixture.seal_status(&peers.other, |status| {
+            if !is_roster_known {
+                status.report.roster_digest = Default::default();
+            }
+        }));
+        fixture.deliver_cells(cells);
+
+        // Both peers answer that they lack the first record.
+        let states = &mut fixture.device.state.peers;
+        let open = states
+            .values_mut()
+            .find_map(|peer| peer.repair.request.take());
+        let answer = (open.unwrap().ranges_digest, RepairOutcome::Complete);
+        for peer in states.values_mut() {
+            peer.repair.last_answer = Some(answer);
+        }
+        fixture.deliver_cells(Vec::new());
+        let inbox_count = fixture.device.get_status().unwrap().inbox_count;
+        assert_eq!(inbox_count, u64::from(is_roster_known));
     }
 }
