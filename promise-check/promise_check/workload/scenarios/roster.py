@@ -43,14 +43,14 @@ async def run_membership(group: Group) -> None:
 async def run_offline_membership(group: Group) -> None:
     """Devices take turns online, so each acts on a roster and mailboxes that may be outdated.
 
-    The founder stays, as the holder of the history. `run_lost_history` has no such holder.
+    Removals may take every holder of the history, but a destruction always leaves the founder.
     """
     release_after_s = group.random.choice([2, WEEK_S])
     founder, *_ = await group.create_devices(group.random.randint(3, 4), release_after_s)
 
     def is_dispensable(device: Device) -> bool:
         """After an eviction, the founder cannot count on the relay for the blobs that it lacks."""
-        return device is not founder and (release_after_s == WEEK_S or group.is_complete(founder))
+        return release_after_s == WEEK_S or (device is not founder and group.is_complete(founder))
 
     await group.stop_devices(group.devices)
     for _ in range(group.random.randint(5, 10)):
@@ -72,7 +72,8 @@ async def run_offline_membership(group: Group) -> None:
         await group.wait_until_sent(actor)
         await actor.get_status()
         await group.stop_devices([actor])
-    if is_dispensable(actor) and group.random.random() < 0.5:
+    has_other_holder = actor is not founder and founder in group.list_remaining_devices()
+    if has_other_holder and is_dispensable(actor) and group.random.random() < 0.5:
         await group.destroy_device(actor)
 
 
