@@ -56,6 +56,7 @@ class Cluster:
         # Small values make checkpoints, merges and tombstone expiry happen within a short run.
         self._node_settings = {
             "data_directory": '"volume/data"',
+            "credentials_directory": '"volume/credentials"',
             "store_memory": generator.choice(['"16MiB"', '"512MiB"']),
             "tombstone_retention_s": generator.choice(["5", "600"]),
             "repair_rate": generator.choice(['"4MiB"', '"32MiB"']),

@@ -1,7 +1,9 @@
 """One node or gateway process."""
 
 import asyncio
+import os
 import re
+import shutil
 import signal
 import urllib.request
 from asyncio.subprocess import PIPE, Process
@@ -57,6 +59,8 @@ class Server:
         if self.get_pid() is not None:
             return
         self._expected_exit_codes = set()
+        if self.role == "node":
+            self._deploy_credentials()
         async with self._spawn_lock:
             with self.log_path.open("ab") as log_file:
                 self._process = await asyncio.create_subprocess_exec(
@@ -97,6 +101,16 @@ class Server:
                 return bytes(response.read())
 
         self.metrics_path.write_bytes(await asyncio.to_thread(fetch_metrics))
+
+    def _deploy_credentials(self) -> None:
+        """A node keeps `log-position` beside its credentials, so they must lose power with it."""
+        deployed_directory = self.data_directory.with_name("credentials")
+        deployed_directory.mkdir(parents=True, exist_ok=True)
+        for path in (self.directory / "credentials").iterdir():
+            deployed_path = deployed_directory / path.name
+            if not deployed_path.exists() or deployed_path.read_bytes() != path.read_bytes():
+                with open(shutil.copy(path, deployed_path), "rb") as file:
+                    os.fsync(file)
 
     async def _stop(self, signal_number: int, expected_exit_codes: set[int]) -> None:
         self._expected_exit_codes |= expected_exit_codes
