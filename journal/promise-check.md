@@ -18,15 +18,16 @@ manual and the binary alone, by a model that read neither the code nor its tests
 
 ## What it found
 
-| Finding | How |
-|---|---|
-| A rolled-back node and a lagging one served as a majority, and 25 of 26 groups reported `synced` or `waiting` without sent blobs. The manual allowed for 300 ms. | `hide_rollback`. The node now keeps its log position outside its data directory. |
-| `synced` came before the old mailboxes were drained, in about half of the groups. After an in-place restore, 7 of 18 groups lost about 30 sent blobs each. | `stale_backup`. Fixed by key leases and by reading old mailboxes. |
-| A voter whose log had diverged ignored the restored map. | An unexplained error line in a log. No rule covers it. |
-| The README said that `sent` needs a majority. An acknowledgment suffices too. | `quorum`, with all nodes partitioned and every recipient online. |
-| A new device never shows blobs that were sent to it if the earlier ones have no holder left. | `offline_membership`, reduced to `lost_adder`. An author now uploads history that has no second holder. With two holders that are both lost it remains a limit (`lost_history`): 5 of 152 groups when the schedule may remove or destroy any device. |
-| A new device's removal of a member voids that member's sent blobs. | `offline_membership`, reduced to `removal_by_new_device`. Statuses now pass on heads that a device has only heard of. |
-| Blobs for a new device were `sent` while its refused introduction still waited for a retry. With the adder destroyed, the device never joined: 20 of 89 groups under repeated full disks, and 0 of 95 after the fix. | `lost_adder` with `fill_disks`, in the default schedule. Records now wait until the introduction is stored. |
+| Finding | How | Regression test |
+|---|---|---|
+| A rolled-back node and a lagging one served as a majority, and 25 of 26 groups reported `synced` or `waiting` without sent blobs. The manual allowed for 300 ms. | `hide_rollback`. The node now keeps its log position outside its data directory. | `position_file_reveals_a_rollback`, `node_detects_a_restore` |
+| `synced` came before the old mailboxes were drained, in about half of the groups. After an in-place restore, 7 of 18 groups lost about 30 sent blobs each. | `stale_backup`. Fixed by key leases and by reading old mailboxes. | `reports_synced_only_after_old_mailbox`, `stale_copies::` |
+| A voter whose log had diverged ignored the restored map. | An unexplained error line in a log. No rule covers it. | `restores_a_lost_map` |
+| The README said that `sent` needs a majority. An acknowledgment suffices too. | `quorum`, with all nodes partitioned and every recipient online. | `sent_on_its_acknowledgment` |
+| A new device never shows blobs that were sent to it if the earlier ones have no holder left. | `offline_membership`, reduced to `lost_adder`. An author now uploads history that has no second holder. Two holders were both lost in 5 of 152 groups when the schedule could remove or destroy any device. The new device now skips that history. | `whose_only_peer_is_lost`, the scenario `lost_history` |
+| A new device's removal of a member voids that member's sent blobs. | `offline_membership`, reduced to `removal_by_new_device`. Statuses now pass on heads that a device has only heard of. | `keeps_sent_blobs_` |
+| Blobs for a new device were `sent` while its refused introduction still waited for a retry. With the adder destroyed, the device never joined: 20 of 89 groups under repeated full disks, and 0 of 95 after the fix. | `lost_adder` with `fill_disks`, in the default schedule. Records now wait until the introduction is stored. | `refused_introduction` |
+| `log-position` was never synced, so a power loss rolled it back with the data directory, and the first finding returned. | The manual said "without an fsync", and the check kept that file on a disk that never lost power. With it on the volume, `hide_rollback` gave 34 violations in 26 groups. The node now syncs it. | `local --volumes --faults hide_rollback` |
 
 Random relay faults alone found no loss. Every loss needed a scripted sequence with the right devices offline.
 
@@ -74,3 +75,6 @@ write-ahead log, which a graceful stop empties. And it collected the histories, 
 - `removal_by_new_device` timed out once, when all disks filled during an `add`. The scenario never started the adder again,
   although the manual says that it sends the change at its next connection. It now does so if the new device has not joined
   after 15 s.
+- Two new scenarios forgot eviction. In `lost_history`, holders with a `release_after` of 2 s evicted the new device's copies
+  before both were destroyed. In `one_shot_commands`, a full relay made a group of three evict, so `recv` waited for a peer.
+  Neither can evict now, so every sent blob must come from the relay.

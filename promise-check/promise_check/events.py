@@ -183,6 +183,8 @@ class QuotaConfigured(Event):
 
 @dataclass(frozen=True)
 class ReleaseConfigured(Event):
+    """For the devices that are created from now on."""
+
     release_after_s: int
 
 

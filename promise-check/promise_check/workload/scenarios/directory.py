@@ -14,7 +14,8 @@ from ..traffic import generate_blob, send_burst, send_traffic
 
 async def run_one_shot_commands(group: Group) -> None:
     """Only `send` and `recv` run, one at a time, so their exit codes make the promises."""
-    devices = await group.create_devices(group.random.randint(2, 3), WEEK_S)
+    # A larger group evicts when the relay is full, and `recv` then needs a peer to run.
+    devices = await group.create_devices(2, WEEK_S)
     await group.stop_devices(devices)
     for round_index in range(10):
         sender, recipient = group.random.sample(devices, 2)

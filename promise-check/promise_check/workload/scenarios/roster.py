@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from ... import events
 from ..device import Device
 from ..group import WEEK_S, Group
 from ..traffic import send_burst, send_traffic
@@ -125,10 +126,12 @@ async def run_lost_history(group: Group) -> None:
 
     The new device shows the later blobs after its timeout, or once it has removed both holders.
     """
-    release_after_s = group.random.choice([2, WEEK_S])
-    adder, holder = await group.create_devices(2, release_after_s)
+    adder, holder = await group.create_devices(2, WEEK_S)
     await send_traffic(group, [adder], 0.5)
     await group.converge()
+    # Only the new device gets a short period. The holders would use it to evict its copies.
+    release_after_s = group.random.choice([2, WEEK_S])
+    group.record_event(events.ReleaseConfigured(release_after_s))
     device = await group.add_device(adder)
     await send_traffic(group, [adder], 0.5)
     await group.wait_until_sent(adder)
