@@ -53,3 +53,8 @@ and the WebSocket adapter had not changed. It added the last two sections, and t
 |---|---|
 | A timer resolves a millisecond. | The documentation of `sleep`. The spacing of peer writes is rounded down to that. |
 | Every branch of the node's `select!` gets its turn. | **Wrong.** With `biased`, fairness is the caller's job, and control requests came after two queues that a saturated node never empties; see [overload-control.md](overload-control.md#shares-in-a-node). |
+
+## SQLite
+
+[client-storage.md](client-storage.md#assumptions-about-sqlite) has the assumptions of the client and the notes app, which
+were read against the bundled 3.55 twice.

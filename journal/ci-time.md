@@ -1,0 +1,34 @@
+# The duration of CI
+
+**Problem.** `.ci/run` took 812 s of a budget of 900 s on 32 cores. Its steps ran one after another, and most of them
+wait for timers or use one or two cores.
+
+**Decision.** `.ci/Makefile` lists the steps with their dependencies, and Make runs them concurrently. What remains is one
+chain: building the tests, then running them. No check was dropped or shortened. Below 16 cores the steps stay serial and
+share one target directory; that mode has not been timed.
+
+Two runs from a fresh clone, both passing. Neither had the machine to itself, so the time on an idle one is not known.
+
+| Step, in seconds | Starts after | Load average 70 to 650 | Load average 25 before the run |
+|---|---|---|---|
+| `install-tools` | | 199 | 115, with Debian's packages present |
+| `lint-workspace` | | 548 | 220 |
+| `lint-peer-driver` | | 262 | 182 |
+| `build-tests` | | **616** | **396** |
+| `lint-scripts` | the tools | 95 | 76 |
+| `build-bindings` | the tools | 531 | 395 |
+| `test-workspace` | the build | **302** | **244** |
+| `check-promises` | the tools and the build | 66 | 52 |
+| `test-operations` | the same | 47 | 46 |
+| `test-bindings` | both builds | 37 | 31 |
+| The whole run | | 919 | **641** |
+
+The second run used 6,520 CPU-seconds, about a third of the machine. It also had no incremental compilation and no
+optimization of Clippy's dependencies; neither was timed by itself. Five test executables take 182 of its 244 s: `simulation` 74,
+`devices` 48, `cluster` 25, `run` 18 and `replication_model` 16.
+
+| Rejected on paper | Reason |
+|---|---|
+| One target directory for concurrent builds | Cargo locks it, so they would take turns. |
+| `cargo nextest`, which overlaps the test executables | The simulators would use every core beside the tests with real servers. It is the next step if 244 s become too long. |
+| No optimization of dependencies in the tests | They run real cryptography and storage. |
