@@ -111,6 +111,8 @@ pub(crate) struct Liveness {
     pub probe_due: Option<Instant>,
     /// Probes since its last cell.
     pub probe_count: u32,
+    /// Probes that found record cells gone, since it last acknowledged a record.
+    pub stalled_probe_count: u32,
     /// Since its last cell, a long silence has sent a status to its home mailbox.
     pub has_tried_home: bool,
     /// The own record after which the next probe starts.

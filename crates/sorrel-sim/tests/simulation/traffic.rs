@@ -281,3 +281,28 @@ fn restarts_add_no_cells_to_the_home_mailbox_of_a_sleeper() {
     });
     assert_eq!(first_count, second_count);
 }
+
+#[test]
+fn backs_off_from_an_online_peer_that_cannot_acknowledge() {
+    let mut simulation = Simulation::from_seed(22);
+    let [author, adder] = simulation.create_group();
+    crate::send_until_sent(&mut simulation, author, 3);
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 3);
+    let new_device = simulation.add_device(adder);
+    simulation.set_presence(new_device, Presence::Asleep);
+    simulation.run_for(MINUTE);
+
+    // `new_device` answers every poll, and waits for the history that only `adder` has kept.
+    simulation.set_presence(adder, Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    crate::send_until_sent(&mut simulation, author, 1);
+    simulation.run_for(3 * HOUR);
+    let initial_count = simulation.get_relay_traffic().write_requests;
+    simulation.run_for(DAY);
+    let request_count = simulation.get_relay_traffic().write_requests - initial_count;
+    assert!(request_count < 200, "request_count={request_count}");
+
+    simulation.set_presence(adder, Presence::Online);
+    simulation.run_until_converged();
+}

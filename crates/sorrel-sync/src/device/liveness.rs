@@ -20,6 +20,11 @@ use crate::time::PeriodCounter;
 /// Most status cells, and most record cells, in one probe. Successive probes cover the other records.
 const MAX_PROBED_CELLS: usize = 512;
 
+/// A peer that waits behind a gap answers every poll and acknowledges nothing. Its probe interval
+/// grows by one step per this many probes, for at most [`MAX_STALLED_STEPS`]: to about 100 minutes.
+const STALLED_PROBES_PER_STEP: u32 = 4;
+const MAX_STALLED_STEPS: u32 = 3;
+
 impl<S: Storage> Device<S> {
     /// Records that a cell from `peer_id` has arrived.
     pub(super) fn record_sign_of_life(&mut self, peer_id: DeviceId, is_data: bool) {
@@ -51,6 +56,7 @@ impl<S: Storage> Device<S> {
         let roster_length = self.state.get_roster_length();
         let peer = self.state.get_peer_mut(peer_id);
         peer.custody.release_due = None;
+        peer.liveness.stalled_probe_count = 0;
         if !peer.is_reply_pending(roster_length) {
             peer.liveness.probe_due = None;
         }
@@ -70,7 +76,10 @@ impl<S: Storage> Device<S> {
             let liveness = &peer.liveness;
             if is_answer_due(peer_id, peer, own_branch, roster_length) {
                 if liveness.silent_since.is_none() || liveness.probe_due.is_none() {
-                    let delay = timing.draw_probe_delay(liveness.probe_count, &mut self.rng);
+                    let stalled_steps = liveness.stalled_probe_count / STALLED_PROBES_PER_STEP;
+                    let step_count =
+                        (liveness.probe_count).max(stalled_steps.min(MAX_STALLED_STEPS));
+                    let delay = timing.draw_probe_delay(step_count, &mut self.rng);
                     peer.liveness.silent_since.get_or_insert(now);
                     (self.timers).wake_at(*peer.liveness.probe_due.get_or_insert(now + delay));
                 }
@@ -180,6 +189,7 @@ impl<S: Storage> Device<S> {
         let is_record_gone = record_states
             .iter()
             .any(|&state| state != CellState::Stored);
+        peer.liveness.stalled_probe_count += u32::from(is_record_gone);
         peer.exchange.is_introduction_due |=
             is_status_gone || is_long_silence || record_states.contains(&CellState::Unknown);
         peer.exchange.is_home_copy_due |= is_long_silence;
