@@ -27,7 +27,8 @@ manual and the binary alone, by a model that read neither the code nor its tests
 | A new device never shows blobs that were sent to it if the earlier ones have no holder left. | `offline_membership`, reduced to `lost_adder`. An author now uploads history that has no second holder. Two holders were both lost in 5 of 152 groups when the schedule could remove or destroy any device. The new device now skips that history. | `whose_only_peer_is_lost`, the scenario `lost_history` |
 | A new device's removal of a member voids that member's sent blobs. | `offline_membership`, reduced to `removal_by_new_device`. Statuses now pass on heads that a device has only heard of. | `keeps_sent_blobs_` |
 | Blobs for a new device were `sent` while its refused introduction still waited for a retry. With the adder destroyed, the device never joined: 20 of 89 groups under repeated full disks, and 0 of 95 after the fix. | `lost_adder` with `fill_disks`, in the default schedule. Records now wait until the introduction is stored. | `refused_introduction` |
-| `log-position` was never synced, so a power loss rolled it back with the data directory, and the first finding returned. | The manual said "without an fsync", and the check kept that file on a disk that never lost power. With it on the volume, `hide_rollback` gave 34 violations in 26 groups. The node now syncs it. | `local --volumes --faults hide_rollback` |
+| `log-position` was never synced, so a power loss rolled it back with the data directory, and the first finding returned. | The manual said "without an fsync", and the check kept that file on a disk that never lost power. With it on the volume, `hide_rollback` gave 34 violations in 26 groups. The node now syncs it, and the same seed gives none. | `local --volumes --faults hide_rollback` |
+| A rollback that `log-position` revealed was handled, but not logged. | The logs of the run on several machines had no evidence of that fault. The node now warns. | None in this check. |
 
 Random relay faults alone found no loss. Every loss needed a scripted sequence with the right devices offline.
 
@@ -35,7 +36,7 @@ Random relay faults alone found no loss. Every loss needed a scripted sequence w
 
 Sixteen VMs: eight nodes of 2 vCPUs (six at first, in two pods and three zones), two gateways, an operator, and five
 device machines of 8 vCPUs, with about 300 groups and 400 connected device processes at a time. The load ran for 11 minutes,
-and the busiest nodes used 60 to 95% of their CPUs.
+and the busiest nodes used up to 95% of their CPUs.
 
 | Commit | Groups | Blobs sent | Received | Devices killed | Submitted without a quorum | Violations |
 |---|---|---|---|---|---|---|
@@ -48,7 +49,7 @@ logs and metrics found none.
 |---|---|
 | Power loss of all nodes (7 times, once during shard moves under a partition), of a zone (9) and of gateways (2) | An unsynced file on the same disk lost its last writes. |
 | Partitions: all zones apart (2), one way (4), others (4). Pauses of zones for 7 to 25 s, and of a gateway. | Each machine logged UDP heartbeats from the others. The outage file was computed from these logs. |
-| A zone wiped (3), rolled back (2) or corrupted (1). After one wipe and both rollbacks, only stale replicas ran at first. | File counts, and the nodes' logs of a new incarnation. |
+| A zone wiped (3), rolled back (2) or corrupted (1). After one wipe and both rollbacks, only stale replicas ran at first. | File counts, and the nodes' logs. |
 | Full disks on a zone and then on all nodes, with a power loss meanwhile | 195,201 refusals with `relay_full`. |
 | A zone added, another drained and removed, the relay key rotated | `cluster status` showed moves in progress when the power was cut. |
 
@@ -61,7 +62,7 @@ Two negative controls with `absent_sender` showed that the round can fail:
 | All disks are wiped | 94 of 115 |
 
 The manual's steps were wrong in three places. Its `--groups 20` left out the last scenarios. Its scan never saw the
-write-ahead log, which a graceful stop empties. And it collected the histories, which had about 1 GB per machine.
+write-ahead log, which a graceful stop empties. And it collected the histories, which grew by 80 MB a minute on each machine.
 
 ## Wrong guesses
 
