@@ -24,8 +24,9 @@ const CELL_PAYLOAD_BYTES: f64 = 960.0;
 /// Sleep lasts up to this many times `release_after`: 18 months for 7 days.
 const MAX_SLEEP_FACTOR: f64 = 78.0;
 
-/// Release happens after `release_after` times a factor in this range, drawn per mailbox.
-const RELEASE_FACTORS: std::ops::Range<f64> = 0.5..1.5;
+/// Release happens after the mean delay times a factor in this range, drawn per mailbox. As on a
+/// device, the longest delay is twice the shortest.
+const RELEASE_FACTORS: std::ops::Range<f64> = 2.0 / 3.0..4.0 / 3.0;
 
 /// The population and its traffic.
 #[derive(Debug, Clone, Args)]
