@@ -91,7 +91,7 @@ is the exemption above. Seeds 70,000 to 89,999 then passed on their first run.
 ## Second reading of the exemptions
 
 A model that wrote none of the simulator compared each exemption and each restriction of the schedules with the promises. It read
-the code and ran no schedule.
+the code and ran no schedule. The [next section](#narrowing-the-exemptions) has what became of each verdict.
 
 | Exemption or restriction | Verdict |
 |---|---|
@@ -108,3 +108,32 @@ the code and ran no schedule.
 | No destroyed member was ever removed | A gap, now closed: that is how a lost phone is handled. |
 | A group of two loses no member, and churn rounds have no destruction and no quota | A gap. The lost adder and finding 15 of [the review](cryptographic-review.md#second-review) lie in it, and have only scripted or unit tests. |
 | Only unmodified devices | Findings 16 to 18 of the review need a modified one, so no sweep can find their like. |
+
+## Narrowing the exemptions
+
+Each narrower check has a test in `simulate/oracle/tests.rs` with a history that it must reject.
+
+| Check | Chosen | Rejected, and why |
+|---|---|---|
+| Restored devices | Excused only until the group converges, and only from what every member has pruned, unless `release_after` has passed. | Ending the exemption when the device's polls are answered: the oracle would then trust the protocol's own state. |
+| `synced` | Covers a removed author's blobs that were `sent` before the removal. | Reading the cutoff, for the same reason. |
+| Two holders | Each request carries its sender's roster through the model relay. Only applied records on its members count. | The roster when the release is applied: a delayed request would fail for a removal that its sender could not know. |
+| Mutual removal | Starts when a member stores the second entry. | |
+| Leaks | Checked at each append, for every author that knew of the removal. | Only at a read: a removed device that is asleep or destroyed reads nothing. |
+| Schedules | A pair can lose a member. Churn has quotas and a destroyed device. | Refusing a removal that takes the last holder: devices that do not know of their removal can still release afterwards. Such blobs are exempt instead. |
+
+Lifecycle seeds 140,000 to 179,999 then ran in four batches, each on the fixes of the one before. They had 6, 7, 2 and 0 failures.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| Protocol: once every member had pruned one gap, a restored device accepted headers for later gaps too, although a member held the blobs. | 145254, 145255 | The acceptance names its ranges. |
+| Protocol: a clone concluded that every member had pruned before it knew all members. | 157420 | An answer counts only once the peer's roster is known. |
+| The first draft of the history skip showed an unsent record of another branch to one member. | 150281, 153397, 156380 | History ends at a position, and is skipped only for a later blob. |
+| Oracle: a duplicate of a release arrived after a holder had removed the owner and pruned. | 141625, 142591 | Exempt. |
+| Oracle: a backup from before joining recovers as a new device does. A backup of a recovering device inherits its headers. | 141710, 168283 | Modeled. |
+| Oracle: a spooled duplicate hid a prune. | 148256 | It asks for the applied record. |
+| Oracle: a wiped relay had lost the introduction of an author whose later blob was intact. | 151103, 159569 | Exempt from the `synced` check until convergence. |
+| Oracle: a new device waited `release_after` for its destroyed adder, which equals the deadline. | 151442 | That case gets one period more. |
+| A backup of a group of one has no peer to poll, and stays alone until a member writes to it. | 165443 | A limit, as for a backup from before joining. The schedule makes the members write. |
+
+Both protocol defects lay inside the old exemption for restored devices, so no earlier sweep could have reported them.
