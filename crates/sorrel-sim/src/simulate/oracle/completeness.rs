@@ -132,7 +132,12 @@ impl Oracle {
             for blob_id in self.iterate_blobs() {
                 let blob = &self.blobs[blob_id.0];
                 let has_seen = |member| self.get_app(member).seen_blobs.contains(&blob_id);
+                // The last upload of a destroyed clone can complete after the survivor has recovered.
+                let is_pruned_late = blob.is_pruned_anywhere
+                    && blob.sent_at.is_none()
+                    && !self.installations[device.0].is_recovering;
                 if self.get_device_id(blob.author) == self.get_device_id(device)
+                    && !is_pruned_late
                     && !self.get_app(device).unowed_blobs.contains(&blob_id)
                     && !self.is_pruned_before_recovery(device, blob_id)
                     && !has_seen(device)

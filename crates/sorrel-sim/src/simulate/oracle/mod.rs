@@ -273,6 +273,10 @@ impl Oracle {
         self.installations[device.0].is_destroyed
     }
 
+    pub fn is_recovering(&self, device: DeviceHandle) -> bool {
+        self.installations[device.0].is_recovering
+    }
+
     /// Returns whether the device ID of `device` has had several installations.
     pub fn has_copies(&self, device: DeviceHandle) -> bool {
         self.get_identity(device).installations.len() > 1

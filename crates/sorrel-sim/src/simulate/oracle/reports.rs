@@ -63,11 +63,12 @@ impl Oracle {
                 })
                 .filter(|blob| self.blobs[blob.0].roster.is_member(device_id))
                 .last();
+            let author_id = self.get_device_id(author);
+            // Lost cells may have included the author's introduction.
             if let Some(blob) = missing_blob
-                && self.get_device_id(author) != device_id
+                && author_id != device_id
                 && self.blobs[blob.0].stream_seq <= self.count_kept_blobs(author, &[device])
-                // The lost cells may have included the author's introduction.
-                && (!self.has_recent_cell_loss || self.list_roster(device).contains(&self.get_device_id(author)))
+                && (!self.has_recent_cell_loss || self.list_roster(device).contains(&author_id))
                 && !self.has_lost_every_holder(device, blob)
             {
                 return Err(Violation::PrematureSynced { device, blob });
