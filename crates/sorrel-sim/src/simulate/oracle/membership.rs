@@ -149,7 +149,14 @@ impl Oracle {
 
     pub(super) fn was_admitted(&self, device_id: DeviceId) -> bool {
         let identity = &self.identities[&device_id];
-        identity.is_established || identity.adder.is_some_and(|adder| self.is_reliable(adder))
+        // A device that has joined stores its own addition, so that outlives the adder.
+        let has_joined = (identity.installations.iter())
+            .any(|&device| !self.is_destroyed(device) && self.get_app(device).has_synced);
+        identity.is_established
+            || identity.adder.is_some_and(|adder| {
+                (has_joined || !self.is_destroyed(adder))
+                    && self.is_certain_member(self.get_device_id(adder))
+            })
     }
 
     fn build_roster_violation(
