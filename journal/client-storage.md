@@ -69,11 +69,13 @@ Checked against the bundled source (3.55) and a trace of the fsyncs of `create` 
 | WAL mode with `synchronous = FULL` syncs the log at each commit, and the directory for a new log | True. |
 | The log and the shared-memory file get the database's mode | True, and tested. |
 | `PRAGMA journal_mode = WAL` fails if it has no effect | False: it returns the old mode. That is now an error. |
-| What a connection reads is durable | False after a kill between a commit's write and its fsync: `walIndexRecover` accepts it and syncs nothing. A repeated key could be confirmed from it. `open` now runs a checkpoint, which syncs the log first. |
+| What a connection reads is durable | False after a kill between a commit's write and its fsync: `walIndexRecover` accepts it and syncs nothing. A repeated key could be confirmed from it. `open` syncs the log. |
 | Only directories that `create` made need a sync in their parents | False for one that the app had just made, or after an interrupted `create`. All ancestors on the file system are synced. |
 | A failed commit changes nothing | Not after an I/O error, when recovery may still find it. The documentation now says so. |
 | A full disk is `SQLITE_FULL` | False when the first connection extends the shared-memory file: `unixShmMap` returns `SQLITE_IOERR_SHMSIZE`. On a full tmpfs, `status` and `send` said "disk I/O error". That code now means a full disk. |
-| The checkpoint in `open` syncs a recovered commit | `walCheckpoint` syncs the log before it copies a page. It does nothing while another process is checkpointing, which then syncs it. Left: a power loss between those two moments, and a failure of that fsync, which `open` ignores. |
+| A checkpoint syncs a recovered commit | Not reliably: it does nothing while another process is checkpointing, and its error had to be ignored so that a full disk opens. `open` now syncs `device.sqlite-wal` itself and reports a failure. If that fails for lack of space, the device opens for reading, and each write transaction retries it first. |
+| Closing a second descriptor of the log releases no POSIX lock | True: `unixOpen` sets `UNIXFILE_NOLOCK` on the log. The locks are on the database and the shared-memory file. |
+| A process that already has the database open sees only synced commits | Almost: `walFrames` syncs before it updates the shared index. But a kill during a write of the index's header makes the survivor run recovery. So the first write transaction after another process's commit syncs the log too. That is one more fsync per change of writer, which was not timed. |
 | A failed directory sync is reported | False: `unixSync` ignores it. `create` syncs the database's name itself; the log's name relies on SQLite. |
 | Truncating the log is durable | False: `ftruncate` has no sync after it. The database is synced first, so a power loss can bring back erased values until the next `open`, and loses nothing. |
 | A checkpoint is safe beside another process that restarts the log | True: it compares the log's salt again after taking its lock. |

@@ -4,12 +4,13 @@ mod cipher;
 mod files;
 mod write_lock;
 
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionState, ffi};
 use sorrel_sync::{Storage, StorageError};
 
 pub use self::cipher::StorageKey;
@@ -108,6 +109,8 @@ pub struct SqliteStorage {
     cipher: Option<ValueCipher>,
     /// `PRAGMA data_version` at the last `begin`. Only other connections' commits change it.
     data_version: i64,
+    /// `PRAGMA data_version` before the last successful `sync_wal`.
+    synced_data_version: Option<i64>,
     file_identity: String,
     wal_path: PathBuf,
 }
@@ -173,9 +176,12 @@ impl SqliteStorage {
                 storage.cipher = Some(cipher);
             }
         }
-        // SQLite recovers a commit whose process was killed before the fsync, and does not sync it.
-        // A repeated key would then be reported as durable. A checkpoint syncs the log first, so
-        // one that fails on a full disk has done so too.
+        match storage.sync_wal(storage.data_version) {
+            // A full disk stays readable. Each write transaction retries the sync, and fails with it.
+            Ok(()) | Err(StorageError::Full) => {}
+            Err(error) => return Err(error.into()),
+        }
+        // Overwrites values that a killed process had erased. Durability does not depend on it.
         let _ = storage.query_value::<i64>("PRAGMA wal_checkpoint(PASSIVE)");
         Ok(storage)
     }
@@ -270,6 +276,7 @@ impl SqliteStorage {
             write_lock,
             cipher: None,
             data_version: 0,
+            synced_data_version: None,
             file_identity,
             wal_path,
         };
@@ -289,6 +296,26 @@ impl SqliteStorage {
             data_version,
             ..storage
         })
+    }
+
+    /// Makes every commit up to `data_version` durable. SQLite recovers a commit whose process was
+    /// killed before the fsync, and does not sync it. A transaction that finds a repeated key writes
+    /// nothing, so its own commit syncs nothing either.
+    fn sync_wal(&mut self, data_version: i64) -> Result<(), StorageError> {
+        if self.synced_data_version == Some(data_version) {
+            return Ok(());
+        }
+        // SQLite holds no POSIX lock on the log, so closing this descriptor releases none.
+        let result = File::open(&self.wal_path).and_then(|file| file.sync_data());
+        result.map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::Full,
+            _ => {
+                let cause = format!("cannot sync wal_path={:?}: {error}", self.wal_path);
+                StorageError::Backend(cause.into())
+            }
+        })?;
+        self.synced_data_version = Some(data_version);
+        Ok(())
     }
 
     /// Runs a statement that returns one value, inside or outside a transaction.
@@ -339,6 +366,11 @@ impl Storage for SqliteStorage {
         let data_version = self
             .query_value("PRAGMA data_version")
             .inspect_err(|_| self.rollback())?;
+        // A transaction of `begin_read` reports nothing as durable.
+        if self.connection.transaction_state(Some("main")) != Ok(TransactionState::Read) {
+            self.sync_wal(data_version)
+                .inspect_err(|_| self.rollback())?;
+        }
         Ok(std::mem::replace(&mut self.data_version, data_version) != data_version)
     }
 

@@ -402,3 +402,46 @@ fn checkpoints_recovered_commit_when_opening() {
 
     assert!(is_in_database());
 }
+
+/// SQLite reads a FIFO as an empty log, so its checkpoint does nothing. Syncing a FIFO fails.
+#[cfg(target_os = "linux")]
+#[test]
+fn reports_failed_wal_sync_when_opening() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    create_storage(directory.path(), &options);
+    let wal_path = directory.path().join("device.sqlite-wal");
+    let exit_status = std::process::Command::new("mkfifo").arg(wal_path).status();
+    assert!(exit_status.unwrap().success());
+
+    let error = SqliteStorage::open(directory.path(), &options).err();
+
+    assert!(
+        format!("{error:?}").contains("cannot sync wal_path="),
+        "{error:?}"
+    );
+}
+
+/// SQLite keeps its descriptor of the renamed log, so only the sync by path fails.
+#[test]
+fn syncs_wal_once_before_write_transaction_that_follows_foreign_commit() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    let [wal_path, renamed_path] =
+        ["device.sqlite-wal", "renamed"].map(|name| directory.path().join(name));
+    let mut first = create_storage(directory.path(), &options);
+    let mut second = SqliteStorage::open(directory.path(), &options).unwrap();
+    commit_value(&mut first, b"k", b"v");
+
+    fs::rename(&wal_path, &renamed_path).unwrap();
+    assert!(matches!(second.begin(), Err(StorageError::Backend(_))));
+    // The failure has released the write lock.
+    assert_eq!(read_value(&mut first, b"k").unwrap(), "v");
+
+    fs::rename(&renamed_path, &wal_path).unwrap();
+    assert!(second.begin().unwrap());
+    second.commit().unwrap();
+
+    fs::rename(&wal_path, &renamed_path).unwrap();
+    assert_eq!(read_value(&mut second, b"k").unwrap(), "v");
+}
