@@ -28,7 +28,7 @@ pub struct ClusterStatus {
     pub pod_count: usize,
     /// The shards of the fullest node, divided by the mean of the nodes that hold any.
     pub max_shard_ratio: f64,
-    /// How far the newest map has spread, if any node answered.
+    /// How far the newest reported map has spread, if any node answered.
     pub map_spread: Option<MapSpread>,
     /// Every member, in ID order.
     pub nodes: Vec<MemberStatus>,
@@ -37,7 +37,8 @@ pub struct ClusterStatus {
     pub map: Option<Arc<ClusterMap>>,
 }
 
-/// The distribution of the newest map.
+/// The distribution of the newest map that a node reported. [`ClusterStatus::map`] is fetched after
+/// the reports, so it can be newer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 pub struct MapSpread {
     /// Its version.
@@ -123,7 +124,7 @@ impl ClusterStatus {
             planned_moves: plan_moves(&map, &absent_ids.collect(), &BTreeSet::new()).len(),
             pod_count: Topology::new(&map).get_pod_count(),
             max_shard_ratio: compute_max_shard_ratio(&map),
-            map_spread: Some(MapSpread::from_reports(map.get_version(), reports)),
+            map_spread: MapSpread::from_reports(reports),
             nodes,
             map: Some(map),
         }
@@ -145,7 +146,9 @@ impl ClusterStatus {
 }
 
 impl MapSpread {
-    fn from_reports(version: MapVersion, reports: &Reports) -> Self {
+    fn from_reports(reports: &Reports) -> Option<Self> {
+        let versions = reports.values().map(|report| report.status.map_version);
+        let version = versions.max()?;
         let list_current = || {
             reports
                 .values()
@@ -154,11 +157,11 @@ impl MapSpread {
         let list_times = || list_current().filter_map(|report| report.map_received_at);
         let duration = (list_times().min().zip(list_times().max()))
             .and_then(|(first, last)| last.duration_since(first).ok());
-        Self {
+        Some(Self {
             version,
             node_count: list_current().count(),
             duration_ms: duration.unwrap_or_default().as_millis() as u64,
-        }
+        })
     }
 }
 
@@ -197,4 +200,75 @@ fn is_group_complete(map: &ClusterMap, reports: &Reports) -> bool {
         && voters.len() >= get_voter_count(map).min(reports.len())
         && voters.is_subset(&voting)
         && (voters.iter().map(|voter| voter.node_id)).eq(map.list_group_voters())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use sorrel_wire::frame::NodeId;
+
+    use super::*;
+    use crate::ClusterConfig;
+    use crate::control::protocol::Report;
+    use crate::map::Incarnation;
+
+    fn build_report(map_version: MapVersion, arrival_time_ms: u64) -> Report {
+        let status = NodeStatus {
+            map_version,
+            incarnation: Incarnation(1),
+            log_position: Default::default(),
+            shard_count: 0,
+            voting_shard_count: 0,
+            synced_shard_count: 0,
+            incoming_shard_count: 0,
+            silent_peers: Vec::new(),
+            space_level: Default::default(),
+            cell_count: 0,
+            mailbox_count: 0,
+            tombstone_count: 0,
+            disk_bytes: 0,
+            available_bytes: 0,
+            subscription_count: 0,
+            forwarded_subscription_count: 0,
+            peer_link_count: 0,
+            counters: Default::default(),
+        };
+        Report {
+            status,
+            member: None,
+            key_epochs: Vec::new(),
+            map_received_at: Some(UNIX_EPOCH + Duration::from_millis(arrival_time_ms)),
+            map: None,
+        }
+    }
+
+    #[test]
+    fn measures_spread_of_newest_reported_version_when_fetched_map_is_newer() {
+        let members = (0..3).map(|index| MemberConfig {
+            node_id: NodeId(index),
+            address: format!("node-{index}:1"),
+            zone: String::new(),
+        });
+        let mut map = ClusterMap::from_config(&ClusterConfig::new(members.collect())).unwrap();
+        let old_version = map.get_version();
+        map.start_group(1, BTreeSet::new());
+        let version = map.get_version();
+        map.start_group(2, BTreeSet::new());
+        assert!(old_version < version && version < map.get_version());
+        let reports = Reports::from([
+            (NodeId(0), build_report(version, 1000)),
+            (NodeId(1), build_report(version, 1250)),
+            (NodeId(2), build_report(old_version, 10)),
+        ]);
+
+        let status = ClusterStatus::from_reports(&[], &reports, Some(Arc::new(map)));
+
+        let expected_spread = MapSpread {
+            version,
+            node_count: 2,
+            duration_ms: 250,
+        };
+        assert_eq!(status.map_spread, Some(expected_spread));
+    }
 }
