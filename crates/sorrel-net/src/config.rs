@@ -2,7 +2,7 @@
 //!
 //! Declare sizes as `bytesize::ByteSize`, which accepts `"64MiB"` and `"64 MB"`.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, DirEntry, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use toml::de::DeTable;
+
+const TEMPORARY_FILE_PREFIX: &str = ".sorrel-tmp-";
 
 /// Version of every TOML file. People write some of them, so a file may omit [`VERSION_KEY`], and is
 /// then of version 1.
@@ -91,18 +93,35 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
 
 /// Replaces `path` with `contents`, durably and readable by the owner only (mode 0600).
 ///
-/// A reader, or a restart after a crash, sees the old or the new contents in full.
+/// A reader, or a restart after a crash, sees the old or the new contents in full. The next write
+/// in the same directory removes the contents that a killed writer left in its temporary file.
 pub fn write_file_atomically(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        for entry in directory.read_dir()?.flatten() {
+            // Fails for a file that another writer has locked, renamed or removed.
+            let _ = remove_file_if_orphaned(&entry);
+        }
+        let mut file = tempfile::NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)?;
+        file.as_file().lock()?;
         file.write_all(contents.as_ref())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
         File::open(directory)?.sync_all()
     };
     write().map_err(|error| io::Error::new(error.kind(), format!("cannot write {path:?}: {error}")))
+}
+
+/// A writer locks its temporary file from before the first byte until after the rename. An empty file
+/// therefore stays: its writer may be about to lock it.
+fn remove_file_if_orphaned(entry: &DirEntry) -> io::Result<()> {
+    let is_temporary = (entry.file_name().to_string_lossy()).starts_with(TEMPORARY_FILE_PREFIX);
+    if is_temporary && entry.file_type()?.is_file() && entry.metadata()?.len() > 0 {
+        File::open(entry.path())?.try_lock_shared()?;
+        std::fs::remove_file(entry.path())?;
+    }
+    Ok(())
 }
 
 fn read_text(path: &Path) -> io::Result<String> {

@@ -74,3 +74,39 @@ fn rejects_endless_file() {
     let error = load_toml::<Config>("/dev/zero".as_ref()).unwrap_err();
     assert!(error.to_string().contains("exceeds max_bytes="), "{error}");
 }
+
+#[test]
+fn atomic_write_removes_only_temporary_files_of_killed_writers() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [".sorrel-tmp-orphan", ".sorrel-tmp-locked", ".tmp-unrelated"]
+        .map(|name| directory.path().join(name));
+    for path in &paths {
+        std::fs::write(path, "a private key").unwrap();
+    }
+    let locked_file = std::fs::File::open(&paths[1]).unwrap();
+    locked_file.lock().unwrap();
+
+    write_file_atomically(&directory.path().join("server.toml"), "").unwrap();
+
+    assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+}
+
+#[test]
+fn concurrent_atomic_writes_succeed_and_leave_one_complete_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = &directory.path().join("state");
+
+    std::thread::scope(|scope| {
+        for writer_index in 0..4u8 {
+            scope.spawn(move || {
+                for _ in 0..25 {
+                    write_file_atomically(path, [writer_index; 10_000]).unwrap();
+                    let contents = std::fs::read(path).unwrap();
+                    assert_eq!(contents, [contents[0]; 10_000]);
+                }
+            });
+        }
+    });
+
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
