@@ -1,6 +1,7 @@
 # The steps of .ci/run and their dependencies. journal/ci-time.md has their durations.
 STEPS := check-format install-tools lint-scripts lint-workspace lint-peer-driver build-tests \
-    test-workspace check-promises test-operations build-bindings test-bindings
+    test-workspace check-promises test-operations build-bindings test-bindings \
+    check-release-features test-benchmarks
 .PHONY: all $(STEPS)
 all: $(STEPS)
 
@@ -17,6 +18,9 @@ PEER_DRIVER := --manifest-path benchmarks/peers/driver/Cargo.toml
 check-format:
 	cargo fmt --check
 	cargo fmt --check $(PEER_DRIVER)
+
+check-release-features:
+	scripts/build-release --check-features
 
 # Nothing runs from its own directory, so there the C libraries and the macros need no optimization.
 UNOPTIMIZED := $(if $(IS_CONCURRENT),--config 'profile.dev.package."*".opt-level=0')
@@ -36,9 +40,9 @@ test-workspace: build-tests
 build-bindings: install-tools
 	time $(OWN_TARGET) .ci/$@
 
-install-tools lint-scripts check-promises test-operations test-bindings:
+install-tools lint-scripts check-promises test-operations test-bindings test-benchmarks:
 	time .ci/$@
 
-lint-scripts: install-tools
+lint-scripts test-benchmarks: install-tools
 check-promises test-operations test-bindings: install-tools build-tests
 test-bindings: build-bindings
