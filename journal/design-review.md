@@ -6,7 +6,7 @@ libraries, and [promise-check.md](promise-check.md) the black-box check.
 
 ## Defects
 
-`cargo test NAME` runs the regression test.
+`cargo test NAME` runs the regression test, unless the row gives a command.
 
 | Finding | Outcome | Test |
 |---|---|---|
@@ -24,8 +24,12 @@ libraries, and [promise-check.md](promise-check.md) the black-box check.
 | A saturated node served no control request. | It serves one per flush. | `control_plane_is_served` |
 | Subscriptions never returned to a restarted node. | They [do](subscription-rebalancing.md) after 30 to 60 s. | `displaced_subscriptions` |
 | Only the open-file limit bounded a node's unauthenticated handshakes. | At most 4,096. | `closes_the_oldest_idle_handshake` |
-| `compare-peers` took a wrong payload for overload, and lowered the rate. | It fails. | None; tried once with a stub driver |
-| The release archive's `sorrel` had the simulator's seeded defects compiled in, switched off, through feature unification. | `scripts/build-release` builds it alone. | None |
+| `compare-peers` took a wrong payload for overload, and lowered the rate. | It fails. | `.ci/run test-benchmarks` |
+| The release archive's `sorrel` had the simulator's seeded defects compiled in, switched off, through feature unification. | `scripts/build-release` builds it alone and checks its features. `sorrel demo` passed once from the archive. | `.ci/run check-release-features` |
+| An author polled an online recipient about every 90 s for as long as that waited behind a gap; simulator seed 116362 reached the livelock limit. | The interval grows to about 100 minutes. | `backs_off_from_an_online_peer` |
+| Opening a device ignored a failed or skipped checkpoint, so a recovered commit could stay unsynced while its key was reported as durable. | The log is [synced explicitly](client-storage.md#assumptions-about-sqlite). | `failed_wal_sync`, `syncs_wal_once` |
+| `cluster status` said that a map had reached 0 nodes if it changed during the survey. | It shows the newest version that a node reported. | `newest_reported_version` |
+| A kill during `write_file_atomically` left a temporary file, which could hold keys. | The next write in that directory removes it. | `atomic_write` |
 | The aged audit drew release delays from a wider range than devices use. | Fixed and [measured again](../docs/storage.md#audit). | |
 
 ## Structure
@@ -42,6 +46,7 @@ No server crate depends on the device protocol, and no dependency was unused.
 | Dead or redundant code: `Store::list_metadata`, `query_cluster_status`, `Observation::RemovalApplied`, and `HomeCopy::IfUnread`, which left two cells in a sleeper's mailbox at each start of a peer | Removed. |
 | No test held the gateways' share during repair, and the relay simulator had no `log-position` file. | Both are tested. |
 | `GatewayAddress` also named nodes, and a few function names were ambiguous. | Renamed; the type is `HostPort`. |
+| `benchmarks/peers/postgres.sh` had not run since its directories were renamed. | One run at 500 sends/s passed. |
 | The documentation named Git tags that do not exist, and lacked the options of `cluster up`, three workloads and five configuration keys. | Corrected. |
 
 ## Left as it is
@@ -57,5 +62,5 @@ No server crate depends on the device protocol, and no dependency was unused.
 | The fuzz targets and both simulators each build a store, a member list and a relay key. | A few lines each, with different values. |
 | A node's address cannot change, because it is in the replicated map. | Add a node at the new address and remove the old one. |
 | Each process speaks one protocol version, and one more counter in `NodeStatus` needs a new one. | A fixture detects the change. ALPN and the upgrade path allow negotiation. |
-| A kill during `write_file_atomically` leaves a temporary file. | It is rare, small and without mailbox data. |
+| A kill before the first byte of `write_file_atomically` leaves an empty temporary file. | It cannot be distinguished from one that a concurrent writer is about to lock. |
 | An unreadable subdirectory fails a whole run of the notes app. | The error names it, and nothing is lost. |
