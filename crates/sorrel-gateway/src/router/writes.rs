@@ -27,6 +27,10 @@ const WRITE_OVERHEAD_BYTES: usize = 256;
 /// Retries may add this share to the bytes that nodes receive.
 const RETRY_RATIO: f64 = 0.1;
 
+/// Lets an idle worker retry. It must stay far below a worker's traffic, or many lightly loaded
+/// gateways together repeat most writes to overloaded nodes (`journal/pods.md`).
+const RETRY_REFILL_BYTES_PER_S: f64 = (8 << 10) as f64;
+
 /// The part of the retry budget that hedges of slow writes leave for the moment when a node fails.
 /// It covers the writes that a saturated worker sends to a paused node before it notices.
 const RETRY_RESERVE_BYTES: f64 = (6 << 20) as f64;
@@ -55,7 +59,7 @@ pub(super) struct Write {
 /// Returns the budget for hedges and retries, in bytes.
 pub(super) fn create_retry_budget(now: Instant) -> TokenBucket {
     TokenBucket::new(
-        f64::from(256 << 10),
+        RETRY_REFILL_BYTES_PER_S,
         RETRY_RESERVE_BYTES + f64::from(1 << 20),
         now,
     )
@@ -317,5 +321,26 @@ impl Write {
 
     fn is_sent(&self) -> bool {
         self.queue_finish.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn lightly_loaded_worker_retries_a_small_share_of_its_writes() {
+        const WRITE_BYTES: f64 = 3_000.0;
+        const WRITE_COUNT: u32 = 100_000;
+        let start = Instant::now();
+        let mut budget = create_retry_budget(start);
+        let retries = (0..WRITE_COUNT).filter(|index| {
+            budget.deposit(WRITE_BYTES * RETRY_RATIO);
+            budget.try_take(WRITE_BYTES, start + Duration::from_millis(10) * *index)
+        });
+        let share = retries.count() as f64 / f64::from(WRITE_COUNT);
+        assert!((0.1..0.2).contains(&share), "share={share}");
     }
 }

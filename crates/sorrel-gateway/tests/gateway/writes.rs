@@ -197,7 +197,7 @@ async fn limits_retries_to_the_budget() {
         }
     }
     // Without a budget there would be two retries per write.
-    let refill_bytes = (started_at.elapsed().as_secs() as usize + 1) * (256 << 10);
+    let refill_bytes = (started_at.elapsed().as_secs() as usize + 1) * (8 << 10);
     let max_retry_count = ((7 << 20) + refill_bytes) / WRITE_BYTES + WRITE_COUNT / 10 + 1;
     assert!((WRITE_COUNT + 70..=WRITE_COUNT + max_retry_count).contains(&attempt_count));
 }
