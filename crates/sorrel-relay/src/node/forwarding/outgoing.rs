@@ -20,11 +20,6 @@ pub const IDLE_PING_DELAY: Duration = Duration::from_secs(10);
 /// A peer that leaves a ping unanswered this long gets no new requests. It is just below one tick.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(90);
 
-/// The same for [`FALSE_ALARM_PERIOD`] after a suspect peer has answered. Detours around a peer that
-/// is only busy add load to the others.
-const BUSY_SUSPECT_TIMEOUT: Duration = Duration::from_millis(390);
-const FALSE_ALARM_PERIOD: Duration = Duration::from_secs(10);
-
 /// After this long the tunnel ends, and its subscriptions with it.
 const DEAD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -48,8 +43,6 @@ pub struct OutgoingTunnel {
     quiet_since: Duration,
     pinged_at: Option<Duration>,
     is_suspect: bool,
-    /// Until when [`BUSY_SUSPECT_TIMEOUT`] applies.
-    busy_until: Duration,
     used_at: Duration,
     next_dial_at: Duration,
 }
@@ -82,7 +75,6 @@ impl OutgoingTunnel {
             quiet_since: now,
             pinged_at: None,
             is_suspect: false,
-            busy_until: Duration::ZERO,
             used_at: now,
             next_dial_at: now,
         }
@@ -168,9 +160,7 @@ impl OutgoingTunnel {
         self.received_count += 1;
         self.quiet_since = context.now;
         self.pinged_at = None;
-        if std::mem::take(&mut self.is_suspect) {
-            self.busy_until = context.now + FALSE_ALARM_PERIOD;
-        }
+        self.is_suspect = false;
         if let GatewayEvent::Push(_, push) = event {
             self.unreported_cell_count += push.cells.len();
             if self.unreported_cell_count >= PUSH_REPORT_CELLS {
@@ -220,11 +210,7 @@ impl OutgoingTunnel {
             return Health::Normal;
         };
         *pinged_at = now.min(*pinged_at + stall);
-        let suspect_timeout = match now < self.busy_until {
-            true => BUSY_SUSPECT_TIMEOUT,
-            false => SUSPECT_TIMEOUT,
-        };
-        self.is_suspect = now >= *pinged_at + suspect_timeout;
+        self.is_suspect = now >= *pinged_at + SUSPECT_TIMEOUT;
         match self.is_suspect {
             true if now >= *pinged_at + DEAD_TIMEOUT => Health::Dead,
             true => Health::Suspect,
