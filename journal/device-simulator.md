@@ -138,6 +138,10 @@ Lifecycle seeds 140,000 to 179,999 then ran in four batches, each on the fixes o
 
 Both protocol defects lay inside the old exemption for restored devices, so no earlier sweep could have reported them.
 
+The next 10,000 seeds had two more failures. In 180803 a destroyed clone's upload completed after the survivor had recovered. In 189972 a backup
+knew only removed members, and the oracle took the two halves of the group for converged, because it let the addition by a destroyed adder be void.
+A device that has joined must now stay a member. That stricter check failed 182487, a clone with the limit of 165443.
+
 ## Second reading of the changed checks
 
 A model that wrote none of the changes compared the tests, checkers and schedules of commits 8767929 and 49f9d45 with the product's
