@@ -251,17 +251,19 @@ impl Schedule {
             polling_device = (!std::mem::replace(may_be_restored, true)).then_some(survivor);
             self.simulation.restart(survivor);
         }
-        // A restored device that knows none of the members from before the restore can only wait
+        // A backup or a clone that knows none of the members from before the copy can only wait
         // until one has a reason to write.
         let simulation = &mut self.simulation;
         let is_isolated = |&device: &DeviceHandle| {
             let oracle = &mut simulation.oracle;
             let roster = oracle.list_roster(device);
-            let mut older_members = self.members.iter().filter(|&&member| member < device);
-            let is_original = oracle.get_handle(oracle.get_device_id(device)) == device;
-            oracle.is_recovering(device)
-                && (!is_original || roster.is_empty())
-                && !older_members.any(|&member| roster.contains(&oracle.get_device_id(member)))
+            let newest_copy = oracle.get_newest_copy(device);
+            let is_known = |&member: &DeviceHandle| {
+                member != device
+                    && member < newest_copy
+                    && roster.contains(&oracle.get_device_id(member))
+            };
+            oracle.is_recovering(device) && !self.members.iter().any(is_known)
         };
         if self.members.iter().any(is_isolated) {
             for &member in &self.members {

@@ -273,6 +273,14 @@ impl Oracle {
         self.installations[device.0].is_destroyed
     }
 
+    pub fn get_newest_copy(&self, device: DeviceHandle) -> DeviceHandle {
+        *self
+            .get_identity(device)
+            .installations
+            .last()
+            .unwrap_or(&device)
+    }
+
     pub fn is_recovering(&self, device: DeviceHandle) -> bool {
         self.installations[device.0].is_recovering
     }
