@@ -82,8 +82,17 @@ pub(crate) enum RepairOutcome {
 pub(crate) struct RepairRequest {
     pub nonce: u64,
     pub ranges: VecDeque<RecordRange>,
-    /// The holder may send pruned records, without their blobs.
-    pub accepts_pruned: bool,
+    pub accepted_headers: AcceptedHeaders,
+}
+
+/// The pruned records that a holder may send as headers, without their blobs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum AcceptedHeaders {
+    None,
+    /// Those that the requester has never acknowledged, which were pruned before it was added. It
+    /// lacks an acknowledged record only after a restore, and another member may have that blob.
+    Unacknowledged,
+    All,
 }
 
 /// The records of `author` above `after_seq` on the branch that leads to `last`.

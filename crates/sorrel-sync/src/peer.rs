@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::mailbox::RefusalReason;
 
 use crate::link::Link;
-use crate::message::{MailboxAddress, RecordRange, RepairOutcome, RepairRequest};
+use crate::message::{AcceptedHeaders, MailboxAddress, RecordRange, RepairOutcome, RepairRequest};
 use crate::parcel::ParcelKeys;
 use crate::record::Position;
 use crate::time::{Instant, PeriodCounter};
@@ -177,7 +177,7 @@ pub(crate) struct Transfer {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TransferPurpose {
-    Repair { accepts_pruned: bool },
+    Repair { accepted_headers: AcceptedHeaders },
     Redeposit,
 }
 

@@ -7,6 +7,7 @@ mod custody;
 mod cutoffs;
 mod delivery;
 mod device_faults;
+mod early_backups;
 mod lost_history;
 mod repair;
 mod roster;

@@ -13,7 +13,7 @@ use sorrel_wire::keys::derive_bytes;
 
 use super::Device;
 use crate::identity::DeviceId;
-use crate::message::{RecordRange, RepairOutcome, RepairRequest, TransferPart};
+use crate::message::{AcceptedHeaders, RecordRange, RepairOutcome, RepairRequest, TransferPart};
 use crate::peer::{OpenRepair, Peer};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
@@ -128,7 +128,7 @@ impl<S: Storage> Device<S> {
         peer.liveness.probe_due = None;
         open.received_indexes.insert(part.index);
         open.last_part = open.last_part.or(Some(part.index).zip(part.outcome));
-        let accepts_pruned = open.request.accepts_pruned;
+        let accepts_pruned = open.request.accepted_headers != AcceptedHeaders::None;
         if let Some((last_index, outcome)) = open.last_part
             && open.received_indexes.len() > last_index as usize
         {
@@ -284,15 +284,20 @@ impl<S: Storage> Device<S> {
         }) {
             return Ok(true);
         }
-        // A new device gets the history that its adder has kept.
-        let accepts_pruned =
-            ranges.iter().all(|range| self.is_pruned(range)) || is_own_adder(holder_id);
+        let accepted_headers = if ranges.iter().all(|range| self.is_pruned(range)) {
+            AcceptedHeaders::All
+        } else if is_own_adder(holder_id) {
+            // A new device gets the history that its adder has kept.
+            AcceptedHeaders::Unacknowledged
+        } else {
+            AcceptedHeaders::None
+        };
         let now = self.timers.now;
         self.state.get_peer_mut(holder_id).repair.request = Some(OpenRepair {
             request: RepairRequest {
                 nonce: self.rng.random(),
                 ranges,
-                accepts_pruned,
+                accepted_headers,
             },
             ranges_digest: digest,
             progressed_at: now,

@@ -14,8 +14,8 @@ use crate::envelope::{FRAGMENT_BYTES, MessageKind};
 use crate::history::{BranchReader, StoredRecord};
 use crate::identity::DeviceId;
 use crate::message::{
-    MAX_REPAIR_RANGES, RecordBatch, RecordCopy, RecordRange, RepairOutcome, ShareCopy, Status,
-    TransferPart,
+    AcceptedHeaders, MAX_REPAIR_RANGES, RecordBatch, RecordCopy, RecordRange, RepairOutcome,
+    ShareCopy, Status, TransferPart,
 };
 use crate::parcel::Parcel;
 use crate::peer::{Transfer, TransferPurpose};
@@ -82,7 +82,7 @@ impl<S: Storage> Device<S> {
             request.filter(|_| repair.transfer.is_none() && repair.answered_nonce != nonce)
         {
             let purpose = TransferPurpose::Repair {
-                accepts_pruned: request.accepts_pruned,
+                accepted_headers: request.accepted_headers,
             };
             repair.transfer = Some(Transfer::new(
                 request.nonce,
@@ -287,9 +287,18 @@ impl<S: Storage> Device<S> {
         record: &StoredRecord,
         content: &mut PartContent,
     ) -> Result<bool, StorageError> {
-        let accepts_pruned = false;
-        if !record.has_payload() && transfer.purpose == (TransferPurpose::Repair { accepts_pruned })
-        {
+        let needs_payload = match transfer.purpose {
+            TransferPurpose::Repair { accepted_headers } => match accepted_headers {
+                AcceptedHeaders::None => true,
+                AcceptedHeaders::Unacknowledged => {
+                    let marks = self.state.get_branch(branch_id).get_marks(peer_id);
+                    record.id.position.seq <= marks.acknowledged
+                }
+                AcceptedHeaders::All => false,
+            },
+            TransferPurpose::Redeposit => false,
+        };
+        if needs_payload && !record.has_payload() {
             transfer.outcome = transfer.outcome.max(RepairOutcome::Pruned);
             // Below a fork the range starts among records that the peer has, so later ones may be
             // all that it lacks.

@@ -81,17 +81,10 @@ impl Oracle {
     pub(super) fn is_pruned_before_recovery(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
         let installation = &self.installations[device.0];
         let mut holder_ids = self.iterate_remaining_holders(blob_id);
-        let adder_id = self
-            .get_identity(device)
-            .adder
-            .map(|adder| self.get_device_id(adder));
-        let is_asked = |holder_id| match installation.was_joining {
-            true => Some(holder_id) == adder_id,
-            false => holder_id != installation.device_id,
-        };
+        let is_peer = |holder_id| holder_id != installation.device_id;
         installation.is_recovering
             && self.blobs[blob_id.0].is_pruned_anywhere
-            && (installation.has_repair_timeout || !holder_ids.any(is_asked))
+            && (installation.has_repair_timeout || !holder_ids.any(is_peer))
     }
 
     /// Returns how many blobs of `author` its `sent` reports promise to all of `members`.

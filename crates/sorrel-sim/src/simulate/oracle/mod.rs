@@ -92,8 +92,6 @@ struct Installation {
     /// It is a restored backup or one of two clones, and the group has not converged since with it
     /// as the only installation.
     is_recovering: bool,
-    /// It was copied before it had finished joining, so it recovers as a new device does.
-    was_joining: bool,
     /// By its clock, `release_after` may have passed since it was added, restored or cloned.
     has_repair_timeout: bool,
     is_destroyed: bool,
@@ -217,14 +215,12 @@ impl Oracle {
             sent_count_before_removal: 0,
             removals: BTreeMap::new(),
             is_recovering: false,
-            was_joining: false,
             has_repair_timeout: false,
             is_destroyed: false,
         });
         if self.has_copies(device) {
             for copy in self.get_identity(device).installations.clone() {
-                let copy = &mut self.installations[copy.0];
-                (copy.is_recovering, copy.was_joining) = (true, !copy.app.has_synced);
+                self.installations[copy.0].is_recovering = true;
             }
         }
         device

@@ -12,7 +12,9 @@ use crate::device::reassembly::MAX_UNSWEPT_CONTROL_FRAGMENTS;
 use crate::device::spool::MAX_SPOOL_BYTES;
 use crate::envelope::{CellKey, CellSealer, FragmentHeader, MessageKind};
 use crate::identity::Identity;
-use crate::message::{PayloadCopy, RecordBatch, RecordCopy, RepairRequest, TransferPart};
+use crate::message::{
+    AcceptedHeaders, PayloadCopy, RecordBatch, RecordCopy, RepairRequest, TransferPart,
+};
 use crate::peer::OpenRepair;
 use crate::record::{Position, RecordHeader, compute_payload_hash};
 use crate::storage::Storage;
@@ -114,7 +116,7 @@ fn applies_blob_that_follows_its_pruned_record_in_backlog() {
         request: RepairRequest {
             nonce: 1,
             ranges: Default::default(),
-            accepts_pruned: true,
+            accepted_headers: AcceptedHeaders::All,
         },
         ranges_digest: [0; 16],
         progressed_at: Default::default(),
