@@ -98,7 +98,7 @@ pub struct MemberStatus {
     pub queued_count: u64,
     pub sent_count: u64,
     pub delivered_count: u64,
-    /// Why the relay refused the last upload for it.
+    /// Why the relay refused its queued copies or, if it has none, a roster change or acknowledgment.
     pub refusal: Option<RefusalReason>,
 }
 

@@ -45,7 +45,7 @@ pub struct MemberStatus {
     pub sent_count: u64,
     /// Blobs that it has acknowledged, or that were sent before it was added.
     pub delivered_count: u64,
-    /// Why the relay refused the last upload for it.
+    /// Why the relay refused its queued copies or, if it has none, a roster change or acknowledgment.
     pub refusal: Option<RefusalReason>,
 }
 
@@ -121,7 +121,10 @@ impl<S: Storage> Device<S> {
             queued_count: head_seq - sent_seq,
             sent_count: sent_seq - delivered_seq,
             delivered_count: delivered_seq,
-            refusal: refusal.filter(|_| sent_seq < head_seq),
+            refusal: match sent_seq < head_seq {
+                true => refusal,
+                false => (self.lanes.get(&device_id)).and_then(|lane| lane.control.refusal),
+            },
         })
     }
 }

@@ -104,7 +104,7 @@ async fn initialize_device(
 /// A roster change is durable without the relay, so a failure here is only a warning.
 async fn publish_roster(client: &Client, timeout: Duration) {
     let display = ProgressDisplay::start(client, None);
-    let result = flush_device(client, timeout).await;
+    let result = upload_roster(client, timeout).await;
     drop(display);
     if let Err(error) = result {
         print_note(format_args!(
@@ -112,4 +112,15 @@ async fn publish_roster(client: &Client, timeout: Duration) {
              it is sent when this device next connects"
         ));
     }
+}
+
+async fn upload_roster(client: &Client, timeout: Duration) -> anyhow::Result<()> {
+    flush_device(client, timeout).await?;
+    for member in client.get_status().await?.members {
+        if let Some(reason) = member.refusal {
+            let recipient = member.device_id;
+            return Err(ClientError::Refused { recipient, reason }.into());
+        }
+    }
+    Ok(())
 }

@@ -245,3 +245,36 @@ async fn releases_cells_of_removed_device_without_waiting_for_release_after() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn warns_when_relay_refuses_roster_change() {
+    let relay =
+        TestRelay::start_with(|options| options.mailbox_quota = Some(ByteSize::mib(1))).await;
+    let [remover, sleeper, first, second] = relay
+        .create_closed_group(
+            ["remover", "sleeper", "first", "second"],
+            LONG_RELEASE_AFTER,
+        )
+        .await;
+    let remove_device = async |directory| {
+        let status = get_status(directory).await;
+        let output = run_command("remove", &remover, &[status["id"].as_str().unwrap()]).await;
+        assert!(output.status.success(), "{output:?}");
+        output.stderr
+    };
+    assert_eq!(remove_device(&first).await, "");
+
+    // A status that replaces an unread one needs no space.
+    receive_events(&sleeper, &[]).await;
+    let mut mailbox = MailboxConnection::open(&relay, find_read_key(&relay, &sleeper)).await;
+    mailbox.fill_mailbox().await;
+    let warning = remove_device(&second).await;
+    let status = get_status(&sleeper).await;
+    for expected_text in [
+        "the relay refused",
+        "mailbox_quota",
+        status["id"].as_str().unwrap(),
+    ] {
+        assert!(warning.contains(expected_text), "warning={warning:?}");
+    }
+}
