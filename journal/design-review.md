@@ -18,6 +18,8 @@ libraries, and [promise-check.md](promise-check.md) the black-box check.
 | `--storage-key-file` read a file of any size. | It reads 1 KiB. | `only_with_its_key` |
 | Opening a device on a full disk reported an I/O error. | It reports full storage. | `shared_memory_file_cannot_grow` |
 | Six errors printed their cause twice. | Once. | `cause_once`, `error_that_prints_its_cause` |
+| `add`, `remove` and `status` did not report that the relay had refused a roster change. | They do. | `refuses_roster_change` |
+| A small gateway's retry budget covered nearly all its writes. | It is [mostly proportional](pods.md#on-1000-machines). | `retries_a_small_share` |
 | Map deltas were installed unchecked, and an inconsistent map stopped every later start. | They are checked, and the node asks for the complete map. | `gossip::` |
 | One unreadable block of a run stopped the node at every restart. | It is [repaired as damage](unreadable-blocks.md). | `unreadable_` |
 | A slow disk shed acks together with appends, and a shed ack lost its credit. | Removals have a reserve, and credit counts first. | `removals_have_a_bounded_reserve`, `cold_reads::` |
@@ -38,7 +40,7 @@ No server crate depends on the device protocol, and no dependency was unused.
 
 | Finding | Outcome |
 |---|---|
-| Files with several jobs: `session`, `receive` and six more in `sorrel-sync`; `node`, `server`, `map` and `control/status` in the relay; the gateway's `server`; the command line's `cluster`; five of the device simulator | Split by concept. |
+| Files with several jobs: `session`, `receive` and six more in `sorrel-sync`; `node`, `server`, `map` and `control/status` in the relay; the gateway's `server`; the command line's `cluster`; five of the device simulator; the load generator's `device` | Split by concept. |
 | Logic written more than once: push nonce chains, version checks of JSON files, seed sweeps, size checks, output functions, write counters, the construction of stored records, the benchmarks' release build | One implementation each. Two benchmarks keep their own nonce chains. |
 | The seed sweeps had their own thread pool. | They use rayon. |
 | The relay simulator took its clock and trace from inside the device simulator. | Both use `sorrel-sim/src/engine`. |
