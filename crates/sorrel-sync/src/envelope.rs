@@ -37,6 +37,10 @@ pub(crate) enum MessageKind {
     Status = 1,
     /// Roster entries, under the recipient's introduction key.
     Introduction = 2,
+    /// A device's own contact list, in its recovery mailbox.
+    ContactList = 3,
+    /// Asks for an introduction, because the sender's roster lacks the recipient.
+    RosterRequest = 4,
 }
 
 /// Says which part of which message a cell carries.
@@ -158,6 +162,8 @@ impl Fragment {
             (FORMAT_VERSION, 0) => MessageKind::Records,
             (FORMAT_VERSION, 1) => MessageKind::Status,
             (FORMAT_VERSION, 2) => MessageKind::Introduction,
+            (FORMAT_VERSION, 3) => MessageKind::ContactList,
+            (FORMAT_VERSION, 4) => MessageKind::RosterRequest,
             _ => return None,
         };
         let header = FragmentHeader {
@@ -170,7 +176,7 @@ impl Fragment {
         plaintext.advance(HEADER_BYTES);
         let max_count = match kind {
             MessageKind::Records => MAX_FRAGMENT_COUNT,
-            MessageKind::Status | MessageKind::Introduction => MAX_CONTROL_FRAGMENT_COUNT,
+            _ => MAX_CONTROL_FRAGMENT_COUNT,
         };
         let is_consistent = header.index < header.count
             && usize::from(header.count) <= max_count
