@@ -152,10 +152,10 @@ and a skipped blob that appears later still fails.
 |---|---|---|
 | `synced` without an unknown author's blob, after a relay wipe (03fe623) | Stricter: unknown authors were always exempt. | Sound. Seeds 106472, 108406 and 108565 each wipe the relay first, which no promise covers. |
 | One more `release_after` to converge (03fe623, seed 107705) | Looser | Sound. The blobs stay owed, and a destroyed adder looks like a sleeping one. |
-| Restored devices, delayed releases, a clone's unsent blob (87fd1f5, 90ed099, 8c8b70e, 989ff75) | Stricter | Sound. `was_joining` excused a fixable loss, listed below, and is removed. |
+| Restored devices, delayed releases, a clone's unsent blob (87fd1f5, 90ed099, 8c8b70e, 989ff75) | Stricter | Sound, except that `was_joining` excuses a fixable loss, listed below. |
 | `has_lost_every_holder` (87fd1f5) | Looser | Needed, but too wide. `count_owed_blobs` drops a blob for all members if one new device has no holder for it, so wrongly voiding a sleeper's copy would pass. Lost history also excuses the later blobs that were sent to a new device, at convergence and at `synced`. With both narrowed and four more periods to converge, seeds 200,000 to 202,999 passed; that patch is not in the tree. |
 | `is_history_unreachable` | Looser | Needed, but too wide. It asks whether the author knew the device, and the promise asks whether the device was in the group. |
-| Members write to a backup that knows no remaining member (8c8b70e, 989ff75) | Looser | The workload changed after seeds 165443 and 189972 failed. Such a backup reported `synced` without blobs that members held. The [contact list](stale-copies.md#finding-the-group) fixes that, and the members now write only in runs that have wiped the relay. |
+| Members write to a backup that knows no remaining member (8c8b70e, 989ff75) | Looser | The workload changed after seeds 165443 and 189972 failed. Such a backup reports `synced` without blobs that members hold. A roster that the device leaves in its home mailbox might fix it; untried. |
 | The promise check accepts skipped history | Looser | Too wide. It counts three periods from the addition, 6 s in some scenarios, even if a holder is online. `lost_history` itself is sound, and now runs by default. |
 | `removal_by_new_device` reconnects the adder after 15 s | Looser | Needed after a refusal, but it does not check for one. It would hide a confirmed introduction that was lost. |
 | `assert_same_contents` reads 256 one-byte metadata keys | Looser only for a key that the store invents | Sound. Its operations write no other key. |
@@ -168,8 +168,8 @@ The documents admit these cases in which a `sent` blob does not reach a device t
 |---|---|---|
 | A restored author reuses sequence numbers that a new device has skipped. | Yes | Fixable: `skipped_seq` is a number per stream, and should name a branch. After a skip of 5 blobs, a restored author sent 9 at once. The device showed the last 4 in 10 of 10 seeds, and the oracle passed. |
 | An author sends before it learns of an addition, and every holder then sleeps for three periods. | Yes; the device used to wait. | Fixable only by waiting, or by showing blobs out of order. An author that woke with the addition in its mailbox lost nothing in 10 seeds. |
-| A backup from before joining accepts its adder's headers. | Newly documented | Fixed: the adder sends no header for a record that the device has acknowledged, so the backup asks every member. It had lost 3 blobs that an online member held, in 10 of 10 seeds. |
-| A backup knows no remaining member, until one writes. | Newly documented | Fixed as above, unless the relay has lost or refused the contact list. |
+| A backup from before joining accepts its adder's headers. | Newly documented | Fixable by asking every member. It lost 3 blobs that an online member held, in 10 of 10 seeds. |
+| A backup knows no remaining member, until one writes. | Newly documented | Probably fixable, as above. |
 | A restored device or clone lacks a blob that every member has pruned. | No | Inherent once apps prune. Giving up on a holder after one silent period is a choice. |
 | A surviving clone stays connected in a silent group. | No | Fixable by periodic polls, at the cost of idle traffic. |
 | Every holder is lost after an eviction, or after a hostile node drops the cells. | No | Inherent in the two-holder rule. |

@@ -40,18 +40,3 @@ that never runs again after sending. The witness would cover that case. It would
 ## Result
 
 With the hour and the exemption removed, no schedule of the sweeps in `docs/simulation.md` fails this way.
-
-## Finding the group
-
-A backup of a group of one, from before joining, or whose peers were all removed since has nobody to poll.
-
-| Option | Verdict |
-|---|---|
-| Members poll on a timer | An idle group is no longer silent. |
-| Members read a mailbox to which a peer's backup can write | One more subscription per peer and connection. |
-| The device keeps its roster on the relay | Group mates would keep equal cell counts forever, which pairs their mailboxes. |
-| A cell in the home mailbox | Every connection would read it, and a removed device can fill that mailbox. |
-| **One cell with up to 12 contacts, in a mailbox that only the device knows** | Chosen. It costs a permanent cell per device, about 26 GB for 8 million devices on three replicas, a subscription per start, and a round trip per addition. |
-
-The load generator enrolls its devices in memory and opens them without the restore check, so its figures and the storage audit do not include
-their lists or these reads.

@@ -3,7 +3,6 @@
 //! Each submodule adds the methods of one part of the protocol.
 
 mod config;
-mod contacts;
 mod control;
 mod counters;
 mod custody;
@@ -97,7 +96,6 @@ pub struct Device<S> {
     session: Session,
     reconnect_backoff: Backoff,
     subscriptions: mailboxes::Subscriptions,
-    contacts: contacts::ContactExchange,
     /// The keys of incoming cells, most recently used first. Empty until it is rebuilt.
     keyring: Vec<link_keys::KeyringEntry>,
     /// The uploads in progress, by recipient.
@@ -156,7 +154,6 @@ impl<S: Storage> Device<S> {
         device.database.rollback();
         device.has_lost_requests = true;
         device.should_check_restore = runtime.may_be_restored;
-        device.contacts.is_read_pending = runtime.may_be_restored;
         Ok(device)
     }
 
@@ -312,7 +309,6 @@ impl<S: Storage> Device<S> {
             session: Session::new(runtime.relay_verifying_key, runtime.channel_lifetime),
             reconnect_backoff: Backoff::default(),
             subscriptions: mailboxes::Subscriptions::default(),
-            contacts: contacts::ContactExchange::default(),
             keyring: Vec::new(),
             lanes: BTreeMap::new(),
             full_relay_retry: full_relay::FullRelayRetry::default(),
@@ -369,19 +365,17 @@ impl<S: Storage> Device<S> {
 
     fn forget_connection(&mut self) {
         self.subscriptions.clear();
-        self.contacts.forget_connection();
         self.reported.forget_sync_state();
         (self.has_lost_requests, self.is_idle) = (true, false);
     }
 
     /// The steps of a commit. Each step that starts a timer comes before the step that tests it.
     fn run_protocol(&mut self) -> Result<(), StorageError> {
-        let mut inbound = std::mem::take(&mut self.session.inbound);
+        let inbound = std::mem::take(&mut self.session.inbound);
         self.session.adapt_to_load(self.timers.now, &mut self.rng);
         if self.session.is_established() {
             self.store_relay_key();
         }
-        self.apply_contact_inbound(&mut inbound);
         self.apply_responses(inbound.responses)?;
         self.receive_pushes(inbound.pushes)?;
         // After the statuses: one that was deferred for long grants a lease that has already ended.

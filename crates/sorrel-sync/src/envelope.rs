@@ -37,10 +37,6 @@ pub(crate) enum MessageKind {
     Status = 1,
     /// Roster entries, under the recipient's introduction key.
     Introduction = 2,
-    /// A device's own contact list, in its recovery mailbox.
-    ContactList = 3,
-    /// Asks for an introduction, because the sender's roster lacks the recipient.
-    RosterRequest = 4,
 }
 
 /// Says which part of which message a cell carries.
@@ -162,8 +158,6 @@ impl Fragment {
             (FORMAT_VERSION, 0) => MessageKind::Records,
             (FORMAT_VERSION, 1) => MessageKind::Status,
             (FORMAT_VERSION, 2) => MessageKind::Introduction,
-            (FORMAT_VERSION, 3) => MessageKind::ContactList,
-            (FORMAT_VERSION, 4) => MessageKind::RosterRequest,
             _ => return None,
         };
         let header = FragmentHeader {
@@ -176,7 +170,7 @@ impl Fragment {
         plaintext.advance(HEADER_BYTES);
         let max_count = match kind {
             MessageKind::Records => MAX_FRAGMENT_COUNT,
-            _ => MAX_CONTROL_FRAGMENT_COUNT,
+            MessageKind::Status | MessageKind::Introduction => MAX_CONTROL_FRAGMENT_COUNT,
         };
         let is_consistent = header.index < header.count
             && usize::from(header.count) <= max_count

@@ -103,16 +103,6 @@ pub(crate) struct RestoreState {
     pub check_due: Option<Instant>,
     /// When the rate limit of restore checks has its full burst again.
     pub budget_full_at: Instant,
-    /// The last contact list that the relay has confirmed.
-    pub contact_list: Option<StoredContactList>,
-    /// The parcel secret of the last roster requests.
-    pub request_secret: Option<Secret>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredContactList {
-    pub secret: Secret,
-    pub peer_ids: Vec<DeviceId>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,8 +93,6 @@ impl Simulation {
 
         self.oracle
             .record_mailbox(device, opened_device.get_mailbox_id());
-        self.oracle
-            .record_recovery_mailbox(device, opened_device.get_recovery_mailbox_id());
         let process = Process {
             roster: read_roster(&opened_device),
             device: opened_device,

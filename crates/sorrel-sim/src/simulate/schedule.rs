@@ -147,7 +147,6 @@ struct Schedule {
     /// The member that no operation of a churn round removes.
     permanent_member: Option<DeviceHandle>,
     has_loss_in_round: bool,
-    has_wiped_relay: bool,
     blob_count: u64,
 }
 
@@ -182,7 +181,6 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         clones: None,
         permanent_member: None,
         has_loss_in_round: false,
-        has_wiped_relay: false,
         blob_count: 0,
     };
     for _ in 0..round_count {
@@ -253,8 +251,8 @@ impl Schedule {
             polling_device = (!std::mem::replace(may_be_restored, true)).then_some(survivor);
             self.simulation.restart(survivor);
         }
-        // A relay wipe loses the contact lists. A backup or a clone that knows none of the members
-        // from before the copy can then only wait until one has a reason to write.
+        // A backup or a clone that knows none of the members from before the copy can only wait
+        // until one has a reason to write.
         let simulation = &mut self.simulation;
         let is_isolated = |&device: &DeviceHandle| {
             let oracle = &mut simulation.oracle;
@@ -267,7 +265,7 @@ impl Schedule {
             };
             oracle.is_recovering(device) && !self.members.iter().any(is_known)
         };
-        if self.has_wiped_relay && self.members.iter().any(is_isolated) {
+        if self.members.iter().any(is_isolated) {
             for &member in &self.members {
                 self.blob_count += u64::from(simulation.try_send_blob(member, b"note").is_ok());
             }
@@ -377,10 +375,7 @@ impl Schedule {
         let has_survivor = (self.members.iter())
             .any(|&member| member != device && !simulation.list_roster(member).is_empty());
         match operation {
-            Operation::WipeRelay => {
-                simulation.wipe_relay();
-                self.has_wiped_relay = true;
-            }
+            Operation::WipeRelay => simulation.wipe_relay(),
             Operation::Destroy if has_survivor && Some(device) != self.permanent_member => {
                 simulation.destroy(device);
                 self.members.retain(|member| *member != device);

@@ -1,9 +1,8 @@
-//! Backups that were taken before their device had finished joining, or before any remaining member
-//! was added.
+//! Backups that were taken before their device had finished joining.
 
 use std::ops::Range;
 
-use sorrel_sim::simulate::{Backup, DeviceHandle, MINUTE, Presence, Simulation};
+use sorrel_sim::simulate::{MINUTE, Presence, Simulation};
 
 use crate::{SMALL_BLOB_BYTES, has_synced};
 
@@ -51,82 +50,5 @@ fn backup_that_lost_no_blob_joins_without_waiting_for_a_sleeper() {
 
         assert!(has_synced(&simulation, restored), "seed={seed}");
         assert_eq!(simulation.list_inbox(restored), blobs, "seed={seed}");
-    }
-}
-
-/// Replaces `original` with `backup`, which does not know `member`. Requires that it reports `synced`
-/// only after `member` wakes, and gets the blobs of `member` without a further send.
-fn assert_backup_finds_member(
-    simulation: &mut Simulation,
-    original: DeviceHandle,
-    backup: &Backup,
-    member: DeviceHandle,
-) {
-    simulation.run_until_converged();
-    let blobs = simulation.send_blobs(member, 3, SMALL_BLOB_BYTES);
-    simulation.run_until_converged();
-    simulation.assert_silence();
-    simulation.destroy(original);
-    simulation.set_presence(member, Presence::Asleep);
-
-    let restored = simulation.restore_backup(backup);
-    for _ in 0..3 {
-        simulation.run_for(MINUTE);
-        assert!(!has_synced(simulation, restored));
-        assert_eq!(simulation.count_stored_cells(member).control_cells, 1);
-        simulation.restart(restored);
-    }
-    simulation.set_presence(member, Presence::Online);
-    simulation.run_for(MINUTE);
-
-    assert_eq!(simulation.list_inbox(restored), blobs);
-    assert!(has_synced(simulation, restored));
-    simulation.run_until_converged();
-    simulation.assert_silence();
-}
-
-#[test]
-fn backup_of_a_group_of_one_finds_a_later_member() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::from_seed(seed);
-        let [original] = simulation.create_group();
-        let backup = simulation.take_backup(original);
-        let member = simulation.add_device(original);
-        assert_backup_finds_member(&mut simulation, original, &backup, member);
-    }
-}
-
-#[test]
-fn backup_from_before_joining_finds_its_adder() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::from_seed(seed);
-        let [adder] = simulation.create_group();
-        let original = simulation.add_device(adder);
-        let backup = simulation.take_backup(original);
-        assert_backup_finds_member(&mut simulation, original, &backup, adder);
-    }
-}
-
-#[test]
-fn backup_whose_only_peer_was_removed_finds_a_later_member() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::from_seed(seed);
-        let [original, removed] = simulation.create_group();
-        let backup = simulation.take_backup(original);
-        let member = simulation.add_device(removed);
-        simulation.run_until_converged();
-        simulation.destroy(removed);
-        simulation.remove_device(member, removed);
-        assert_backup_finds_member(&mut simulation, original, &backup, member);
-    }
-}
-
-#[test]
-fn idle_group_keeps_one_cell_per_device() {
-    for group_size in [2, 15] {
-        let mut simulation = Simulation::from_seed(0);
-        simulation.create_sized_group(group_size);
-        simulation.assert_silence();
-        assert_eq!(simulation.count_relay_cells(), group_size);
     }
 }

@@ -159,8 +159,7 @@ impl<S: Storage> Device<S> {
             }),
             GapState::None
                 if self.state.core.progress == JoinProgress::Joined
-                    && self.are_old_mailboxes_drained()
-                    && !self.may_be_isolated() =>
+                    && self.are_old_mailboxes_drained() =>
             {
                 Some(Event::Synced {
                     members: self.state.iterate_recipients().count() + 1,

@@ -119,11 +119,10 @@ impl<S: Storage> Device<S> {
             self.cancel_control_requests();
         }
         self.retry_full_relay();
-        self.drive_contact_exchange();
         // Data goes first, because its padding can carry an acknowledgment that is due.
         self.drive_data_uploads()?;
         let is_drained = self.is_drained();
-        if is_drained && !self.is_contact_list_uploading() {
+        if is_drained {
             self.erase_expired_keys();
             self.apply_flush_request();
             for peer_id in self.state.peers.keys().copied().collect::<Vec<_>>() {
@@ -137,7 +136,6 @@ impl<S: Storage> Device<S> {
             && self.are_old_mailboxes_drained()
             && !self.session.has_open_requests()
             && !self.lanes.values().any(|lane| lane.is_busy())
-            && !self.contacts.is_busy()
             && !self.gaps.is_request_pending
             && !self.has_unwritten_removal();
         Ok(())

@@ -130,11 +130,6 @@ impl<S: Storage> Device<S> {
                 MessageKind::Introduction => codec::decode(&content)
                     .map(|entries| self.state.deferred.push_entries(entries))
                     .is_ok(),
-                MessageKind::RosterRequest => {
-                    self.apply_roster_request(sender);
-                    true
-                }
-                MessageKind::ContactList => false,
             };
             if !is_valid {
                 self.reject_message();

@@ -28,7 +28,6 @@ impl<S: Storage> Device<S> {
             device.state.deferred.received_at = Instant::default();
             device.restart_request_timeouts();
             device.poll_all_members();
-            device.contacts.is_read_pending = true;
             Ok(())
         })
     }

@@ -115,11 +115,6 @@ impl<S: Storage> Device<S> {
             .unwrap_or_default()
     }
 
-    /// Returns the ID of the mailbox that holds this device's contact list.
-    pub fn get_recovery_mailbox_id(&self) -> MailboxId {
-        (self.derive_recovery_key().derive_write_key()).derive_mailbox_id()
-    }
-
     /// Returns whether the record and its blob are stored, applied or not.
     pub fn holds_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
         self.transact(|device| {

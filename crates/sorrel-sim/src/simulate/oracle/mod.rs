@@ -233,11 +233,6 @@ impl Oracle {
         }
     }
 
-    pub fn record_recovery_mailbox(&mut self, device: DeviceHandle, mailbox_id: MailboxId) {
-        let device_id = self.get_device_id(device);
-        self.mailbox_owners.insert(mailbox_id, device_id);
-    }
-
     pub fn record_destruction(&mut self, device: DeviceHandle) {
         self.installations[device.0].is_destroyed = true;
     }

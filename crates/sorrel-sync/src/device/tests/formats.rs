@@ -10,7 +10,6 @@ use sorrel_wire::{Cell, MailboxId, codec};
 
 use super::fixture::{Fixture, derive_pinned_key};
 use crate::database::{Database, Key, Table};
-use crate::device::contacts::ContactList;
 use crate::device::reassembly::{MessageId, Partial, Pieces};
 use crate::device::records::ArrivedRecord;
 use crate::device::release::ReleasePlan;
@@ -190,7 +189,6 @@ fn decodes_version_1_messages() {
     fixtures.assert_samples::<message::RecordBatch>("records.txt");
     fixtures.assert_samples::<message::Status>("status.txt");
     fixtures.assert_samples::<Vec<Entry>>("introduction.txt");
-    fixtures.assert_samples::<ContactList>("contact-list.txt");
 }
 
 #[test]
@@ -198,9 +196,7 @@ fn parses_version_1_cell_of_each_kind() {
     let kinds = std::iter::successors(Some(MessageKind::Records), |kind| match kind {
         MessageKind::Records => Some(MessageKind::Status),
         MessageKind::Status => Some(MessageKind::Introduction),
-        MessageKind::Introduction => Some(MessageKind::ContactList),
-        MessageKind::ContactList => Some(MessageKind::RosterRequest),
-        MessageKind::RosterRequest => None,
+        MessageKind::Introduction => None,
     });
     let key = CellKey::new(&Secret([1; 32]), DeviceId([2; 16]));
     let seal_cell = |kind| {
