@@ -29,8 +29,10 @@ pub(crate) struct StoredRecord {
     pub origin: Origin,
     /// The branch that it was appended to. Unused in an orphan.
     pub branch_index: usize,
-    /// It entered the inbox as an orphan, after skipped history.
-    pub is_delivered_early: bool,
+    /// It arrived as the author's original copy, not as a repair.
+    pub is_original: bool,
+    /// It is skipped history, or entered the inbox as an orphan that follows skipped history.
+    pub is_delivered_or_skipped: bool,
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +70,8 @@ impl StoredRecord {
             secret: None,
             origin: Origin::Unverified,
             branch_index: 0,
-            is_delivered_early: false,
+            is_original: false,
+            is_delivered_or_skipped: false,
         }
     }
 

@@ -170,9 +170,6 @@ pub(crate) struct Status {
     /// acknowledged it. Its adder also passes on the ones that it was told and lacks, because their
     /// authors may never write to the recipient.
     pub history_heads: Vec<RecordId>,
-    /// The first record that a restored sender wrote for the recipient, until that is acknowledged.
-    /// It may reuse a sequence number of skipped history, and is not history.
-    pub restored_start: Option<Position>,
     /// The roster entries that the recipient may lack.
     pub roster_entries: Vec<Entry>,
     pub mailbox: MailboxAddress,

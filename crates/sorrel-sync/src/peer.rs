@@ -8,7 +8,6 @@ use sorrel_wire::mailbox::RefusalReason;
 use crate::link::Link;
 use crate::message::{AcceptedHeaders, MailboxAddress, RecordRange, RepairOutcome, RepairRequest};
 use crate::parcel::ParcelKeys;
-use crate::record::Position;
 use crate::time::{Instant, PeriodCounter};
 
 #[derive(Serialize, Deserialize)]
@@ -49,8 +48,6 @@ pub(crate) struct Exchange {
     pub known_roster_length: usize,
     /// The own records through here were `sent` before the peer was first a member.
     pub history_seq: Option<u64>,
-    /// See [`Status::restored_start`](crate::message::Status).
-    pub restored_start: Option<Position>,
     /// Whether a roster change still has to reach the peer's mailbox.
     pub roster_notice: RosterNotice,
     /// The generation of this device's mailbox that statuses name. It advances only after the peer

@@ -36,11 +36,10 @@ pub(crate) struct Stream {
     /// Where the history ends that this device lacks: the next record was sent to it or to its adder.
     /// A fork has several.
     pub history_heads: Vec<Position>,
-    /// The inbox has skipped the records through here that it does not have, so none enters it later.
-    pub skipped_seq: u64,
-    /// The next or last record of a restored author's branch, to which `skipped_seq` does not apply.
-    pub restored_head: Option<Position>,
-    /// The last orphan that has entered the inbox, or zero.
+    /// The last missing record of each history that the inbox has skipped. Neither it nor an ancestor
+    /// enters the inbox later.
+    pub skipped_heads: Vec<Position>,
+    /// The highest orphan that has entered the inbox, or zero.
     pub delivered_orphan_seq: u64,
     /// Heads that peers have named and this device lacks. A later status withdraws none: its sender
     /// may have been restored, while another holder still has the records.
@@ -144,8 +143,7 @@ impl Stream {
             has_unchecked_orphans: false,
             awaited_seq: 0,
             history_heads: Vec::new(),
-            skipped_seq: 0,
-            restored_head: None,
+            skipped_heads: Vec::new(),
             delivered_orphan_seq: 0,
             claims: Vec::new(),
             cutoffs: (!is_member).then(Vec::new),
@@ -202,9 +200,6 @@ impl Stream {
     /// branch that it is on: a new one if `parent` already has a successor.
     pub fn append(&mut self, parent_index: usize, parent: Position, position: Position) -> usize {
         self.history_heads.retain(|&head| head != position);
-        if self.restored_head == Some(parent) {
-            self.restored_head = Some(position);
-        }
         let parent_branch = &mut self.branches[parent_index];
         if parent_branch.head == parent {
             parent_branch.head = position;
@@ -259,9 +254,10 @@ impl Stream {
         has_risen
     }
 
-    /// Returns whether the record `position`, which was just appended, is skipped history.
-    pub fn is_skipped(&self, position: Position) -> bool {
-        position.seq <= self.skipped_seq && self.restored_head != Some(position)
+    /// Returns whether the record `position` may be skipped history. A restored author reuses sequence
+    /// numbers, so only the hash chain can confirm it.
+    pub fn may_be_skipped(&self, position: Position) -> bool {
+        (self.skipped_heads.iter()).any(|head| position.seq <= head.seq)
     }
 
     pub fn raise_awaited_seq(&mut self, seq: u64) {
@@ -273,6 +269,7 @@ impl Stream {
             return;
         }
         self.claims.push(claim);
+        self.has_unchecked_orphans |= self.may_be_skipped(claim.head);
         let held = self
             .claims
             .iter()
@@ -301,13 +298,26 @@ impl Stream {
     /// Like [`Self::count_missing_records`], through `awaited_seq` and without the history that the
     /// inbox has skipped.
     pub fn count_awaited_records(&self) -> u64 {
+        self.count_awaited_after(self.delivered_orphan_seq)
+    }
+
+    /// Like [`Self::count_awaited_records`], while a member has yet to answer a repair request. A
+    /// member's gap below skipped history then counts too, because it may be on another branch.
+    pub fn count_requested_records(&self) -> u64 {
+        match self.cutoffs {
+            Some(_) => self.count_awaited_records(),
+            None => self.count_awaited_after(0),
+        }
+    }
+
+    fn count_awaited_after(&self, after_seq: u64) -> u64 {
         let is_behind = self.awaited_seq > self.get_highest_seq();
         let seqs = self.iterate_unapplied_seqs();
         let highest_seq = seqs
             .filter(|&seq| is_behind || seq <= self.awaited_seq)
             .max();
         let seq = highest_seq.unwrap_or(0).min(self.awaited_seq);
-        (self.count_missing_through(seq)).min(seq.saturating_sub(self.delivered_orphan_seq))
+        (self.count_missing_through(seq)).min(seq.saturating_sub(after_seq))
     }
 
     fn count_missing_through(&self, unapplied_seq: u64) -> u64 {

@@ -1,6 +1,6 @@
 //! A new device whose history has no reachable holder still gets the blobs that were sent to it.
 
-use sorrel_sim::simulate::{BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, Simulation};
+use sorrel_sim::simulate::{Backup, BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, Simulation};
 
 use crate::{has_synced, send_until_sent};
 
@@ -60,29 +60,26 @@ fn skips_history_once_its_lost_holders_are_removed_and_passes_later_blobs_on() {
 }
 
 #[test]
-fn skips_history_of_silent_holders_and_repeats_no_blob_when_they_return() {
+fn waits_for_history_whose_holders_sleep_for_eighteen_months() {
     let Scenario {
         mut simulation,
         devices: [author, holder, new_device],
         history,
-        mut later_blobs,
+        later_blobs,
     } = build_scenario();
     simulation.set_presences(&[author, holder], Presence::Asleep);
     simulation.set_presence(new_device, Presence::Online);
-    simulation.run_sessions(20 * DAY, 20);
+    simulation.run_sessions(548 * DAY, 40);
     assert_eq!(simulation.list_inbox(new_device), []);
     assert!(!has_synced(&simulation, new_device));
-    simulation.run_sessions(5 * DAY, 5);
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
-    assert!(has_synced(&simulation, new_device));
-    assert_eq!(simulation.prune(new_device), 0);
+    assert_eq!(simulation.get_status(new_device).missing_count, 5);
 
-    simulation.restart(new_device);
     simulation.set_presences(&[author, holder], Presence::Online);
-    later_blobs.extend(send_until_sent(&mut simulation, author, 2));
     simulation.run_until_converged();
-    assert_eq!(simulation.list_inbox(new_device), later_blobs);
-    assert!(simulation.holds_blob(new_device, history[0]));
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [history, later_blobs].concat()
+    );
 }
 
 #[test]
@@ -130,28 +127,82 @@ fn never_skips_evicted_blob_that_was_sent_to_the_new_device() {
     );
 }
 
-#[test]
-fn delivers_blobs_of_restored_author_that_reuse_skipped_sequence_numbers() {
+/// `new_device` has skipped `history`, because `restored_author` answered that it lacks it.
+struct RestoreScenario {
+    simulation: Simulation,
+    /// `restored_author` and `new_device`.
+    devices: [DeviceHandle; 2],
+    /// Backups of the author from before and after `history`.
+    backups: [Backup; 2],
+    history: Vec<BlobId>,
+    expected_blobs: Vec<BlobId>,
+}
+
+fn build_restore_scenario(history_blob_bytes: u32) -> RestoreScenario {
     let mut simulation = Simulation::from_seed(2);
     let [author, holder] = simulation.create_group();
-    let backup = simulation.take_backup(author);
-    send_until_sent(&mut simulation, author, 5);
+    let old_backup = simulation.take_backup(author);
+    let history = simulation.send_blobs(author, 5, history_blob_bytes);
     simulation.run_until_converged();
     let new_device = simulation.add_device(author);
     simulation.set_presence(new_device, Presence::Asleep);
-    let mut expected_blobs = send_until_sent(&mut simulation, author, 2);
+    let expected_blobs = send_until_sent(&mut simulation, author, 2);
+    let new_backup = simulation.take_backup(author);
     simulation.destroy(author);
     simulation.destroy(holder);
     simulation.set_presence(new_device, Presence::Online);
-    simulation.run_sessions(25 * DAY, 25);
-    assert_eq!(simulation.list_inbox(new_device), expected_blobs);
-
-    let restored = simulation.restore_backup(&backup);
-    simulation.run_sessions(4 * DAY, 4);
-    assert!(simulation.list_roster(restored).contains(&new_device));
-    expected_blobs.extend(send_until_sent(&mut simulation, restored, 9));
     simulation.run_for(MINUTE);
+    simulation.remove_device(new_device, holder);
+    let restored_author = simulation.restore_backup(&old_backup);
+    simulation.run_sessions(4 * DAY, 4);
     assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+    RestoreScenario {
+        simulation,
+        devices: [restored_author, new_device],
+        backups: [old_backup, new_backup],
+        history,
+        expected_blobs,
+    }
+}
+
+#[test]
+fn delivers_blobs_of_restored_author_that_reuse_skipped_sequence_numbers() {
+    let RestoreScenario {
+        mut simulation,
+        devices: [restored_author, new_device],
+        mut expected_blobs,
+        ..
+    } = build_restore_scenario(200);
+    for blob_count in [1, 8] {
+        expected_blobs.extend(send_until_sent(
+            &mut simulation,
+            restored_author,
+            blob_count,
+        ));
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+    }
+}
+
+#[test]
+fn delivers_blobs_that_reuse_skipped_sequence_numbers_before_the_restore_is_detected() {
+    // The new branch ends above, at and below the last skipped sequence number.
+    for blob_count in [9, 5, 3] {
+        let RestoreScenario {
+            mut simulation,
+            devices: [restored_author, new_device],
+            backups: [old_backup, _],
+            mut expected_blobs,
+            ..
+        } = build_restore_scenario(200);
+        simulation.destroy(restored_author);
+        let restored_author = simulation.restore_backup(&old_backup);
+        expected_blobs.extend(simulation.send_blobs(restored_author, blob_count, 200));
+        // `old_backup` knows no remaining member, so one must write to it.
+        send_until_sent(&mut simulation, new_device, 1);
+        simulation.run_sessions(4 * DAY, 4);
+        assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+    }
 }
 
 #[test]
@@ -178,22 +229,23 @@ fn shows_no_unsent_blob_of_another_branch_below_the_end_of_the_history() {
 
 #[test]
 fn shows_no_skipped_blob_when_a_holder_returns_after_its_author_was_restored() {
-    let mut simulation = Simulation::from_seed(2);
-    let [author, holder] = simulation.create_group();
-    let backup = simulation.take_backup(author);
-    send_until_sent(&mut simulation, author, 5);
-    simulation.run_until_converged();
-    let new_device = simulation.add_device(author);
-    simulation.set_presence(new_device, Presence::Asleep);
-    let expected_blobs = send_until_sent(&mut simulation, author, 2);
-    simulation.destroy(author);
-    simulation.set_presence(holder, Presence::Asleep);
-    simulation.set_presence(new_device, Presence::Online);
-    simulation.run_sessions(25 * DAY, 25);
-    simulation.restore_backup(&backup);
-    simulation.run_sessions(4 * DAY, 4);
+    // The larger history needs two repair windows.
+    for history_blob_bytes in [200, 2 << 20] {
+        let RestoreScenario {
+            mut simulation,
+            devices: [restored_author, new_device],
+            backups: [_, new_backup],
+            history,
+            mut expected_blobs,
+        } = build_restore_scenario(history_blob_bytes);
+        assert_eq!(simulation.prune(new_device), 0);
+        simulation.restart(new_device);
+        simulation.destroy(restored_author);
 
-    simulation.set_presence(holder, Presence::Online);
-    simulation.run_for(HOUR);
-    assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+        let holder = simulation.restore_backup(&new_backup);
+        expected_blobs.extend(send_until_sent(&mut simulation, holder, 2));
+        simulation.run_until_converged();
+        assert_eq!(simulation.list_inbox(new_device), expected_blobs);
+        assert!(simulation.holds_blob(new_device, history[0]));
+    }
 }

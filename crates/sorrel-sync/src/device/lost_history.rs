@@ -3,10 +3,12 @@
 //! Only the inbox skips the history. The later records stay orphans, so the device neither
 //! acknowledges them nor counts as a holder of records that it lacks, and repair continues.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::Device;
+use crate::database::Table;
 use crate::identity::DeviceId;
 use crate::message::Status;
-use crate::peer::RosterNotice;
 use crate::record::{Position, RecordId};
 use crate::storage::{Storage, StorageError};
 
@@ -56,35 +58,53 @@ impl<S: Storage> Device<S> {
         Ok(())
     }
 
-    /// After a restore, holds the new own record `position` until a status has named it, for each peer
-    /// that it is the first one for.
-    pub(super) fn announce_restored_start(&mut self, position: Position) {
-        if self.state.core.restore.count == 0 {
-            return;
-        }
-        for peer in self.state.peers.values_mut() {
-            if peer.is_recipient() && peer.exchange.restored_start.is_none() {
-                peer.exchange.restored_start = Some(position);
-                peer.exchange.roster_notice = RosterNotice::Unsent;
+    /// Follows the hash chain back from each skipped head, and keeps its records out of the inbox.
+    pub(super) fn mark_skipped_orphans(&mut self, author: DeviceId) -> Result<(), StorageError> {
+        let stream = self.state.get_stream_mut(author);
+        for mut head in std::mem::take(&mut stream.skipped_heads) {
+            while let Some(mut orphan) = stream.get_orphan(&mut self.database, head)? {
+                orphan.is_delivered_or_skipped = true;
+                self.database.put(orphan.get_key(Table::Orphan), &orphan)?;
+                head = orphan.header.parent;
+            }
+            if stream.find_branch(&mut self.database, head)?.is_none() {
+                stream.skipped_heads.push(head);
             }
         }
+        Ok(())
     }
 
-    /// Applies [`Status::restored_start`]. It is not deferred, because records apply before statuses.
-    pub(super) fn apply_restored_start(
+    /// Lists the orphans that must wait for a successor to show whether they are skipped history.
+    ///
+    /// A chain is another branch once it reaches the highest skipped sequence number, an original
+    /// copy, or a head that a peer has named. A removed author's chains apply only as a whole.
+    pub(super) fn list_undecided_orphans(
         &mut self,
-        sender: DeviceId,
-        status: &Status,
-    ) -> Result<(), StorageError> {
-        if let Some((start, stream)) = status
-            .restored_start
-            .zip(self.state.streams.get_mut(&sender))
-            && start.seq <= stream.skipped_seq
-            && stream.find_branch(&mut self.database, start)?.is_none()
+        author: DeviceId,
+    ) -> Result<BTreeSet<Position>, StorageError> {
+        let stream = &self.state.streams[&author];
+        let (Some(skipped_head), None) = (stream.skipped_heads.iter().max(), &stream.cutoffs)
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let named_heads = stream.list_missing_heads();
+        let mut parents_by_position = BTreeMap::new();
+        let mut orphans = stream.scan_orphans(0);
+        while let Some((_, orphan)) = orphans.read_next(&mut self.database)?
+            && orphan.id.position.seq <= skipped_head.seq
         {
-            stream.restored_head = Some(start);
+            let mut position = orphan.id.position;
+            parents_by_position.insert(position, orphan.header.parent);
+            if position.seq == skipped_head.seq
+                || orphan.is_original
+                || named_heads.contains(&position)
+            {
+                while let Some(parent) = parents_by_position.remove(&position) {
+                    position = parent;
+                }
+            }
         }
-        Ok(())
+        Ok(parents_by_position.into_keys().collect())
     }
 
     /// Puts orphans into the inbox: those that follow one which is there, and those that follow
@@ -94,7 +114,7 @@ impl<S: Storage> Device<S> {
         exhausted_authors: &[DeviceId],
     ) -> Result<(), StorageError> {
         let authors: Vec<_> = (self.state.streams.values())
-            .filter(|stream| stream.highest_orphan_seq > stream.delivered_orphan_seq)
+            .filter(|stream| stream.orphan_count > 0)
             .map(|stream| stream.author)
             .collect();
         for author in authors {
@@ -102,7 +122,10 @@ impl<S: Storage> Device<S> {
                 true => self.find_history_gap_end(author)?,
                 false => None,
             };
-            if gap_end.is_some() || self.state.streams[&author].delivered_orphan_seq > 0 {
+            let stream = &self.state.streams[&author];
+            let has_successors =
+                (1..stream.highest_orphan_seq).contains(&stream.delivered_orphan_seq);
+            if gap_end.is_some() || has_successors {
                 self.deliver_stream_orphans(author, gap_end)?;
             }
         }
@@ -113,14 +136,16 @@ impl<S: Storage> Device<S> {
     fn find_history_gap_end(&mut self, author: DeviceId) -> Result<Option<Position>, StorageError> {
         let stream = &self.state.streams[&author];
         let mut heads = stream.history_heads.clone();
-        heads.retain(|head| head.seq > stream.delivered_orphan_seq);
         heads.sort_unstable();
         for head in heads {
             let mut successors = stream.scan_orphans(head.seq);
             while let Some((_, mut orphan)) = successors.read_next(&mut self.database)?
                 && orphan.header.parent.seq == head.seq
             {
-                if orphan.header.parent == head && stream.is_valid_orphan(&orphan) {
+                if orphan.header.parent == head
+                    && !orphan.is_delivered_or_skipped
+                    && stream.is_valid_orphan(&orphan)
+                {
                     while let Some(parent) =
                         stream.get_orphan(&mut self.database, orphan.header.parent)?
                         && stream.is_valid_orphan(&parent)
@@ -141,21 +166,27 @@ impl<S: Storage> Device<S> {
     ) -> Result<(), StorageError> {
         let gap_end_seq = gap_end.map_or(0, |position| position.seq);
         let stream = self.state.streams.get_mut(&author).expect("it has orphans");
-        let mut orphans = stream.scan_orphans(stream.delivered_orphan_seq);
+        // The gap of a second branch can end below the delivered orphans of the first.
+        let after_seq = gap_end.map_or(stream.delivered_orphan_seq, |position| {
+            position.seq.min(stream.delivered_orphan_seq)
+        });
+        let mut orphans = stream.scan_orphans(after_seq);
         while let Some((key, mut orphan)) = orphans.read_next(&mut self.database)?
             && orphan.header.parent.seq <= gap_end_seq.max(stream.delivered_orphan_seq)
         {
             let parent = stream.get_orphan(&mut self.database, orphan.header.parent)?;
             let is_first = gap_end == Some(orphan.header.parent);
-            let is_next = parent.is_some_and(|parent| parent.is_delivered_early);
-            if !(stream.is_valid_orphan(&orphan) && (is_first || is_next)) {
+            let is_next = parent.is_some_and(|parent| parent.is_delivered_or_skipped);
+            if orphan.is_delivered_or_skipped
+                || !(stream.is_valid_orphan(&orphan) && (is_first || is_next))
+            {
                 continue;
             }
             if is_first {
-                stream.skipped_seq = gap_end_seq;
+                stream.skipped_heads.push(orphan.header.parent);
             }
-            stream.delivered_orphan_seq = orphan.id.position.seq;
-            orphan.is_delivered_early = true;
+            stream.delivered_orphan_seq = stream.delivered_orphan_seq.max(orphan.id.position.seq);
+            orphan.is_delivered_or_skipped = true;
             self.database.put(key, &orphan)?;
             if orphan.has_payload() {
                 (self.state.core.inbox).append(&mut self.database, orphan.id)?;

@@ -70,13 +70,16 @@ impl<S: Storage> Device<S> {
 
     /// Applies the orphans whose parent is applied. The others of a member become accepted.
     fn apply_orphans_in_order(&mut self, author: DeviceId) -> Result<(), StorageError> {
+        self.mark_skipped_orphans(author)?;
+        let undecided_positions = self.list_undecided_orphans(author)?;
         let mut orphans = self.state.streams[&author].scan_orphans(0);
         while let Some((key, mut orphan)) = orphans.read_next(&mut self.database)? {
             let stream = &self.state.streams[&author];
             if stream.cutoffs.is_some() && orphan.origin != Origin::Kept {
                 continue;
             }
-            match stream.find_branch(&mut self.database, orphan.header.parent)? {
+            let parent_index = stream.find_branch(&mut self.database, orphan.header.parent)?;
+            match parent_index.filter(|_| !undecided_positions.contains(&orphan.id.position)) {
                 Some(parent_index) => {
                     if let Some(record) = self.take_orphan(orphan)? {
                         self.apply_record(record, parent_index)?;
@@ -130,7 +133,7 @@ impl<S: Storage> Device<S> {
         stream.orphan_count -= 1;
         if stream.orphan_count == 0 {
             stream.highest_orphan_seq = 0;
-            (stream.skipped_seq, stream.delivered_orphan_seq) = (0, 0);
+            stream.delivered_orphan_seq = 0;
         }
         if self.verify_record(&mut orphan) {
             return Ok(Some(orphan));

@@ -63,6 +63,10 @@ impl<S: Storage> Device<S> {
         self.apply_unchecked_orphans()?;
         self.finish_removals()?;
         self.apply_deferred_messages()?;
+        // A status can name the head of a branch that waits below skipped history.
+        if (self.state.streams.values()).any(|stream| stream.has_unchecked_orphans) {
+            self.apply_unchecked_orphans()?;
+        }
         if let Some(drain_start) = self.subscriptions.drain_start.take() {
             self.reconnect_backoff = Backoff::default();
             self.gaps.is_drain_complete = true;
@@ -121,7 +125,6 @@ impl<S: Storage> Device<S> {
                 MessageKind::Records => self.parse_records(sender, content, &mut records).is_some(),
                 MessageKind::Status => match codec::decode(&content) {
                     Ok(status) => {
-                        self.apply_restored_start(sender, &status)?;
                         (self.state.deferred).push_status(sender, status, self.timers.now);
                         true
                     }

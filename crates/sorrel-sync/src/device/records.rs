@@ -23,8 +23,6 @@ use crate::stream::Marks;
 pub(super) struct ArrivedRecord {
     pub record: StoredRecord,
     payload: Option<Bytes>,
-    /// It is the author's original copy, not a repair.
-    is_original: bool,
 }
 
 impl<S: Storage> Device<S> {
@@ -78,13 +76,10 @@ impl<S: Storage> Device<S> {
             });
             let record = StoredRecord {
                 share,
+                is_original: batch.part.is_none(),
                 ..StoredRecord::new(header, payload_hash, payload_salt)
             };
-            arrived.push(ArrivedRecord {
-                record,
-                payload,
-                is_original: batch.part.is_none(),
-            });
+            arrived.push(ArrivedRecord { record, payload });
         }
         Some(())
     }
@@ -104,10 +99,10 @@ impl<S: Storage> Device<S> {
         for ArrivedRecord {
             mut record,
             payload,
-            is_original,
         } in arrived
         {
             let (author, position) = (record.id.author, record.id.position);
+            let is_original = record.is_original;
             let mut orphan = None;
             if let Some(stream) = self.state.streams.get(&author) {
                 orphan = stream.get_orphan(&mut self.database, position)?;
@@ -128,7 +123,10 @@ impl<S: Storage> Device<S> {
             self.gaps.invalidate_stream(author);
 
             let stream = self.state.get_stream_mut(author);
-            let may_apply = may_apply && stream.cutoffs.is_none() && orphan.is_none();
+            let may_apply = may_apply
+                && stream.cutoffs.is_none()
+                && orphan.is_none()
+                && !stream.may_be_skipped(position);
             if may_apply
                 && let Some(parent_index) =
                     stream.find_branch(&mut self.database, record.header.parent)?
@@ -142,7 +140,7 @@ impl<S: Storage> Device<S> {
             match orphan {
                 Some(orphan) => {
                     record.payload_salt = record.payload_salt.or(orphan.payload_salt);
-                    record.is_delivered_early = orphan.is_delivered_early;
+                    record.is_delivered_or_skipped = orphan.is_delivered_or_skipped;
                     if orphan.origin != Origin::Unverified {
                         record.origin = orphan.origin;
                     }
@@ -192,7 +190,7 @@ impl<S: Storage> Device<S> {
         if author != self.identity.device_id {
             let marks = Marks::from_acknowledged(position.seq);
             stream.raise_marks(record.branch_index, author, stream.cutoffs.is_none(), marks);
-            if record.has_payload() && !record.is_delivered_early && !stream.is_skipped(position) {
+            if record.has_payload() && !record.is_delivered_or_skipped {
                 self.state
                     .core
                     .inbox
@@ -245,7 +243,6 @@ mod tests {
             ArrivedRecord {
                 record,
                 payload: None,
-                is_original: false,
             }
         });
         let record = &mut arrived[index].record;

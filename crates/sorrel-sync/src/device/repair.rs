@@ -18,7 +18,7 @@ use crate::peer::{OpenRepair, Peer};
 use crate::state::JoinProgress;
 use crate::storage::{Storage, StorageError};
 use crate::time::{Instant, PeriodCounter};
-use crate::timing::{FIRST_REPLY_TIMEOUT, HOLDER_TIMEOUT_PERIODS, REORDER_TIMEOUT, REPLY_TIMEOUT};
+use crate::timing::{FIRST_REPLY_TIMEOUT, REORDER_TIMEOUT, REPLY_TIMEOUT};
 
 /// Least time between two requests for the same records to a holder whose holdings are unchanged.
 const RECONSIDER_INTERVAL: Duration = Duration::from_secs(5);
@@ -87,7 +87,7 @@ impl<S: Storage> Device<S> {
         self.deliver_orphans(&exhausted_authors)?;
 
         let streams = authors.iter().map(|author| &self.state.streams[author]);
-        let missing_count = streams.map(|stream| stream.count_awaited_records()).sum();
+        let missing_count = streams.map(|stream| stream.count_requested_records()).sum();
         if is_repairing && missing_count > 0 {
             self.gaps.state = GapState::Waiting { missing_count };
         } else if self.gaps.is_request_pending {
@@ -169,7 +169,7 @@ impl<S: Storage> Device<S> {
     }
 
     fn advance_request_timeouts(&mut self) {
-        let is_running = |open: &OpenRepair| !is_silent_for(open, HOLDER_TIMEOUT_PERIODS);
+        let is_running = |open: &OpenRepair| !has_timed_out(open);
         let peers = (self.state.peers.values_mut())
             .filter(|peer| peer.repair.request.as_ref().is_some_and(is_running));
         for open in peers.filter_map(|peer| peer.repair.request.as_mut()) {
@@ -202,15 +202,16 @@ impl<S: Storage> Device<S> {
     }
 
     /// Returns those of `overdue_authors` whose gaps no member can fill: each has answered that it
-    /// lacks the records, or has left a request unanswered until it stopped counting as a holder.
+    /// lacks the records. No timeout replaces an answer, because a holder may sleep for any time.
     fn list_exhausted_authors(&self, overdue_authors: &[DeviceId]) -> Vec<DeviceId> {
         let current_ranges =
             (self.gaps.ranges.as_ref()).filter(|(authors, ..)| authors == overdue_authors);
         let Some((_, ranges, digest)) = current_ranges else {
             return Vec::new();
         };
-        let is_exhausted =
-            self.have_all_holders_failed(*digest, RepairOutcome::Complete, HOLDER_TIMEOUT_PERIODS);
+        let is_exhausted = (self.state.iterate_recipients())
+            .all(|(_, peer)| peer.repair.request.is_none())
+            && self.have_all_holders_failed(*digest, RepairOutcome::Complete);
         let requested_authors = ranges.iter().map(|range| range.author);
         requested_authors.filter(|_| is_exhausted).collect()
     }
@@ -316,7 +317,7 @@ impl<S: Storage> Device<S> {
     /// or had the blob before it was restored from a backup.
     fn update_pruned_ranges(&mut self, ranges: &VecDeque<RecordRange>, digest: [u8; 16]) {
         if self.has_answer(digest, RepairOutcome::Pruned)
-            && self.have_all_holders_failed(digest, RepairOutcome::Pruned, 1)
+            && self.have_all_holders_failed(digest, RepairOutcome::Pruned)
         {
             self.state.core.pruned_ranges = ranges.clone();
             for peer in self.state.peers.values_mut() {
@@ -328,16 +329,11 @@ impl<S: Storage> Device<S> {
     }
 
     /// Returns whether every member has answered the ranges of `digest` with at most `max_outcome`,
-    /// or has been silent for `period_count` times `release_after`.
-    fn have_all_holders_failed(
-        &self,
-        digest: [u8; 16],
-        max_outcome: RepairOutcome,
-        period_count: u32,
-    ) -> bool {
+    /// or has been silent for `release_after`.
+    fn have_all_holders_failed(&self, digest: [u8; 16], max_outcome: RepairOutcome) -> bool {
         let mut recipients = self.state.iterate_recipients();
         recipients.all(|(_, peer)| match &peer.repair.request {
-            Some(open) => is_silent_for(open, period_count),
+            Some(open) => has_timed_out(open),
             // Its roster has entries that this device lacks, which may add a holder.
             None if peer.exchange.known_roster_length == 0 => false,
             None => get_outcome(peer, digest).is_some_and(|outcome| outcome <= max_outcome),
@@ -421,7 +417,7 @@ fn get_outcome(peer: &Peer, digest: [u8; 16]) -> Option<RepairOutcome> {
     (answered_digest == digest).then_some(outcome)
 }
 
-/// Returns whether the holder has been silent for `period_count` times `release_after`.
-fn is_silent_for(open: &OpenRepair, period_count: u32) -> bool {
-    open.silence.elapsed_periods >= period_count * SILENCE_STEP_COUNT
+/// Returns whether the holder has been silent for `release_after`.
+fn has_timed_out(open: &OpenRepair) -> bool {
+    open.silence.elapsed_periods >= SILENCE_STEP_COUNT
 }

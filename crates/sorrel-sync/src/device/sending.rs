@@ -114,7 +114,6 @@ impl<S: Storage> Device<S> {
         };
         self.database
             .put_bytes(record.get_key(Table::Payload), data)?;
-        self.announce_restored_start(record.id.position);
         self.apply_record(record, 0)?;
         Ok(parent.seq + 1)
     }

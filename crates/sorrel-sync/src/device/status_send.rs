@@ -146,8 +146,6 @@ impl<S: Storage> Device<S> {
             holdings_digest: self.compute_holdings_digest(),
             report,
             missing_heads,
-            restored_start: (peer.exchange.restored_start)
-                .filter(|start| start.seq > self.get_own_marks(peer_id).acknowledged),
             history_heads,
             roster_entries: self.state.roster.get_entries()[known_length..].to_vec(),
             mailbox: MailboxAddress {

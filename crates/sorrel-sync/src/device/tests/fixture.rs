@@ -171,7 +171,6 @@ impl Fixture {
             is_poll: false,
             is_full: false,
             missing_heads: Default::default(),
-            restored_start: None,
             history_heads: Default::default(),
             has_released: false,
             holdings_digest: [0; 16],
