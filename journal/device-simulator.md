@@ -153,8 +153,8 @@ and a skipped blob that appears later still fails.
 | `synced` without an unknown author's blob, after a relay wipe (03fe623) | Stricter: unknown authors were always exempt. | Sound. Seeds 106472, 108406 and 108565 each wipe the relay first, which no promise covers. |
 | One more `release_after` to converge (03fe623, seed 107705) | Looser | Sound. The blobs stay owed, and a destroyed adder looks like a sleeping one. |
 | Restored devices, delayed releases, a clone's unsent blob (87fd1f5, 90ed099, 8c8b70e, 989ff75) | Stricter | Sound, except that `was_joining` excuses a fixable loss, listed below. |
-| `has_lost_every_holder` (87fd1f5) | Looser | Needed, but too wide. `count_owed_blobs` drops a blob for all members if one new device has no holder for it, so wrongly voiding a sleeper's copy would pass. Lost history also excuses the later blobs that were sent to a new device, at convergence and at `synced`. With both narrowed and four more periods to converge, seeds 200,000 to 202,999 passed; that patch is not in the tree. |
-| `is_history_unreachable` | Looser | Needed, but too wide. It asks whether the author knew the device, and the promise asks whether the device was in the group. |
+| `has_lost_every_holder` (87fd1f5) | Looser | Needed, but it was too wide. A blob was dropped for all members if one new device had no holder for it, so wrongly voiding a sleeper's copy would have passed. Lost history also excused the later blobs that were sent to a new device, at convergence and at `synced`. Both are [narrowed](#skipping-history). |
+| `is_history_unreachable` | Looser | Needed, but too wide. It now needs the removal of every holder, but still asks whether the author knew the device, and the promise asks whether the device was in the group. |
 | Members write to a backup that knows no remaining member (8c8b70e, 989ff75) | Looser | The workload changed after seeds 165443 and 189972 failed. Such a backup reports `synced` without blobs that members hold. A roster that the device leaves in its home mailbox might fix it; untried. |
 | The promise check accepts skipped history | Looser | Too wide. It counts three periods from the addition, 6 s in some scenarios, even if a holder is online. `lost_history` itself is sound, and now runs by default. |
 | `removal_by_new_device` reconnects the adder after 15 s | Looser | Needed after a refusal, but it does not check for one. It would hide a confirmed introduction that was lost. |
@@ -166,8 +166,8 @@ The documents admit these cases in which a `sent` blob does not reach a device t
 
 | Case | New since 8767929 | Inherent or fixable |
 |---|---|---|
-| A restored author reuses sequence numbers that a new device has skipped. | Yes | Fixable: `skipped_seq` is a number per stream, and should name a branch. After a skip of 5 blobs, a restored author sent 9 at once. The device showed the last 4 in 10 of 10 seeds, and the oracle passed. |
-| An author sends before it learns of an addition, and every holder then sleeps for three periods. | Yes; the device used to wait. | Fixable only by waiting, or by showing blobs out of order. An author that woke with the addition in its mailbox lost nothing in 10 seeds. |
+| A restored author reuses sequence numbers that a new device has skipped. | Yes | [Fixed](#skipping-history): the skip was a number per stream, and now names a branch. After a skip of 5 blobs, a restored author sent 9 at once. The device showed the last 4 in 10 of 10 seeds, and the oracle passed. |
+| An author sends before it learns of an addition, and every holder then sleeps for three periods. | Yes; the device used to wait. | [Fixed](#skipping-history) by waiting again. An author that woke with the addition in its mailbox lost nothing in 10 seeds. |
 | A backup from before joining accepts its adder's headers. | Newly documented | Fixable by asking every member. It lost 3 blobs that an online member held, in 10 of 10 seeds. |
 | A backup knows no remaining member, until one writes. | Newly documented | Probably fixable, as above. |
 | A restored device or clone lacks a blob that every member has pruned. | No | Inherent once apps prune. Giving up on a holder after one silent period is a choice. |
@@ -175,3 +175,14 @@ The documents admit these cases in which a `sent` blob does not reach a device t
 | Every holder is lost after an eviction, or after a hostile node drops the cells. | No | Inherent in the two-holder rule. |
 | A removal voids blobs without a witness: a new remover, or a mutual removal. | No; `Keep` now covers more. | Inherent if a removed device's later blobs must be void. The delivery promise does not require that, so it is a choice for security. |
 | A removed device keeps an old mailbox full, to which a backup writes. | No | Fixable by reading past the limit of 256 cells, at the cost of downloads that the removed device controls. |
+
+## Skipping history
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When a new device skips | Once every other member is removed or has answered that it lacks the history. | Also after three silent periods: a holder may sleep for 18 months, and a timeout must not lose blobs. |
+| What the skip hides | The ancestors of the last skipped record, by their hash chain. In doubt a blob is shown late, not lost. | A sequence number, with a status that names a restored author's first record: the author can write before it detects the restore. |
+
+The oracle had missed the restored author's loss for two reasons. It accepted silence, and it took whatever another installation
+of the adder wrote for history that the adder had pruned. Without those exemptions it rejects the old protocol in both regression tests,
+`waits_for_history_whose_holders_sleep` and `before_the_restore_is_detected`.

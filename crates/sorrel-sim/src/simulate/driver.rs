@@ -157,7 +157,7 @@ impl Simulation {
         let timeout = process.device.poll_timeout();
         let previous_timer = process.timer_event.take();
         let traces = process.device.take_cell_traces();
-        let result = self.oracle.record_cell_traces(process_id.device, traces);
+        let result = self.oracle.record_cell_traces(traces);
         self.enforce(result);
 
         self.events.cancel(previous_timer);

@@ -161,10 +161,7 @@ impl Simulation {
         let mut relay = ModelRelay::new(rng.random());
         relay.mailboxes.limits = config.relay_limits;
         Self {
-            oracle: Oracle::new(
-                RuntimeConfig::new(relay.get_verifying_key(), [0; 32]),
-                config.release_after,
-            ),
+            oracle: Oracle::new(RuntimeConfig::new(relay.get_verifying_key(), [0; 32])),
             trace: Trace::new(config.is_tracing),
             config,
             rng,

@@ -23,14 +23,8 @@ pub(super) struct TracedCell {
 }
 
 impl Oracle {
-    pub fn record_cell_traces(
-        &mut self,
-        sender: DeviceHandle,
-        traces: Vec<CellTrace>,
-    ) -> Result<(), Violation> {
+    pub fn record_cell_traces(&mut self, traces: Vec<CellTrace>) -> Result<(), Violation> {
         for trace in traces {
-            self.cell_senders
-                .insert(trace.cell_id, self.get_device_id(sender));
             let Some(record_id) = trace.record else {
                 continue;
             };
@@ -59,12 +53,6 @@ impl Oracle {
     pub fn record_ack(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
         let (owner, counts) = self.record_replication(mailbox_id, cell_ids);
         self.get_identity_mut(owner).acked.add(counts);
-        let now = self.read_timer(owner);
-        for cell_id in cell_ids {
-            if let Some(sender_id) = self.cell_senders.remove(cell_id) {
-                self.get_identity_mut(owner).heard_at.insert(sender_id, now);
-            }
-        }
     }
 
     /// A probe's answer stands for the append that it saves, which the relay would confirm. The

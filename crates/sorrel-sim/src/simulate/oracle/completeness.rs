@@ -23,20 +23,26 @@ impl Oracle {
         let roster = self.check_rosters()?;
         let members: Vec<DeviceHandle> = self.list_live_installations(&roster).collect();
         let owed_counts: Vec<u64> = (self.iterate_installations())
-            .map(|author| self.count_owed_blobs(author, &members))
+            .map(|author| self.count_kept_blobs(author, &members))
             .collect();
         self.check_inboxes(&owed_counts, &members, requires_unsent_blobs)?;
         self.check_own_blobs(&members)?;
         let live_ids: BTreeSet<_> = members.iter().map(|m| self.get_device_id(*m)).collect();
-        // Members may know of a blob that was never reported sent, and that its author can no
-        // longer supply. They are right to report it missing.
+        let is_lost = |&blob: &BlobId| {
+            members
+                .iter()
+                .any(|&member| self.has_permanent_gap(member, blob))
+        };
+        // Members may know of a blob that was never reported sent or has lost every holder, and that
+        // its author can no longer supply. They are right to report it missing.
         let has_lost_tail =
             self.installations
                 .iter()
                 .zip(owed_counts)
                 .any(|(author, owed_count)| {
                     (author.is_destroyed || !roster.contains(&author.device_id))
-                        && owed_count < author.authored_blobs.len() as u64
+                        && (owed_count < author.authored_blobs.len() as u64
+                            || author.authored_blobs.iter().any(is_lost))
                 });
         for &device in &members {
             let status = self.inspect(device).get_status();
@@ -78,11 +84,13 @@ impl Oracle {
 
     /// Ends a copy of the history now, and requires a clean verdict.
     fn check_inboxes(
-        &self,
+        &mut self,
         owed_counts: &[u64],
         members: &[DeviceHandle],
         requires_unsent_blobs: bool,
     ) -> Result<(), Violation> {
+        // A destroyed member looks like a sleeping holder, so no history is skipped until its removal.
+        let is_skip_blocked = self.has_destroyed_member();
         let mut history = self.history.clone();
         // An excused blob is recorded as read, which must not make it owed to the others.
         let is_owed = |blob_id: BlobId| {
@@ -107,6 +115,7 @@ impl Oracle {
                 if !installation.app.seen_blobs.contains(&blob)
                     && (self.is_excused(device, blob)
                         || self.has_lost_every_holder(device, blob)
+                        || is_skip_blocked && self.has_permanent_gap(device, blob)
                         || is_postponed(blob))
                     && is_owed(blob)
                 {

@@ -1,14 +1,9 @@
 //! Which blobs a member is not owed. Each exemption is a limit that `docs/protocol.md` or
 //! `docs/threat-model.md` states.
 
-use std::time::Duration;
-
 use sorrel_sync::{AppliedRecord, DeviceId};
 
 use super::{AppState, BlobId, DeviceHandle, Oracle, Violation};
-
-/// The periods of `release_after` for which a new device waits for a silent holder of its history.
-const HISTORY_TIMEOUT_PERIODS: u32 = 3;
 
 impl Oracle {
     /// Records that `release_after` may have passed by the clock of `device`. It may then stop
@@ -19,15 +14,6 @@ impl Oracle {
             self.installations[device.0].has_repair_timeout = true;
         }
         Ok(())
-    }
-
-    pub fn record_clock_jump(&mut self, device: DeviceHandle) {
-        self.get_identity_mut(device).clock_jump_count += 1;
-    }
-
-    /// Returns the virtual time, plus the one `release_after` that each clock jump may count as.
-    pub(super) fn read_timer(&self, device: DeviceHandle) -> Duration {
-        self.now + self.release_after * self.get_identity(device).clock_jump_count
     }
 
     /// Until the group converges, the run may remove or destroy every holder of a blob.
@@ -87,22 +73,6 @@ impl Oracle {
             && (installation.has_repair_timeout || !holder_ids.any(is_peer))
     }
 
-    /// Returns how many blobs of `author` its `sent` reports promise to all of `members`.
-    pub(super) fn count_owed_blobs(
-        &mut self,
-        author: DeviceHandle,
-        members: &[DeviceHandle],
-    ) -> u64 {
-        let kept_count = self.count_kept_blobs(author, members);
-        let blobs = self.installations[author.0].authored_blobs.iter();
-        let owed_blobs = blobs.take(kept_count as usize).take_while(|&&blob| {
-            !members
-                .iter()
-                .any(|&member| self.has_lost_every_holder(member, blob))
-        });
-        owed_blobs.count() as u64
-    }
-
     /// Returns how many `sent` blobs of `author` must be valid in the roster that `observers` have.
     pub(super) fn count_kept_blobs(
         &mut self,
@@ -139,10 +109,27 @@ impl Oracle {
     }
 
     /// Returns whether `device` needs a holder for `blob_id` or for a predecessor, and each holder has
-    /// been removed or destroyed.
+    /// been removed or destroyed. A blob that was sent to `device` does not need the history before it.
     pub(super) fn has_lost_every_holder(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        self.iterate_lost_blobs(device, blob_id).any(|lost_blob| {
+            self.is_history(device, blob_id) || !self.is_history(device, lost_blob)
+        })
+    }
+
+    /// Returns whether `device` can get `blob_id` at most by skipping lost history.
+    pub(super) fn has_permanent_gap(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        self.iterate_lost_blobs(device, blob_id).next().is_some()
+    }
+
+    /// Iterates over those of `blob_id` and its predecessors that `device` has not seen, and that
+    /// neither its mailbox nor a holder can supply.
+    fn iterate_lost_blobs(
+        &self,
+        device: DeviceHandle,
+        blob_id: BlobId,
+    ) -> impl Iterator<Item = BlobId> {
         let device_id = self.get_device_id(device);
-        let is_lost = |blob_id: BlobId| {
+        let is_lost = move |&blob_id: &BlobId| {
             let blob = &self.blobs[blob_id.0];
             let has_copy = blob.roster.is_member(device_id)
                 && !self.released_copies.contains(&(device_id, blob.record_id));
@@ -152,7 +139,13 @@ impl Oracle {
                 && self.iterate_remaining_holders(blob_id).next().is_none()
         };
         self.iterate_unseen_chain(device, Some(blob_id))
-            .any(is_lost)
+            .filter(is_lost)
+    }
+
+    /// Returns whether `blob_id` was sent before its author knew `device`.
+    fn is_history(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let roster = &self.blobs[blob_id.0].roster;
+        !roster.is_member(self.get_device_id(device))
     }
 
     /// Returns whether `blob_id` was sent before its author knew `device`, and the adder of `device`
@@ -167,27 +160,24 @@ impl Oracle {
             || self.is_destroyed(adder)
             || self.has_copies(adder)
             || self.has_removal(self.get_device_id(adder));
-        let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id);
-        !blob.roster.is_member(self.get_device_id(device))
+        // Another installation of the adder retains what it wrote.
+        let is_retained = self.get_app(adder).retained_blobs.contains(&blob_id)
+            || self.get_device_id(blob.author) == self.get_device_id(adder)
+                && !blob.is_pruned_anywhere;
+        self.is_history(device, blob_id)
             && (is_adder_gone && blob.is_pruned_anywhere
                 || !is_retained && self.is_excused(adder, blob_id))
     }
 
-    /// Returns whether `blob_id` was sent before its author knew `device`, and each holder is
-    /// destroyed, removed or silent. The inbox may then skip it for a later blob.
+    /// Returns whether `blob_id` is history for `device`, and each holder is removed or was replaced
+    /// by a copy that lacks it. The inbox may then skip it for a later blob.
     pub(super) fn is_history_unreachable(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
-        let identity = self.get_identity(device);
-        let is_silent = |holder_id| {
-            let heard_at = *identity
-                .heard_at
-                .get(&holder_id)
-                .unwrap_or(&identity.added_at);
-            self.read_timer(device) >= heard_at + HISTORY_TIMEOUT_PERIODS * self.release_after
+        let is_awaited = |holder: DeviceHandle| {
+            self.get_app(holder).retained_blobs.contains(&blob_id)
+                && self.is_certain_member(self.get_device_id(holder))
+                && !(self.is_destroyed(holder) && self.has_copies(holder))
         };
-        !self.blobs[blob_id.0]
-            .roster
-            .is_member(self.get_device_id(device))
-            && self.iterate_remaining_holders(blob_id).all(is_silent)
+        self.is_history(device, blob_id) && !self.iterate_installations().any(is_awaited)
     }
 
     /// Iterates over the live members that have written or read `blob_id`, and have not pruned it.

@@ -23,7 +23,6 @@ impl RosterView {
 impl Oracle {
     pub fn record_add(&mut self, adder: DeviceHandle, device: DeviceHandle) {
         self.get_identity_mut(device).adder = Some(adder);
-        self.get_identity_mut(device).added_at = self.now;
         self.installations[device.0].app.unowed_blobs = self.get_app(adder).unowed_blobs.clone();
     }
 

@@ -111,10 +111,6 @@ struct Identity {
     /// It was a member when the group last converged.
     is_established: bool,
     removers: Vec<DeviceHandle>,
-    /// When it was added, and when it last acked a cell of each peer, by [`Oracle::read_timer`].
-    added_at: Duration,
-    heard_at: BTreeMap<DeviceId, Duration>,
-    clock_jump_count: u32,
     mailbox_ids: Vec<MailboxId>,
     appended: CellCounts,
     acked: CellCounts,
@@ -123,7 +119,6 @@ struct Identity {
 pub(super) struct Oracle {
     /// The virtual time.
     pub now: Duration,
-    release_after: Duration,
     inspector_config: RuntimeConfig,
     history: GroupHistory<DeviceHandle>,
     installations: Vec<Installation>,
@@ -132,8 +127,6 @@ pub(super) struct Oracle {
     blobs: Vec<Blob>,
     blobs_by_seq: HashMap<(DeviceId, u64), Vec<BlobId>>,
     blobs_by_record: HashMap<RecordId, BlobId>,
-    /// The senders of the cells that have not been acked.
-    cell_senders: HashMap<CellId, DeviceId>,
     /// Cells that carry records.
     traced_cells: HashMap<CellId, TracedCell>,
     /// Released cells that may be copies which their author has not queued yet.
@@ -153,10 +146,9 @@ pub(super) struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(inspector_config: RuntimeConfig, release_after: Duration) -> Self {
+    pub fn new(inspector_config: RuntimeConfig) -> Self {
         Self {
             now: Duration::ZERO,
-            release_after,
             inspector_config,
             history: GroupHistory::default(),
             installations: Vec::new(),
@@ -165,7 +157,6 @@ impl Oracle {
             blobs: Vec::new(),
             blobs_by_seq: HashMap::new(),
             blobs_by_record: HashMap::new(),
-            cell_senders: HashMap::new(),
             traced_cells: HashMap::new(),
             untraced_releases: HashMap::new(),
             released_copies: HashSet::new(),
@@ -190,9 +181,6 @@ impl Oracle {
             adder: None,
             is_established: device.0 == 0,
             removers: Vec::new(),
-            added_at: Duration::ZERO,
-            heard_at: BTreeMap::new(),
-            clock_jump_count: 0,
             mailbox_ids: Vec::new(),
             appended: CellCounts::default(),
             acked: CellCounts::default(),

@@ -260,17 +260,34 @@ fn rejects_a_record_without_its_blob_unless_the_blob_is_excused() {
 }
 
 #[test]
-fn excuses_skipped_history_only_after_three_silent_periods() {
-    let (mut simulation, [author, _]) = send_to_sleeper();
+fn excuses_skipped_history_only_after_the_removal_of_every_holder() {
+    let (mut simulation, [author, sleeper]) = send_to_sleeper();
     let device = simulation.add_device(author);
     simulation.set_presence(device, Presence::Asleep);
     simulation.send_blob(author, b"third");
     simulation.send_blob(author, b"fourth");
-    simulation.skip_time(20 * DAY);
+    simulation.destroy(author);
+    simulation.skip_time(548 * DAY);
     assert!(check_entry(&mut simulation, [author, device], 3, b"third").is_some());
-    simulation.skip_time(DAY);
+    simulation.remove_device(sleeper, author);
     assert!(check_entry(&mut simulation, [author, device], 4, b"fourth").is_some());
     assert!(check_entry(&mut simulation, [author, device], 3, b"third").is_none());
+}
+
+#[test]
+fn owes_each_member_its_own_copies_when_the_history_of_a_new_device_is_lost() {
+    let (mut simulation, [author, sleeper]) = send_to_sleeper();
+    simulation.oracle.allow_loss_of_every_holder();
+    let device = simulation.add_device(author);
+    simulation.set_presence(device, Presence::Asleep);
+    let later_blob = simulation.send_blob(author, b"third");
+    simulation.destroy(author);
+
+    let oracle = &simulation.oracle;
+    let history_blob = oracle.installations[author.0].authored_blobs[0];
+    assert!(oracle.has_lost_every_holder(device, history_blob));
+    assert!(!oracle.has_lost_every_holder(sleeper, history_blob));
+    assert!(!oracle.has_lost_every_holder(device, later_blob));
 }
 
 #[test]
@@ -284,9 +301,9 @@ fn owes_the_blobs_of_a_remover_whose_target_never_writes_its_own_removal_entry()
     simulation.set_presence(member, Presence::Online);
     simulation.remove_device(member, author);
     simulation.run_for(MINUTE);
-    assert_eq!(simulation.oracle.count_owed_blobs(author, &[member]), 2);
+    assert_eq!(simulation.oracle.count_kept_blobs(author, &[member]), 2);
 
     simulation.set_presence(target, Presence::Online);
     simulation.run_for(MINUTE);
-    assert_eq!(simulation.oracle.count_owed_blobs(author, &[member]), 1);
+    assert_eq!(simulation.oracle.count_kept_blobs(author, &[member]), 1);
 }

@@ -129,7 +129,6 @@ impl Simulation {
     pub fn set_clock_offset(&mut self, device: DeviceHandle, offset_ms: i64) {
         self.log(format_args!("{device:?} has clock offset_ms={offset_ms}"));
         self.hosts[device.0].clock_offset_ms = offset_ms;
-        self.oracle.record_clock_jump(device);
         self.record_repair_timeout(device);
     }
 
