@@ -97,7 +97,8 @@ impl<S: Storage> Device<S> {
                 .map(|lags| self.expand_lags(head.seq, lags))
                 .unwrap_or_default();
             let branch_index = self.find_or_claim_head(sender, author, head)?;
-            let highest_seq = self.state.streams[&author].get_highest_seq();
+            let stream = &self.state.streams[&author];
+            let (highest_seq, awaited_seq) = (stream.get_highest_seq(), stream.awaited_seq);
             if branch_index.is_none() {
                 has_unknown_head = true;
                 self.state
@@ -107,9 +108,15 @@ impl<S: Storage> Device<S> {
 
             // Nobody can know of a record or an acknowledgment that this device never committed.
             let own_id = self.identity.device_id;
-            let has_lost_records = (aggregate.iter())
-                .any(|&(device_id, marks)| device_id == own_id && marks.acknowledged > highest_seq);
-            if has_lost_records || author == own_id && branch_index.is_none() {
+            let lost_seq = (aggregate.iter())
+                .find(|(device_id, marks)| *device_id == own_id && marks.acknowledged > highest_seq)
+                .map(|(_, marks)| marks.acknowledged)
+                .or((author == own_id && branch_index.is_none()).then_some(head.seq));
+            if let Some(lost_seq) = lost_seq {
+                // Reports repeat the proof until the gap closes, which must not extend the timeouts.
+                if !self.state.core.owes_announcement || lost_seq > awaited_seq {
+                    self.restart_request_timeouts();
+                }
                 // The acknowledgments of the lost records are lost too, and polls bring them back.
                 self.state.core.owes_announcement = true;
                 self.record_restore();

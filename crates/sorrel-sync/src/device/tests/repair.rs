@@ -6,6 +6,7 @@ use super::fixture::Fixture;
 use crate::envelope::MessageKind;
 use crate::message::{BranchSummary, RecordBatch, RepairOutcome, TransferPart};
 use crate::record::{Position, RecordHash, RecordId};
+use crate::state::JoinProgress;
 
 #[test]
 fn asks_holder_again_at_once_only_if_its_holdings_have_changed() {
@@ -119,5 +120,40 @@ fn skips_history_only_if_no_peer_knows_of_further_members() {
         fixture.deliver_cells(Vec::new());
         let inbox_count = fixture.device.get_status().unwrap().inbox_count;
         assert_eq!(inbox_count, u64::from(is_roster_known));
+    }
+}
+
+/// A backup may have an open request that the holder answered to the lost copy of the device.
+#[test]
+fn restarts_request_timeouts_once_when_a_report_proves_a_restore() {
+    for owes_announcement in [false, true] {
+        let (mut fixture, peers) = Fixture::join_group();
+        let (author, holder_id) = (peers.founder.device_id, peers.other.device_id);
+        let build_summary = |seq, lags| {
+            let hash = RecordHash([1; 32]);
+            let head = Position { seq, hash };
+            BranchSummary { author, head, lags }
+        };
+        let cells = fixture.seal_status(&peers.other, |status| {
+            status.report.summaries.push(build_summary(1, None));
+        });
+        fixture.device.state.core.progress = JoinProgress::Joined;
+        fixture.deliver_cells(cells);
+        fixture.device.state.core.owes_announcement = owes_announcement;
+
+        for (counter, expected_periods) in [(1, 0), (2, 1)] {
+            let repair = &mut fixture.device.state.get_peer_mut(holder_id).repair;
+            repair.request.as_mut().unwrap().silence.elapsed_periods = 1;
+            // An aggregate without lags states that every member has acknowledged the head.
+            let cells = fixture.seal_status(&peers.founder, |status| {
+                status.counter = counter;
+                status.report.summaries = vec![build_summary(5, Some(Vec::new()))];
+            });
+            fixture.deliver_cells(cells);
+
+            let repair = &fixture.device.state.peers[&holder_id].repair;
+            let silence = repair.request.as_ref().unwrap().silence;
+            assert_eq!(silence.elapsed_periods, expected_periods);
+        }
     }
 }
