@@ -1,10 +1,11 @@
-//! Backups that were taken before their device had finished joining.
+//! Backups that were taken before their device had finished joining, or before any remaining member
+//! was added.
 
 use std::ops::Range;
 
-use sorrel_sim::simulate::{MINUTE, Presence, Simulation};
+use sorrel_sim::simulate::{Backup, DeviceHandle, MINUTE, Presence, Simulation};
 
-use crate::{SMALL_BLOB_BYTES, has_synced};
+use crate::{SMALL_BLOB_BYTES, has_synced, send_until_sent};
 
 const SEEDS: Range<u64> = 0..10;
 
@@ -50,5 +51,56 @@ fn backup_that_lost_no_blob_joins_without_waiting_for_a_sleeper() {
 
         assert!(has_synced(&simulation, restored), "seed={seed}");
         assert_eq!(simulation.list_inbox(restored), blobs, "seed={seed}");
+    }
+}
+
+/// Replaces `original` with `backup`, which does not know `member`, and lets it send. Requires that
+/// both have each other's blobs once `member` has sent another.
+fn assert_recovery_after_next_blob(
+    simulation: &mut Simulation,
+    original: DeviceHandle,
+    backup: &Backup,
+    member: DeviceHandle,
+) {
+    simulation.run_until_converged();
+    let mut member_blobs = simulation.send_blobs(member, 3, SMALL_BLOB_BYTES);
+    let mut own_blobs = simulation.send_blobs(original, 3, SMALL_BLOB_BYTES);
+    simulation.run_until_converged();
+    simulation.assert_silence();
+    simulation.destroy(original);
+
+    let restored = simulation.restore_backup(backup);
+    own_blobs.extend(send_until_sent(simulation, restored, 2));
+    simulation.run_for(MINUTE);
+    member_blobs.extend(simulation.send_blobs(member, 1, SMALL_BLOB_BYTES));
+    simulation.run_until_converged();
+
+    assert_eq!(simulation.list_inbox(restored), member_blobs);
+    assert_eq!(simulation.list_inbox(member), own_blobs);
+    simulation.assert_silence();
+}
+
+#[test]
+fn backup_of_a_group_of_one_recovers_when_a_later_member_sends() {
+    for seed in SEEDS {
+        let mut simulation = Simulation::from_seed(seed);
+        let [original] = simulation.create_group();
+        let backup = simulation.take_backup(original);
+        let member = simulation.add_device(original);
+        assert_recovery_after_next_blob(&mut simulation, original, &backup, member);
+    }
+}
+
+#[test]
+fn backup_whose_only_peer_was_removed_recovers_when_a_later_member_sends() {
+    for seed in SEEDS {
+        let mut simulation = Simulation::from_seed(seed);
+        let [original, removed] = simulation.create_group();
+        let backup = simulation.take_backup(original);
+        let member = simulation.add_device(removed);
+        simulation.run_until_converged();
+        simulation.destroy(removed);
+        simulation.remove_device(member, removed);
+        assert_recovery_after_next_blob(&mut simulation, original, &backup, member);
     }
 }
