@@ -130,7 +130,7 @@ Lifecycle seeds 140,000 to 179,999 then ran in four batches, each on the fixes o
 | Protocol: a clone concluded that every member had pruned before it knew all members. | 157420 | An answer counts only once the peer's roster is known. |
 | The first draft of the history skip showed an unsent record of another branch to one member. | 150281, 153397, 156380 | History ends at a position, and is skipped only for a later blob. |
 | Oracle: a duplicate of a release arrived after a holder had removed the owner and pruned. | 141625, 142591 | Exempt. |
-| Oracle: a backup from before joining recovers as a new device does. A backup of a recovering device inherits its headers. | 141710, 168283 | Modeled. |
+| Oracle: a backup from before joining recovers as a new device does. A backup of a recovering device inherits its headers. | 141710, 168283 | The first was a protocol defect, fixed in 678888a. The second is modeled. |
 | Oracle: a spooled duplicate hid a prune. | 148256 | It asks for the applied record. |
 | Oracle: a wiped relay had lost the introduction of an author whose later blob was intact. | 151103, 159569 | Exempt from the `synced` check until convergence. |
 | Oracle: a new device waited `release_after` for its destroyed adder, which equals the deadline. | 151442 | That case gets one period more. |
@@ -141,6 +141,8 @@ Both protocol defects lay inside the old exemption for restored devices, so no e
 The next 10,000 seeds had two more failures. In 180803 a destroyed clone's upload completed after the survivor had recovered. In 189972 a backup
 knew only removed members, and the oracle took the two halves of the group for converged, because it let the addition by a destroyed adder be void.
 A device that has joined must now stay a member. That stricter check failed 182487, a clone with the limit of 165443.
+Seed 230475 was a protocol defect: a backup with an open repair request gave up on the holder after half of `release_after`, because a restore
+that a report proved did not restart the timeout. The first such report now does.
 
 ## Second reading of the changed checks
 
@@ -152,10 +154,10 @@ and a skipped blob that appears later still fails.
 |---|---|---|
 | `synced` without an unknown author's blob, after a relay wipe (03fe623) | Stricter: unknown authors were always exempt. | Sound. Seeds 106472, 108406 and 108565 each wipe the relay first, which no promise covers. |
 | One more `release_after` to converge (03fe623, seed 107705) | Looser | Sound. The blobs stay owed, and a destroyed adder looks like a sleeping one. |
-| Restored devices, delayed releases, a clone's unsent blob (87fd1f5, 90ed099, 8c8b70e, 989ff75) | Stricter | Sound, except that `was_joining` excuses a fixable loss, listed below. |
+| Restored devices, delayed releases, a clone's unsent blob (87fd1f5, 90ed099, 8c8b70e, 989ff75) | Stricter | Sound. `was_joining` excused a fixable loss, listed below, and is removed. |
 | `has_lost_every_holder` (87fd1f5) | Looser | Needed, but it was too wide. A blob was dropped for all members if one new device had no holder for it, so wrongly voiding a sleeper's copy would have passed. Lost history also excused the later blobs that were sent to a new device, at convergence and at `synced`. Both are [narrowed](#skipping-history). |
 | `is_history_unreachable` | Looser | Needed, but too wide. It now needs the removal of every holder, but still asks whether the author knew the device, and the promise asks whether the device was in the group. |
-| Members write to a backup that knows no remaining member (8c8b70e, 989ff75) | Looser | The workload changed after seeds 165443 and 189972 failed. Such a backup reports `synced` without blobs that members hold. A roster that the device leaves in its home mailbox might fix it; untried. |
+| Members write to a backup that knows no remaining member (8c8b70e, 989ff75) | Looser | The workload changed after seeds 165443 and 189972 failed. Such a backup reports `synced` without blobs that members hold. A [contact list](stale-copies.md#finding-the-group) on the relay fixed it and was reverted for its cost, so the workload stays. |
 | The promise check accepts skipped history | Looser | Too wide. It counts three periods from the addition, 6 s in some scenarios, even if a holder is online. `lost_history` itself is sound, and now runs by default. |
 | `removal_by_new_device` reconnects the adder after 15 s | Looser | Needed after a refusal, but it does not check for one. It would hide a confirmed introduction that was lost. |
 | `assert_same_contents` reads 256 one-byte metadata keys | Looser only for a key that the store invents | Sound. Its operations write no other key. |
@@ -168,8 +170,8 @@ The documents admit these cases in which a `sent` blob does not reach a device t
 |---|---|---|
 | A restored author reuses sequence numbers that a new device has skipped. | Yes | [Fixed](#skipping-history): the skip was a number per stream, and now names a branch. After a skip of 5 blobs, a restored author sent 9 at once. The device showed the last 4 in 10 of 10 seeds, and the oracle passed. |
 | An author sends before it learns of an addition, and every holder then sleeps for three periods. | Yes; the device used to wait. | [Fixed](#skipping-history) by waiting again. An author that woke with the addition in its mailbox lost nothing in 10 seeds. |
-| A backup from before joining accepts its adder's headers. | Newly documented | Fixable by asking every member. It lost 3 blobs that an online member held, in 10 of 10 seeds. |
-| A backup knows no remaining member, until one writes. | Newly documented | Probably fixable, as above. |
+| A backup from before joining accepts its adder's headers. | Newly documented | Fixed in 678888a: the adder sends no header for a record that the device has acknowledged, so the backup asks every member. It had lost 3 blobs that an online member held, in 10 of 10 seeds. |
+| A backup knows no remaining member, until one writes. | Newly documented | A chosen limit, as above. |
 | A restored device or clone lacks a blob that every member has pruned. | No | Inherent once apps prune. Giving up on a holder after one silent period is a choice. |
 | A surviving clone stays connected in a silent group. | No | Fixable by periodic polls, at the cost of idle traffic. |
 | Every holder is lost after an eviction, or after a hostile node drops the cells. | No | Inherent in the two-holder rule. |
