@@ -158,7 +158,7 @@ and a skipped blob that appears later still fails.
 | `has_lost_every_holder` (87fd1f5) | Looser | Needed, but it was too wide. A blob was dropped for all members if one new device had no holder for it, so wrongly voiding a sleeper's copy would have passed. Lost history also excused the later blobs that were sent to a new device, at convergence and at `synced`. Both are [narrowed](#skipping-history). |
 | `is_history_unreachable` | Looser | Needed, but too wide. It now needs the removal of every holder, but still asks whether the author knew the device, and the promise asks whether the device was in the group. |
 | Members write to a backup that knows no remaining member (8c8b70e, 989ff75) | Looser | The workload changed after seeds 165443 and 189972 failed. Such a backup reports `synced` without blobs that members hold. A [contact list](stale-copies.md#finding-the-group) on the relay fixed it and was reverted for its cost, so the workload stays. |
-| The promise check accepts skipped history | Looser | Too wide. It counts three periods from the addition, 6 s in some scenarios, even if a holder is online. `lost_history` itself is sound, and now runs by default. |
+| The promise check accepts skipped history | Looser | Too wide. It counted three periods from the addition, 6 s in some scenarios, even if a holder was online. It now requires every holder's removal. |
 | `removal_by_new_device` reconnects the adder after 15 s | Looser | Needed after a refusal, but it does not check for one. It would hide a confirmed introduction that was lost. |
 | `assert_same_contents` reads 256 one-byte metadata keys | Looser only for a key that the store invents | Sound. Its operations write no other key. |
 | `Observation::RemovalApplied` is deleted with its test | Equal | Only that test produced it. |

@@ -28,7 +28,9 @@ manual and the binary alone, by a model that read neither the code nor its tests
 | A new device's removal of a member voids that member's sent blobs. | `offline_membership`, reduced to `removal_by_new_device`. Statuses now pass on heads that a device has only heard of. | `keeps_sent_blobs_` |
 | Blobs for a new device were `sent` while its refused introduction still waited for a retry. With the adder destroyed, the device never joined: 20 of 89 groups under repeated full disks, and 0 of 95 after the fix. | `lost_adder` with `fill_disks`, in the default schedule. Records now wait until the introduction is stored. | `refused_introduction` |
 | `log-position` was never synced, so a power loss rolled it back with the data directory, and the first finding returned. | The manual said "without an fsync", and the check kept that file on a disk that never lost power. With it on the volume, `hide_rollback` gave 34 violations in 26 groups. The node now syncs it, and the same seed gives none. | `local --volumes --faults hide_rollback` |
-| A rollback that `log-position` revealed was handled, but not logged. | The logs of the run on several machines had no evidence of that fault. The node now warns. | None in this check. |
+| A rollback that `log-position` revealed was handled, but not logged. | The logs of the run on several machines had no evidence of that fault. The node now warns. | `local` requires a warning for each new incarnation. With that line filtered out of the log, it fails. |
+| With the relay's disks full, `add` succeeded without a warning although the introduction was refused. | `removal_by_new_device` needed evidence of a refusal, and there was none. `add`, `remove` and `status` now report it. | That scenario with `fill_disks` |
+| A backup that knows no remaining member is not found at that member's next write, as the manual said. With a `release_after` of 7 days it took 80 to 110 s, and after a removal it takes `release_after`/4. | `backup_before_joining`, `backup_without_members`. It remains a limit. | Both scenarios, with a shorter `release_after` |
 
 Random relay faults alone found no loss. Every loss needed a scripted sequence with the right devices offline.
 
@@ -74,8 +76,13 @@ write-ahead log, which a graceful stop empties. And it collected the histories, 
 - The first rule for new devices demanded the whole history, even with every holder destroyed or removed. Only the
   blobs that were sent to a device, or that a remaining member has, are promised.
 - `removal_by_new_device` timed out once, when all disks filled during an `add`. The scenario never started the adder again,
-  although the manual says that it sends the change at its next connection. It now does so if the new device has not joined
-  after 15 s.
+  although the manual says that it sends the change at its next connection. Starting it after any 15 s without a join
+  was too loose, and hid the unreported refusal. Starting it only after a `relay_full` was too strict: 2 of 108 groups had run `add`
+  with both gateways down. It now starts only if `add` has warned.
 - Two new scenarios forgot eviction. In `lost_history`, holders with a `release_after` of 2 s evicted the new device's copies
   before both were destroyed. In `one_shot_commands`, a full relay made a group of three evict, so `recv` waited for a peer.
-  Neither can evict now, so every sent blob must come from the relay.
+  A second model read the corrections. The promises allow both evictions, so the scenarios were wrong, but so were the corrections.
+  A longer `release_after` still let a full relay evict, so the second holder now stops before the later blobs. And a
+  pair never tests `send` with two recipients, so the third device is back, asleep.
+- The rule for skipped history accepted any skip three times `release_after` after the addition, even with a holder online. That
+  timeout is gone from the product and from the rule. The binary that had it fails `lost_history` in 3 of 3 groups.

@@ -72,7 +72,8 @@ SLEEPER_OUTAGE = [*form_group("a", "b"), e.QuorumLost(), *send_blob(1), *WAKE[:2
 QUOTA = [e.QuotaConfigured(2 << 20), *form_group("a", "b"), *send_blob(1, size=2 << 20)]
 ADD_C = [e.DeviceAdded("c", "C", "code", "a"), *list_members("a", "b", "c"), start_session("c")]
 SKIP = [*COMPLETE_PAIR, *ADD_C, *send_blob(3), receive_blob(3), receive_blob(3, "c")]
-"""Device c skips two blobs, 9 s after its addition."""
+"""Device c skips the two blobs from before its addition."""
+REMOVE_HOLDERS = [*(e.RemovalStarted("c", device_id) for device_id in "AB"), *list_members("c")]
 
 CORRECT_HISTORIES: dict[str, Events] = {
     "a pair": [*COMPLETE_PAIR, e.Synced("b", 2), report_state("delivered", 1)],
@@ -101,13 +102,7 @@ CORRECT_HISTORIES: dict[str, Events] = {
     ],
     "a fork": [*FORK, receive_blob(2, author="a'"), receive_blob(3, author="a'")],
     "a removal": [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), *send_blob(1, "c")],
-    "history whose holders stay silent": [e.ReleaseConfigured(3), *SKIP],
-    "history whose holders are removed": [
-        *SKIP[:-1],
-        *(e.RemovalStarted("c", device_id) for device_id in "AB"),
-        *list_members("c"),
-        SKIP[-1],
-    ],
+    "history whose holders are removed": [*SKIP[:-1], *REMOVE_HOLDERS, SKIP[-1]],
     "a refusal": [*QUOTA, e.Refused("a", "a2", "B", "mailbox_quota"), *WAKE[:2]],
     "a private directory": [*COMPLETE_PAIR, e.DirectoryScanned("a", [], [])],
     "an invalid line": [
@@ -125,8 +120,13 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ("exactly_once", [*COMPLETE_PAIR, kill_session("b"), start_session("b", "cursor a2"), WAKE[1]]),
     ("order", [*PAIR, start_session("b"), receive_blob(2), receive_blob(1)]),
     ("order", [*FORK, receive_blob(3, author="a'"), receive_blob(2, author="a'")]),
-    ("order", [e.ReleaseConfigured(3), *SKIP, receive_blob(1, "c")]),
-    ("order", [e.ReleaseConfigured(4), *SKIP, e.DeviceDestroyed("c")]),
+    ("order", [*SKIP[:-1], *REMOVE_HOLDERS, SKIP[-1], receive_blob(1, "c")]),
+    ("order", [*SKIP, e.DeviceDestroyed("c")]),
+    (
+        "order",
+        [e.ReleaseConfigured(1), *SKIP[:-1], *map(e.DeviceDestroyed, "ab"), SKIP[-1]]
+        + [e.DeviceDestroyed("c")],
+    ),
     (
         "order",
         [*SKIP[:-1], e.RemovalStarted("c", "A"), *list_members("b", "c"), SKIP[-1]]
@@ -134,7 +134,7 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ),
     (
         "order",
-        [e.ReleaseConfigured(3), *SKIP[:-1], *send_blob(4), receive_blob(4), receive_blob(4, "c")]
+        [*SKIP[:-1], *send_blob(4), receive_blob(4), *REMOVE_HOLDERS, receive_blob(4, "c")]
         + [e.DeviceDestroyed("c")],
     ),
     ("stable_inbox", [*COMPLETE_PAIR, kill_session("b"), *WAKE[:2], e.Synced("b", 2)]),

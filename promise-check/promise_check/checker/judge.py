@@ -73,7 +73,6 @@ def judge_history(records: Iterable[Record]) -> Verdict:
 
 def judge_record(group: GroupState, record: Record) -> list[Violation]:
     """Also applies `record` to `group`."""
-    group.time = record.time
     violations = [
         Violation(name, f"{record.group or 'the relay'} at {record.time:.3f}", message)
         for name, rule in RULES.items()

@@ -7,8 +7,6 @@ from .. import events
 from ..history import Record
 
 STATES = ("queued", "sent", "delivered")
-HISTORY_TIMEOUT_PERIOD_COUNT = 3
-"""A new device waits this many times `release_after` for a silent holder of its history."""
 
 
 @dataclass(eq=False)
@@ -83,14 +81,11 @@ class GroupState:
     devices: dict[str, DeviceState] = field(default_factory=dict)
     blobs: dict[str, Blob] = field(default_factory=dict)
     blobs_by_content: dict[tuple[str, str], list[Blob]] = field(default_factory=dict)
-    addition_times: dict[str, float] = field(default_factory=dict)
     removal_times: dict[str, float] = field(default_factory=dict)
     copied_ids: set[str] = field(default_factory=set)
     refused_ids: set[str] = field(default_factory=set)
     mailbox_quota_bytes: int | None = None
     release_after_s: float = math.inf
-    time: float = -math.inf
-    """Of the record that is being judged."""
     is_finished: bool = False
 
     def list_remaining_devices(self) -> list[DeviceState]:
@@ -148,7 +143,6 @@ class GroupState:
             case events.DeviceCreated():
                 self._insert_device(event.device, event.device_id, {event.device_id})
             case events.DeviceAdded():
-                self.addition_times[event.device_id] = record.time
                 adder = self.devices[event.adder]
                 adder.known_ids.add(event.device_id)
                 self._insert_device(event.device, event.device_id, set(adder.known_ids))
@@ -160,10 +154,7 @@ class GroupState:
                 self._apply_device_event(self.devices[event.device], event, record.time)
 
     def _is_unreachable_history(self, device: DeviceState, blob: Blob) -> bool:
-        if device.device_id in blob.recipient_ids:
-            return False
-        membership_s = self.time - self.addition_times.get(device.device_id, math.inf)
-        return membership_s >= HISTORY_TIMEOUT_PERIOD_COUNT * self.release_after_s or all(
+        return device.device_id not in blob.recipient_ids and all(
             other.device_id in self.removal_times
             for other in self.devices.values()
             if other is blob.author or blob in other.received_blobs

@@ -1,5 +1,6 @@
 """A cluster on loopback addresses, deployed as docs/operations.md describes, behind proxies."""
 
+import json
 import os
 import random
 from dataclasses import dataclass
@@ -105,12 +106,16 @@ class Cluster:
             *arguments,
         )
 
-    async def run_waiting_command(self, command: str, *arguments: str) -> None:
+    async def run_waiting_command(self, command: str, *arguments: str) -> str:
         timeout = f"--timeout={self.options.settle_timeout_s:.0f}s"
-        await self.run_operator_command(command, timeout, *arguments)
+        return await self.run_operator_command(command, timeout, *arguments)
 
     async def wait_until_healthy(self) -> None:
-        await self.run_waiting_command("status", "--wait")
+        report = json.loads(await self.run_waiting_command("status", "--wait", "--json"))
+        statuses = {str(node["node_id"]): node["status"] for node in report["nodes"]}
+        for node in self.nodes:
+            if status := statuses.get(node.number):
+                node.check_data_loss_log(status["incarnation"])
 
     async def close(self) -> None:
         self.network.close()

@@ -15,6 +15,8 @@ from ..history import HistoryWriter
 from ..volume import Volume
 from .sockets import Address, has_socket
 
+DATA_LOSS_WARNING = b"the disk has lost data"
+
 
 class Server:
     def __init__(
@@ -44,6 +46,7 @@ class Server:
         self._spawn_lock = asyncio.Lock()
         self._watcher: asyncio.Task[None] | None = None
         self._expected_exit_codes: set[int] = set()
+        self._incarnations: set[int] = set()
 
     def get_pid(self) -> int | None:
         is_running = self._process is not None and self._process.returncode is None
@@ -101,6 +104,15 @@ class Server:
                 return bytes(response.read())
 
         self.metrics_path.write_bytes(await asyncio.to_thread(fetch_metrics))
+
+    def check_data_loss_log(self, incarnation: int) -> None:
+        """A node draws a new `incarnation` when it detects a loss, and must log each one."""
+        if incarnation in self._incarnations:
+            return
+        if self.log_path.read_bytes().count(DATA_LOSS_WARNING) < len(self._incarnations):
+            description = f"{self.name} has the new incarnation {incarnation}, and logged no loss"
+            self._history.append_event(events.ProcessFailed(description))
+        self._incarnations.add(incarnation)
 
     def _deploy_credentials(self) -> None:
         """A node keeps `log-position` beside its credentials, so they must lose power with it."""

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .. import events
-from ..commands import COMMAND_TIMEOUT_S, CommandError, run_command
+from ..commands import COMMAND_TIMEOUT_S, CommandError, capture_outputs, run_command
 
 MAX_LINE_BYTES = 32 << 20
 
@@ -27,6 +27,8 @@ class Device:
         self.cursor: str | None = None
         self.last_drain: events.Synced | events.Waiting | None = None
         """The latest `synced` or `waiting` of the running process."""
+        self.last_command_warnings = ""
+        """The standard error of the latest `run_online_command` that succeeded."""
         self.has_pruned = False
         self.refusals: list[events.Refused] = []
         self.unqueued_blobs: dict[str, bytes] = {}
@@ -52,7 +54,10 @@ class Device:
         self._record_event(events.CommandStarted(self.name, command))
         arguments = (*arguments, f"--timeout={timeout_s}s")
         try:
-            return await run_command(*self._build_arguments(command), *arguments, input_bytes=data)
+            output, self.last_command_warnings = await capture_outputs(
+                *self._build_arguments(command), *arguments, input_bytes=data
+            )
+            return output
         finally:
             self._record_event(events.CommandFinished(self.name, command))
 

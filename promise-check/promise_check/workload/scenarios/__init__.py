@@ -34,6 +34,8 @@ SCENARIOS: dict[str, Scenario] = {
     "restore_after_additions": copies.run_restore_after_additions,
     "restore": copies.run_restore,
     "clone": copies.run_clone,
+    "backup_before_joining": copies.run_backup_before_joining,
+    "backup_without_members": copies.run_backup_without_members,
     "stale_backup": copies.run_stale_backup,
 }
 VOLUME_SCENARIOS: dict[str, Scenario] = {"device_disk_faults": delivery.run_device_disk_faults}

@@ -53,6 +53,42 @@ async def run_restore_after_additions(group: Group) -> None:
         await group.destroy_device(restored)
 
 
+async def run_backup_before_joining(group: Group) -> None:
+    """The adder has pruned what the backup lacks, and another member still holds it."""
+    # Members find the copy at their next probe, whose interval is at most `release_after` / 4.
+    adder, _ = members = await group.create_devices(2, release_after_s=120)
+    await send_traffic(group, members, 0.5)
+    original = await group.add_device(adder)
+    backup_directory = await group.back_up_device(original)
+    await group.converge()
+    await send_traffic(group, group.devices, 1)
+    await group.converge()
+    await group.stop_devices(group.devices)
+    await adder.prune()
+    await group.restore_backup(original, backup_directory)
+    await group.start_devices(members)
+    await send_traffic(group, [group.random.choice(members)], 0.2)
+
+
+async def run_backup_without_members(group: Group) -> None:
+    """A backup knows no remaining member. It sends, and is found when a member writes to it."""
+    # After a removal, the member writes to the backup's mailbox only after `release_after` / 4.
+    original, *old_peers = await group.create_devices(group.random.randint(1, 2), release_after_s=4)
+    backup_directory = await group.back_up_device(original)
+    peer = await group.add_device(group.random.choice(group.devices))
+    await group.converge()
+    for target in old_peers:
+        await group.remove_device(peer, target)
+        await group.destroy_device(target)
+    await send_traffic(group, [original, peer], 1)
+    await group.converge()
+    restored = await group.restore_backup(original, backup_directory)
+    await group.start_devices([restored])
+    await send_traffic(group, [restored], 0.5)
+    await group.wait_until_sent(restored)
+    await send_traffic(group, [peer], 0.2)
+
+
 async def run_stale_backup(group: Group) -> None:
     """A backup from before a removal sends with nobody online, and is then destroyed.
 

@@ -14,11 +14,12 @@ from ..traffic import generate_blob, send_burst, send_traffic
 
 async def run_one_shot_commands(group: Group) -> None:
     """Only `send` and `recv` run, one at a time, so their exit codes make the promises."""
-    # A larger group evicts when the relay is full, and `recv` then needs a peer to run.
-    devices = await group.create_devices(2, WEEK_S)
+    devices = await group.create_devices(group.random.randint(2, 3), WEEK_S)
     await group.stop_devices(devices)
+    # A third device sleeps. As a holder it would let a full relay evict what `recv` must read.
+    active_devices = group.random.sample(devices, 2)
     for round_index in range(10):
-        sender, recipient = group.random.sample(devices, 2)
+        sender, recipient = group.random.sample(active_devices, 2)
         key, data = f"command/{round_index}", generate_blob(group.random)
         await group.wait_until("send succeeds", partial(sender.send_blob_by_command, data, key))
         await group.sleep_up_to(2)

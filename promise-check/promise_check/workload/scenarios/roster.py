@@ -1,14 +1,11 @@
 """Devices that join and leave."""
 
 import asyncio
-import time
 
 from ... import events
 from ..device import Device
 from ..group import WEEK_S, Group
 from ..traffic import send_burst, send_traffic
-
-JOIN_TIMEOUT_S = 15
 
 
 async def run_membership(group: Group) -> None:
@@ -122,26 +119,34 @@ async def run_lost_adder(group: Group) -> None:
 
 
 async def run_lost_history(group: Group) -> None:
-    """Like `run_lost_adder`, with a second holder of the history that is destroyed too.
+    """A new device waits while both holders of its history are silent, and removes the lost ones.
 
-    The new device shows the later blobs after its timeout, or once it has removed both holders.
+    It skips the history only if that is both of them. A holder that only slept supplies all of it.
     """
-    adder, holder = await group.create_devices(2, WEEK_S)
+    adder, holder = holders = await group.create_devices(2, WEEK_S)
     await send_traffic(group, [adder], 0.5)
     await group.converge()
-    # Only the new device gets a short period. The holders would use it to evict its copies.
-    release_after_s = group.random.choice([2, WEEK_S])
+    release_after_s = 2
     group.record_event(events.ReleaseConfigured(release_after_s))
     device = await group.add_device(adder)
+    # Without a second holder, even a full relay may not evict the later blobs.
+    await group.stop_devices([holder])
     await send_traffic(group, [adder], 0.5)
     await group.wait_until_sent(adder)
-    await group.destroy_device(adder)
-    await group.destroy_device(holder)
-    if release_after_s == WEEK_S:
-        await group.start_devices([device])
-        await group.wait_for_roster([device])
-        for target in group.random.sample([adder, holder], 2):
-            await group.remove_device(device, target)
+    await adder.kill()
+    lost_devices = group.random.sample(holders, group.random.randint(1, 2))
+    for target in lost_devices:
+        await group.destroy_device(target)
+    await group.start_devices([device])
+    await group.wait_for_roster([device])
+    # Meanwhile a skip violates `order`, and `synced` violates `durability`.
+    await asyncio.sleep(10 * release_after_s)
+    for target in lost_devices:
+        await group.wait_until(
+            f"{device.name} is waiting", lambda: isinstance(device.last_drain, events.Waiting)
+        )
+        await group.remove_device(device, target)
+        await group.sleep_up_to(4 * release_after_s)
 
 
 async def run_removal_by_new_device(group: Group) -> None:
@@ -177,12 +182,8 @@ async def run_concurrent_changes(group: Group) -> None:
 
 
 async def _wait_until_joined(group: Group, device: Device, adder: Device) -> None:
-    """If the relay refused the introduction, the stopped `adder` sends it at its next connection."""
-    retry_time = time.monotonic() + JOIN_TIMEOUT_S
-
-    async def has_joined() -> bool:
-        if device.last_drain is None and time.monotonic() > retry_time:
-            await adder.receive_by_command()
-        return device.last_drain is not None
-
-    await group.wait_until(f"{device.name} has joined", has_joined)
+    """Starts the stopped `adder` only if its `add` warned that the change is not sent yet."""
+    if "next connects" in adder.last_command_warnings:
+        await group.start_devices([adder])
+    await group.wait_until_drained(device)
+    await adder.close()
