@@ -54,8 +54,8 @@ fn backup_that_lost_no_blob_joins_without_waiting_for_a_sleeper() {
     }
 }
 
-/// Replaces `original` with `backup`, which does not know `member`, and lets it send. Requires that
-/// both have each other's blobs once `member` has sent another.
+/// Replaces `original` with `backup`, which does not know `member`, and lets it send and prune.
+/// Requires that both have each other's blobs once `member` has sent another.
 fn assert_recovery_after_next_blob(
     simulation: &mut Simulation,
     original: DeviceHandle,
@@ -72,6 +72,7 @@ fn assert_recovery_after_next_blob(
     let restored = simulation.restore_backup(backup);
     own_blobs.extend(send_until_sent(simulation, restored, 2));
     simulation.run_for(MINUTE);
+    simulation.prune(restored);
     member_blobs.extend(simulation.send_blobs(member, 1, SMALL_BLOB_BYTES));
     simulation.run_until_converged();
 

@@ -13,7 +13,7 @@ impl<S: Storage> Device<S> {
     /// every member has acknowledged, own ones included. Returns the number of blobs deleted.
     ///
     /// A blob that a member lacks is kept for repair, and a later call deletes it. Devices that are
-    /// added by this one do not get pruned blobs.
+    /// added by this one do not get pruned blobs. The only member of a group keeps its own blobs.
     pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
         self.transact(|device| {
             let through = device.validate_cursor(through)?;
@@ -43,11 +43,16 @@ impl<S: Storage> Device<S> {
     fn prune_branch(&mut self, id: BranchId) -> Result<u64, StorageError> {
         let (own_id, stream) = (self.identity.device_id, &self.state.streams[&id.author]);
         let branch = &stream.branches[id.index];
-        let member_ids = self
+        let mut member_ids = self
             .state
             .roster
             .iterate_members()
-            .filter(|&member_id| member_id != own_id);
+            .filter(|&member_id| member_id != own_id)
+            .peekable();
+        // A group of one may be a restored backup, whose later members still need its blobs.
+        if id.author == own_id && member_ids.peek().is_none() {
+            return Ok(0);
+        }
         let acknowledged_seq = branch.find_least_mark(member_ids, |marks| marks.acknowledged);
         #[cfg(feature = "simulation")]
         let acknowledged_seq = self
