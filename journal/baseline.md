@@ -142,3 +142,22 @@ p99 of 399 ms for confirm and 4.1 s for delivery.
 |---|---|---|---|---|---|
 | `e9f3b37` | 15,837 | 34, 40, 44 | 19, 22, 23 | 322 to 325, 119 to 121 | 2,244 to 2,264 |
 | Baseline | 1,173 | 63, 58, 52 | 56, 55, 55 | 2,330 to 2,396, 479 to 497 | 346 to 356 |
+
+## After the design review
+
+The review added an fsync of `log-position` every 300 ms, a reserve for removals and a smaller retry budget. Commits `8767929` (before) and `36745fa`
+alternated at scale 4.5 on a VM with 32 vCPUs, whose host was busy at first. No run had a violation. "Wait" is the time that all vCPUs waited for the host.
+
+| Round | Commit | Wait, s | p99 confirm, ms | p99 delivery, ms | Scheduled sends/s per core | Limits |
+|---|---|---|---|---|---|---|
+| Warm-up | before | 152 | 1,548 | 8,913 | 2,370 | exceeded |
+| | after | 244 | 524 | 10,224 | 2,425 | exceeded |
+| 1 | before | 643 | 36,438 | 45,875 | 3,459, with 37% fewer confirmed | exceeded |
+| | after | 175 | 2,073 | 3,146 | 2,434 | exceeded |
+| 2 | before | 297 | 9,241 | 20,054 | 2,414 | exceeded |
+| | after | 3 | 27 | 17 | 3,093 | held |
+| 3 | before | 5 | 53 | 17 | 2,869 | exceeded |
+| | after | 28 | 34 | 18 | 2,726 | held |
+
+The three quiet runs show no regression, and are too few to show a small one. Every backlog came with a long wait, which supports the host as a
+cause of the earlier ones.

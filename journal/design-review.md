@@ -66,3 +66,13 @@ No server crate depends on the device protocol, and no dependency was unused.
 | Each process speaks one protocol version, and one more counter in `NodeStatus` needs a new one. | A fixture detects the change. ALPN and the upgrade path allow negotiation. |
 | A kill before the first byte of `write_file_atomically` leaves an empty temporary file. | It cannot be distinguished from one that a concurrent writer is about to lock. |
 | An unreadable subdirectory fails a whole run of the notes app. | The error names it, and nothing is lost. |
+
+These findings of the device protocol are open. Each needs a restored backup, a clone or a hostile party.
+
+| Finding | State |
+|---|---|
+| The start of skipped history can appear late, if a restored author brings back only that part. | It looks like a new branch with the same numbers. Not reproduced by a test. |
+| A backup that knows no remaining member waits until one writes, and for days after a removal. | A [contact list](stale-copies.md#finding-the-group) fixed it at the cost of a permanent cell per device. The simulator's schedule makes members write instead. |
+| A removed device that keeps an old mailbox full starves a backup's blobs there. | [Finding 22](cryptographic-review.md#second-review); no fix was tried. |
+| A connected clone in a silent group misses what the other clone has read. | Polls would end the silence of idle groups. |
+| A replayed cell delays the erasure of a key. | Finding 19. Erasing the key could lose a clone's sent blobs. |

@@ -51,4 +51,7 @@ A backup of a group of one, from before joining, or whose peers were all removed
 | Members read a mailbox to which a peer's backup can write | One more subscription per peer and connection. |
 | The device keeps its roster on the relay | Group mates would keep equal cell counts forever, which pairs their mailboxes. |
 | One cell with up to 12 contacts, in a mailbox that follows from the device's seed | Built in ad2ec1c and reverted. Seeds 230,000 to 232,999 passed on a near-final draft, with members writing to such a backup only after a relay wipe. Idle groups of 2 and 15 kept one cell per device, which would be about 26 GB for 8 million devices on three replicas, and is never freed for a destroyed one. Each start costs a subscription, and each addition a round trip. |
-| **Wait until a member writes** | Chosen. Both sides then get each other's blobs, after minutes, or after at least a quarter of `release_after` if the device has moved since the backup. The exception is a blob that a restored group of one sends and prunes first. |
+| **Wait until a member writes** | Chosen. Both sides then get each other's blobs, after minutes, or after at least a quarter of `release_after` if the device has moved since the backup. |
+
+That choice assumed that waiting only delays. It also lost the blobs that a restored group of one sent and pruned first, so a group of one now
+keeps its own blobs. The price is that it cannot erase them until it has a second member. In a group that never writes again, the wait has no end.
