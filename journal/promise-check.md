@@ -30,7 +30,7 @@ manual and the binary alone, by a model that read neither the code nor its tests
 | `log-position` was never synced, so a power loss rolled it back with the data directory, and the first finding returned. | The manual said "without an fsync", and the check kept that file on a disk that never lost power. With it on the volume, `hide_rollback` gave 34 violations in 26 groups. The node now syncs it, and the same seed gives none. | `local --volumes --faults hide_rollback` |
 | A rollback that `log-position` revealed was handled, but not logged. | The logs of the run on several machines had no evidence of that fault. The node now warns. | `local` requires a warning for each new incarnation. With that line filtered out of the log, it fails. |
 | With the relay's disks full, `add` succeeded without a warning although the introduction was refused. | `removal_by_new_device` needed evidence of a refusal, and there was none. `add`, `remove` and `status` now report it. | That scenario with `fill_disks` |
-| A backup that knows no remaining member is not found at that member's next write, as the manual said. With a `release_after` of 7 days it took 80 to 110 s, and after a removal it takes `release_after`/4. | `backup_before_joining`, `backup_without_members`. It remains a limit. | Both scenarios, with a shorter `release_after` |
+| A backup that knows no remaining member is not found at that member's next write, as the manual said. With a `release_after` of 7 days it mostly took 80 to 110 s, and once over 170 s. After a removal, 3 of 3 groups were still waiting after 540 s, because the member first waits for `release_after`/4. | `backup_before_joining`, `backup_without_members`. It remains a limit. | Both scenarios, with a shorter `release_after` |
 
 Random relay faults alone found no loss. Every loss needed a scripted sequence with the right devices offline.
 
@@ -43,20 +43,25 @@ and the busiest nodes used up to 95% of their CPUs.
 | Commit | Groups | Blobs sent | Received | Devices killed | Submitted without a quorum | Violations |
 |---|---|---|---|---|---|---|
 | 8767929 | 11,256 | 4,033,042 | 10,922,992 | 93,200 | 48,107 | 0 |
+| 36745fa | 10,929 | 3,891,091 | 10,327,532 | 89,491 | 52,266 | 0 |
 
-"Received" includes entries that a restarted device read again. The scan for 54,262 secrets in the servers' memory, files,
-logs and metrics found none.
+"Received" includes entries that a restarted device read again. The scans for 54,262 and 51,905 secrets in the servers' memory,
+files, logs and metrics found none.
+
+The second round followed the last fix, with the same fault schedule, new seeds, all 31 scenarios and the tightened rules. Its longest
+wait was 128 s, in `backup_before_joining`. On that commit `local` passed too, with seeds 8301 and 8303 (`--volumes`) and 8302: 607 groups and
+132,415 blobs sent. Those three seeds drew neither `fill_disks` nor `pause_servers` as a fault of its own.
 
 | Fault | Evidence that it happened |
 |---|---|
 | Power loss of all nodes (7 times, once during shard moves under a partition), of a zone (9) and of gateways (2) | An unsynced file on the same disk lost its last writes. |
 | Partitions: all zones apart (2), one way (4), others (4). Pauses of zones for 7 to 25 s, and of a gateway. | Each machine logged UDP heartbeats from the others. The outage file was computed from these logs. |
 | A zone wiped (3), rolled back (2) or corrupted (1). After one wipe and both rollbacks, only stale replicas ran at first. | File counts, and the nodes' logs. |
-| Full disks on a zone and then on all nodes, with a power loss meanwhile | 195,201 refusals with `relay_full`. |
+| Full disks on a zone and then on all nodes, with a power loss meanwhile | 195,201 and 178,785 refusals with `relay_full`. |
 | A zone added, another drained and removed, the relay key rotated | `cluster status` showed moves in progress when the power was cut. |
 
 The VMs' power loss keeps direct writes too, so half of the nodes ran under a seccomp filter that refuses `O_DIRECT`.
-Two negative controls with `absent_sender` showed that the round can fail:
+Two negative controls with `absent_sender` showed that a round can fail. They ran only on the first commit:
 
 | Control | Groups with a violation |
 |---|---|
