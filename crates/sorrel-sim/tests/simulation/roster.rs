@@ -399,7 +399,13 @@ fn delivers_sent_blobs_to_new_device_whose_only_peer_is_lost_before_it_connects(
         let [phone] = simulation.create_group();
         let mut expected_blobs = send_until_sent(&mut simulation, phone, 7);
         if is_history_pruned {
+            // A group of one keeps its own blobs.
+            assert_eq!(simulation.prune(phone), 0);
+            let former_member = simulation.add_device(phone);
+            simulation.run_until_converged();
             assert_eq!(simulation.prune(phone), 7);
+            simulation.destroy(former_member);
+            simulation.remove_device(phone, former_member);
             expected_blobs.clear();
         }
         let laptop = simulation.add_device(phone);

@@ -240,10 +240,13 @@ fn excuses_a_restored_device_only_from_a_blob_that_every_member_has_pruned() {
 #[test]
 fn rejects_a_record_without_its_blob_unless_the_blob_is_excused() {
     let mut simulation = Simulation::from_seed(1);
-    let [adder] = simulation.create_group();
+    let [adder, former_member] = simulation.create_group();
     let blob = simulation.send_blob(adder, b"first");
+    simulation.run_until_converged();
     let unpruned_app = simulation.oracle.get_app(adder).clone();
     assert_eq!(simulation.prune(adder), 1);
+    simulation.destroy(former_member);
+    simulation.remove_device(adder, former_member);
     let device = simulation.add_device(adder);
     simulation.run_for(MINUTE);
     let oracle = &mut simulation.oracle;
