@@ -126,7 +126,9 @@ async def run_lost_history(group: Group) -> None:
     adder, holder = holders = await group.create_devices(2, WEEK_S)
     await send_traffic(group, [adder], 0.5)
     await group.converge()
-    release_after_s = 2
+    # The short period reveals a skip after a timeout, and the long one a skip that waits for one.
+    short_period_s = 2
+    release_after_s = group.random.choice([short_period_s, WEEK_S])
     group.record_event(events.ReleaseConfigured(release_after_s))
     device = await group.add_device(adder)
     # Without a second holder, even a full relay may not evict the later blobs.
@@ -140,13 +142,13 @@ async def run_lost_history(group: Group) -> None:
     await group.start_devices([device])
     await group.wait_for_roster([device])
     # Meanwhile a skip violates `order`, and `synced` violates `durability`.
-    await asyncio.sleep(10 * release_after_s)
+    await asyncio.sleep(10 * short_period_s)
     for target in lost_devices:
         await group.wait_until(
             f"{device.name} is waiting", lambda: isinstance(device.last_drain, events.Waiting)
         )
         await group.remove_device(device, target)
-        await group.sleep_up_to(4 * release_after_s)
+        await group.sleep_up_to(4 * short_period_s)
 
 
 async def run_removal_by_new_device(group: Group) -> None:
