@@ -20,6 +20,10 @@ impl Trace {
         }
     }
 
+    pub fn is_printing(&self) -> bool {
+        self.is_printing
+    }
+
     pub fn print_line(&self, now: Duration, line: fmt::Arguments) {
         if self.is_printing {
             // The command reports a closed standard output when it prints its summary.

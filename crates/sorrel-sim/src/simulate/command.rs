@@ -2,8 +2,7 @@
 
 use std::process::ExitCode;
 
-use sorrel_sync::SeededBug;
-
+use super::oracle::LossCounts;
 use super::schedule::{Profile, RunSummary, ScheduleOptions, run_schedule};
 use crate::engine::sweep::SweepArguments;
 
@@ -15,15 +14,6 @@ pub struct SimulateArguments {
     /// The operations that schedules draw from.
     #[arg(long, value_enum, default_value_t = Profile::Lifecycle)]
     profile: Profile,
-    /// Give every device a deliberate defect, which the checks must report.
-    #[arg(long, value_enum)]
-    seeded_bug: Option<SeededBugName>,
-}
-
-#[derive(Debug, Clone, Copy, clap::ValueEnum)]
-enum SeededBugName {
-    ReleaseOnOneHolder,
-    PruneEarly,
 }
 
 /// Runs the seeds, prints each failing one and a summary, and fails if any seed does.
@@ -32,10 +22,6 @@ pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<Exi
         let options = ScheduleOptions {
             seed,
             profile: arguments.profile,
-            seeded_bug: arguments.seeded_bug.map(|name| match name {
-                SeededBugName::ReleaseOnOneHolder => SeededBug::ReleaseOnOneHolder,
-                SeededBugName::PruneEarly => SeededBug::PruneEarly,
-            }),
             is_tracing: arguments.sweep.trace,
         };
         Ok(run_schedule(options))
@@ -45,12 +31,20 @@ pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<Exi
 
 fn format_totals(summaries: Vec<RunSummary>) -> String {
     let sum = |get_value: fn(&RunSummary) -> u64| summaries.iter().map(get_value).sum::<u64>();
+    let mut loss_counts = LossCounts::default();
+    (summaries.iter()).for_each(|summary| loss_counts.add(&summary.loss_counts));
     format!(
-        "simulated_days={} blobs={} appended_cells={} released_cells={} trace_digest={:016x}",
+        "simulated_days={} blobs={} inbox_blobs={} epochs={} copies={} appended_cells={} \
+         released_cells={} {loss_counts} seeds_with_loss={} blocked_groups={} trace_digest={:016x}",
         sum(|summary| summary.duration.as_secs()) / 86_400,
         sum(|summary| summary.blob_count),
+        sum(|summary| summary.inbox_blob_count),
+        sum(|summary| summary.epoch_count),
+        sum(|summary| summary.copy_count),
         sum(|summary| summary.traffic.appended.data_cells + summary.traffic.appended.control_cells),
         sum(|summary| summary.traffic.released_cells),
+        sum(|summary| (!summary.loss_counts.0.is_empty()).into()),
+        sum(|summary| summary.is_blocked.into()),
         (summaries.iter()).fold(0, |digest, summary| digest ^ summary.trace_digest),
     )
 }

@@ -1,13 +1,11 @@
 //! Connections between processes and the model relay: opening, closing, and messages in flight.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 
 use super::network::{ConnectionId, Transmitter};
-use super::oracle::RosterView;
 use super::relay::Availability;
 use super::simulation::{Presence, ProcessId, ScheduledEvent, Simulation};
 
@@ -19,8 +17,8 @@ pub(super) struct Connection {
 }
 
 pub(super) enum Direction {
-    /// To the relay, from a process with this roster.
-    Upstream(Rc<RosterView>),
+    /// To the relay, from a process in this epoch.
+    Upstream(u64),
     Downstream,
 }
 
@@ -50,7 +48,7 @@ impl Simulation {
         }
         let process = &mut host.processes[process_id.index];
         process.connection_id = Some(connection_id);
-        process.connected_at = now;
+        process.sync_requested_at = now;
         let connection = Connection {
             process_id,
             uplink: Transmitter::default(),
@@ -58,7 +56,7 @@ impl Simulation {
             is_stalled: false,
         };
         self.connections.insert(connection_id, connection);
-        self.log(format_args!("{process_id} connected"));
+        self.log("net", format_args!("{process_id} connected"));
         self.relay.handle_connected(connection_id);
         self.get_process(process_id).device.handle_connected();
         self.step_process(process_id);
@@ -67,7 +65,7 @@ impl Simulation {
     /// Closes a connection, if it is open, and tells its device.
     pub(super) fn reset_connection(&mut self, connection_id: ConnectionId) {
         if let Some(process_id) = self.close_connection(connection_id) {
-            self.log(format_args!("{process_id} disconnected"));
+            self.log("net", format_args!("{process_id} disconnected"));
             self.notify_disconnected(process_id);
         }
     }
@@ -129,13 +127,13 @@ impl Simulation {
         }
         if self.rng.random_bool(self.faults.connection_stall) {
             connection.is_stalled = true;
-            return self.log(format_args!("{process_id} connection stalled"));
+            return self.log("net", format_args!("{process_id} connection stalled"));
         }
         if self.rng.random_bool(self.faults.connection_reset) {
             return self.reset_connection(connection_id);
         }
         match direction {
-            Direction::Upstream(roster) => {
+            Direction::Upstream(epoch) => {
                 let host = &mut self.hosts[process_id.device.0];
                 for &recipient in &host.blocked_recipients {
                     let mailbox_ids = self.oracle.list_mailbox_ids(recipient).iter();
@@ -145,7 +143,7 @@ impl Simulation {
                 let now = self.events.get_now();
                 if self
                     .relay
-                    .handle_message(now, connection_id, message, &roster)
+                    .handle_message(now, connection_id, message, epoch)
                 {
                     host.overloaded_message_count += 1;
                 }

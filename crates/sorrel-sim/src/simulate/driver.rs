@@ -1,19 +1,15 @@
-//! Drives one process of one device, as the real client and its app do, and injects its faults.
+//! Drives one process of one device, as the real client does, and injects its faults.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
-use sorrel_sync::{BlobState, Device, DeviceError, Event, RuntimeConfig};
+use sorrel_sync::{Device, DeviceError, RuntimeConfig};
 
 use super::connections::Direction;
 use super::disk::{Disk, ProcessStorage};
-use super::oracle::{DeviceHandle, RosterView};
+use super::oracle::{DeviceHandle, EpochView};
 use super::simulation::{Process, ProcessId, ScheduledEvent, Simulation};
 use crate::engine::time::SECOND;
-
-/// Inbox entries per read.
-const INBOX_PAGE_ENTRIES: usize = 256;
 
 /// An injected storage error hits one of the first this many calls of a step.
 const MAX_CALLS_UNTIL_ERROR: u32 = 16;
@@ -27,7 +23,7 @@ impl Simulation {
     /// Commits and handles the outputs, with faults.
     pub(super) fn step_process(&mut self, process_id: ProcessId) {
         if self.rng.random_bool(self.faults.crash / 2.0) {
-            self.log(format_args!("{process_id} crashed before a commit"));
+            self.log("fault", format_args!("{process_id} crashed before a commit"));
             return self.restart_process(process_id);
         }
         let disk = self.hosts[process_id.device.0].disk.clone();
@@ -39,7 +35,7 @@ impl Simulation {
         match result {
             Ok(()) => self.handle_outputs(process_id, MIN_TIMER_DELAY),
             Err(DeviceError::Storage(error)) => {
-                self.log(format_args!("{process_id} storage error: {error}"));
+                self.log("fault", format_args!("{process_id} storage error: {error}"));
                 self.handle_outputs(process_id, 10 * SECOND);
             }
             Err(error) => self.fail(format_args!("{process_id} failed: {error}")),
@@ -61,7 +57,6 @@ impl Simulation {
     pub(super) fn build_runtime_config(&mut self) -> RuntimeConfig {
         let mut config = RuntimeConfig::new(self.relay.get_verifying_key(), self.rng.random());
         config.channel_lifetime = self.config.channel_lifetime;
-        config.seeded_bug = self.config.seeded_bug;
         config
     }
 
@@ -69,10 +64,8 @@ impl Simulation {
         &mut self,
         disk: &Disk,
         clock_offset_ms: i64,
-        may_be_restored: bool,
     ) -> SimulatedDevice {
-        let mut config = self.build_runtime_config();
-        config.may_be_restored = may_be_restored;
+        let config = self.build_runtime_config();
         Device::open(
             disk.open_storage(),
             config,
@@ -90,18 +83,15 @@ impl Simulation {
     ) {
         // The first call starts the tracing.
         opened_device.take_cell_traces();
-
-        self.oracle
-            .record_mailbox(device, opened_device.get_mailbox_id());
         let process = Process {
-            roster: read_roster(&opened_device),
+            view: self.check_view(device, &opened_device),
             device: opened_device,
             connection_id: None,
-            connected_at: Duration::ZERO,
+            sync_requested_at: Duration::ZERO,
             connect_event: None,
             timer_event: None,
             is_just_opened: true,
-            last_reported_seqs: [0; 2],
+            reported_counts: [0; 2],
         };
         self.hosts[device.0].processes.insert(index, process);
         self.schedule_connect(ProcessId { device, index }, Duration::ZERO);
@@ -125,39 +115,47 @@ impl Simulation {
         let opened_device = self.open_device(
             &host.disk.clone(),
             host.clock_offset_ms,
-            host.may_be_restored,
         );
         self.start_process(process_id.device, process_id.index, opened_device);
     }
 
-    fn commit_process(&mut self, process_id: ProcessId) -> Result<(), DeviceError> {
+    pub(super) fn commit_process(&mut self, process_id: ProcessId) -> Result<(), DeviceError> {
         let now = self.read_clock(self.hosts[process_id.device.0].clock_offset_ms);
-        let Process { device, roster, .. } = self.get_process(process_id);
-        device.commit(now)?;
-        let known_devices = roster.0.iter().map(|(&id, &is_member)| (id, is_member));
-        if !device.iterate_known_devices().eq(known_devices) {
-            *roster = read_roster(device);
+        let process = self.get_process(process_id);
+        process.device.commit(now)?;
+        let view = read_view(&process.device);
+        if std::mem::replace(&mut process.view, view) != view {
+            let mailbox_id = process.device.get_mailbox_id();
+            let result = self.oracle.check_epoch(process_id.device, view, mailbox_id);
+            let roster = self.oracle.list_roster(process_id.device);
+            self.log("epoch", format_args!("{process_id} has {view:?} roster={roster:?}"));
+            self.enforce(result);
         }
-        let mailbox_id = device.get_mailbox_id();
-        self.oracle.record_mailbox(process_id.device, mailbox_id);
         Ok(())
+    }
+
+    fn check_view(&mut self, device: DeviceHandle, opened_device: &SimulatedDevice) -> EpochView {
+        let view = read_view(opened_device);
+        let result = (self.oracle).check_epoch(device, view, opened_device.get_mailbox_id());
+        self.enforce(result);
+        view
     }
 
     fn handle_outputs(&mut self, process_id: ProcessId, min_timer_delay: Duration) {
         if self.rng.random_bool(self.faults.crash / 2.0) {
-            self.log(format_args!("{process_id} crashed after a commit"));
+            self.log("fault", format_args!("{process_id} crashed after a commit"));
             return self.restart_process(process_id);
         }
         self.run_app(process_id);
 
         let process = self.get_process(process_id);
-        let (connection_id, roster) = (process.connection_id, process.roster.clone());
+        let (connection_id, epoch) = (process.connection_id, process.view.epoch.unwrap_or(0));
         let messages: Vec<_> = std::iter::from_fn(|| process.device.poll_transmit()).collect();
         let close_reason = process.device.poll_close();
         let timeout = process.device.poll_timeout();
         let previous_timer = process.timer_event.take();
         let traces = process.device.take_cell_traces();
-        let result = self.oracle.record_cell_traces(traces);
+        let result = self.oracle.record_cell_traces(process_id.device, traces);
         self.enforce(result);
 
         self.events.cancel(previous_timer);
@@ -170,96 +168,18 @@ impl Simulation {
             return;
         };
         for message in messages {
-            self.transmit_message(connection_id, Direction::Upstream(roster.clone()), message);
+            self.transmit_message(connection_id, Direction::Upstream(epoch), message);
         }
         if let Some(reason) = close_reason {
-            self.log(format_args!("{process_id} closes its connection: {reason}"));
+            self.log("net", format_args!("{process_id} closes its connection: {reason}"));
             self.reset_connection(connection_id);
-        }
-    }
-
-    /// Does what an app does with the events of a process, and checks each.
-    fn run_app(&mut self, process_id: ProcessId) {
-        let device = process_id.device;
-        if std::mem::take(&mut self.get_process(process_id).is_just_opened) {
-            self.read_inbox(process_id);
-            self.read_blob_states(device);
-        }
-        while let Some(event) = self.get_process(process_id).device.poll_event() {
-            self.log(format_args!("{process_id} {event:?}"));
-            match event {
-                Event::InboxAdvanced => self.read_inbox(process_id),
-                Event::Sent { seq, .. } => self.handle_report(process_id, seq, BlobState::Sent),
-                Event::Delivered { seq, .. } => {
-                    self.handle_report(process_id, seq, BlobState::Delivered);
-                }
-                Event::Synced { .. } => {
-                    let connected_at = self.get_process(process_id).connected_at;
-                    let result = self.oracle.check_synced(device, connected_at);
-                    self.enforce(result);
-                    self.hosts[device.0].events.push(event);
-                }
-                Event::Restored if !self.oracle.has_copies(device) => {
-                    self.fail(format_args!(
-                        "{device:?} reports a restore that did not happen"
-                    ));
-                }
-                _ => self.hosts[device.0].events.push(event),
-            }
-        }
-    }
-
-    fn handle_report(&mut self, process_id: ProcessId, seq: u64, state: BlobState) {
-        let index = usize::from(state == BlobState::Delivered);
-        let last_seq = &mut self.get_process(process_id).last_reported_seqs[index];
-        if std::mem::replace(last_seq, seq) >= seq {
-            self.fail(format_args!(
-                "{process_id} repeated {state:?} for seq={seq}"
-            ));
-        }
-        let result = (self.oracle).check_report(process_id.device, seq, state);
-        self.enforce(result);
-    }
-
-    /// Reads the inbox from the app's cursor.
-    fn read_inbox(&mut self, process_id: ProcessId) {
-        let device = process_id.device;
-        loop {
-            let cursor = self.oracle.get_app(device).cursor;
-            let entries = (self.get_process(process_id).device)
-                .read_inbox(cursor, INBOX_PAGE_ENTRIES)
-                .unwrap_or_else(|error| self.fail(format_args!("{device:?} read_inbox: {error}")));
-            if entries.is_empty() {
-                break;
-            }
-            for entry in entries {
-                let result = self.oracle.check_inbox_entry(device, &entry);
-                let blob = self.enforce(result);
-                self.log(format_args!("{device:?} reads {blob:?}"));
-            }
-        }
-        // The reads opened a transaction. On a full disk its commit may fail, which loses nothing.
-        if let Err(error) = self.commit_process(process_id) {
-            self.log(format_args!("{process_id} {error}"));
-        }
-    }
-
-    /// Events are not repeated after a restart, so the app asks for the state of its blobs.
-    fn read_blob_states(&mut self, device: DeviceHandle) {
-        let app = self.oracle.get_app(device);
-        let pending_blobs = app.outbox.range(app.delivered_through + 1..);
-        for seq in pending_blobs.map(|(seq, _)| *seq).collect::<Vec<_>>() {
-            let state = match self.oracle.inspect(device).get_blob_state(seq) {
-                Ok(Some(BlobState::Queued)) => return,
-                Ok(Some(state)) => state,
-                other => self.fail(format_args!("{device:?} has {other:?} for seq={seq}")),
-            };
-            let result = self.oracle.check_report(device, seq, state);
-            self.enforce(result);
         }
     }
 }
 
-pub(super) fn read_roster(device: &SimulatedDevice) -> Rc<RosterView> {
-    Rc::new(RosterView(device.iterate_known_devices().collect()))
+fn read_view(device: &SimulatedDevice) -> EpochView {
+    EpochView {
+        device_id: device.get_device_id(),
+        epoch: device.get_epoch(),
+    }
 }

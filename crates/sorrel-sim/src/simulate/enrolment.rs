@@ -1,6 +1,5 @@
 //! Forms a group of real devices through a fault-free model relay, for the load generator.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -64,7 +63,8 @@ impl<S: Storage + Default> LocalGroup<S> {
             None => Device::create(S::default(), config, runtime, self.start)?,
             Some(founder) => {
                 let device = Device::link(S::default(), config, runtime, self.start)?;
-                founder.device.add_device(&device.get_link_code())?;
+                let link_code = device.get_link_code().context("a new device has a link code")?;
+                founder.device.add_device(&link_code, true)?;
                 device
             }
         };
@@ -127,13 +127,14 @@ impl<S: Storage + Default> LocalGroup<S> {
                     self.elapsed,
                     ConnectionId(index),
                     &message,
-                    &Rc::default(),
+                    0,
                 );
             }
             while let Some(event) = member.device.poll_event() {
                 member.synced_member_count = match event {
                     Event::Synced { members } => Some(members),
                     Event::Waiting { .. } => None,
+                    Event::MemberAdded { .. } | Event::ChangeFinished { result: Ok(()), .. } => continue,
                     unexpected => bail!("unexpected event {unexpected:?}"),
                 };
             }

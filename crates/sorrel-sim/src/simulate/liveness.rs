@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
+use sorrel_sync::SyncState;
+
 use super::faults::FaultRates;
 use super::network::LinkProperties;
+use super::oracle::DeviceHandle;
 use super::relay::{Availability, RelayLimits};
 use super::simulation::{Presence, Simulation};
 use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 
 /// The virtual time after which a wait fails. It covers the slowest retry timers of a device.
 const WAIT_TIMEOUT: Duration = DAY.saturating_mul(7);
-
-/// The periods of `release_after` by which every holder in a group of 8 has taken over the stream of
-/// a silent author. Only then does it tell the others of a blob whose upload the author left unfinished.
-const TAKEOVER_PERIODS: u32 = 4;
 
 /// The length of each session in [`Simulation::run_sessions`]. It covers the acknowledgment delay
 /// of the largest group.
@@ -47,37 +46,88 @@ impl Simulation {
         });
     }
 
-    /// Runs until the members agree on the roster, every owed blob is in every inbox, and every
-    /// blob is acknowledged to its author. It changes no presence and stops no fault.
+    /// Runs until the members are synced in one epoch, every sent blob is in every inbox or in a
+    /// justified loss report, and every blob is acknowledged to its author. It changes no presence
+    /// and stops no fault.
     #[track_caller]
     pub fn run_until_converged(&mut self) {
+        self.converge_with(|_| true);
+    }
+
+    /// Like [`Self::run_until_converged`], with a user who removes by force each device that a
+    /// `waiting` state names and that no longer runs.
+    ///
+    /// Returns false if the group cannot go on: it has forked after a loss of the relay's slots, or
+    /// no running member may change the roster.
+    #[track_caller]
+    pub fn run_until_converged_with_removals(&mut self) -> bool {
+        self.converge_with(|simulation| {
+            !simulation.oracle.is_forked() && simulation.remove_awaited_devices()
+        })
+    }
+
+    /// `intervene` runs between the checks, and ends the wait by returning false.
+    #[track_caller]
+    fn converge_with(&mut self, mut intervene: impl FnMut(&mut Self) -> bool) -> bool {
         let start_time = self.get_now();
         self.run_for(SECOND);
-        while let Err(violation) = self.oracle.check_convergence() {
+        while let Err(violation) = self.oracle.check_convergence(&self.list_sync_states()) {
             let elapsed = self.get_now() - start_time;
-            if elapsed > WAIT_TIMEOUT && elapsed > WAIT_TIMEOUT + self.compute_timeout_extension() {
-                for device in self.list_live_devices() {
-                    let (roster, status) = (self.list_roster(device), self.get_status(device));
-                    let (queued_count, missing_count) = (status.queued_count, status.missing_count);
-                    self.log(format_args!("{device:?} has roster={roster:?} queued_count={queued_count} missing_count={missing_count}"));
-                }
-                self.fail(format_args!("no convergence: {violation}"));
+            if elapsed > WAIT_TIMEOUT {
+                self.fail(format_args!("no convergence, {violation}"));
+            }
+            if !intervene(self) {
+                return false;
             }
             self.run_for((elapsed / 2).min(HOUR));
         }
         for device in self.list_live_devices() {
             let result = self.oracle.check_pruning(device);
             self.enforce(result);
+            let result = self.oracle.check_status(device);
+            self.enforce(result);
         }
+        true
     }
 
-    /// Returns the time for the protocol timers, if any, that convergence is waiting for.
-    fn compute_timeout_extension(&mut self) -> Duration {
-        let period_count = match self.oracle.is_awaiting_takeover() {
-            true => TAKEOVER_PERIODS,
-            false => self.oracle.is_awaiting_repair_timeout().into(),
+    fn list_sync_states(&self) -> Vec<(DeviceHandle, SyncState)> {
+        let mut states = Vec::new();
+        for (index, host) in self.hosts.iter().enumerate() {
+            let processes = host.processes.iter();
+            states.extend(processes.map(|p| (DeviceHandle(index), p.device.get_sync_state())));
+        }
+        states
+    }
+
+    /// Starts at most one removal. Returns false if one is needed and no member may make it.
+    fn remove_awaited_devices(&mut self) -> bool {
+        let states = self.list_sync_states();
+        let has_pending_change = |&(device, _): &(DeviceHandle, SyncState)| {
+            let mut results = self.oracle.get_app(device).changes.values();
+            results.any(Option::is_none)
         };
-        period_count * self.config.release_after
+        let awaited_id = states.iter().find_map(|(_, state)| match state {
+            SyncState::Waiting { silent_members, .. } => {
+                (silent_members.iter().copied()).find(|id| self.oracle.is_abandoned(*id))
+            }
+            _ => None,
+        });
+        let Some(awaited_id) = awaited_id else {
+            return true;
+        };
+        let removers: Vec<_> = (states.iter())
+            .filter(|(device, state)| {
+                *state != SyncState::Removed && self.oracle.may_change_roster(*device)
+            })
+            .collect();
+        let remover = removers.iter().find(|(device, _)| {
+            self.oracle.is_member(*device) && self.oracle.list_roster(*device).contains(&awaited_id)
+        });
+        if let Some(&&(remover, _)) = remover.filter(|remover| !has_pending_change(remover)) {
+            // An error means that the remover has just learned of its own removal.
+            let _ = self.request_removal(remover, awaited_id, true);
+        }
+        removers.iter().any(|(_, state)| *state != SyncState::NotInGroup)
     }
 
     /// Lets `duration` pass cheaply: `session_count` times, every device is suspended and then has
@@ -107,8 +157,7 @@ impl Simulation {
     }
 
     /// Requires that a converged group stops writing. One of a few periods of four times
-    /// `release_after` must pass without a write request, across reconnects, and across a restart
-    /// unless a device is configured to poll its peers then.
+    /// `release_after` must pass without a write request, across reconnects and a restart.
     #[track_caller]
     pub fn assert_silence(&mut self) {
         if !(0..MAX_SETTLING_PERIODS).any(|_| self.run_silence_period()) {
@@ -116,21 +165,27 @@ impl Simulation {
         }
     }
 
+    /// Returns whether a running member has a peer that no longer runs.
+    pub(super) fn has_abandoned_member(&self) -> bool {
+        let devices = self.list_live_devices().into_iter();
+        (devices.filter(|device| self.oracle.is_member(*device)))
+            .flat_map(|device| self.oracle.list_roster(device))
+            .any(|member_id| self.oracle.is_abandoned(member_id))
+    }
+
     /// Returns whether the group was silent.
-    pub(super) fn run_silence_period(&mut self) -> bool {
+    fn run_silence_period(&mut self) -> bool {
         let period = (4 * self.config.release_after).max(4 * DAY);
-        self.log(format_args!("a period of the silence check starts"));
+        self.log("op", format_args!("a period of the silence check starts"));
         let initial_traffic = self.get_relay_traffic();
         self.run_sessions(period / 2, 2);
         for device in self.list_live_devices() {
-            if !self.hosts[device.0].may_be_restored {
-                self.restart(device);
-            }
+            self.restart(device);
         }
         self.run_sessions(period / 2, 2);
         let traffic = self.get_relay_traffic();
         // Members cannot tell a destroyed peer from a sleeper, so they may probe its mailbox.
-        match self.oracle.has_destroyed_member() {
+        match self.has_abandoned_member() {
             true => traffic.appended == initial_traffic.appended,
             false => traffic.write_requests == initial_traffic.write_requests,
         }

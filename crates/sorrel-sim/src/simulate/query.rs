@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sorrel_sync::{BlobState, Counters, Event, Status};
+use sorrel_sync::{BlobState, ChangeId, Counters, DeviceId, Event, Rejection, Status, SyncState};
 use sorrel_wire::CellId;
 
-use super::oracle::{BlobId, CellCounts, DeviceHandle};
+use super::oracle::{BlobId, CellCounts, DeviceHandle, LossCounts};
+use super::relay::Replication;
 use super::simulation::Simulation;
 
 /// The traffic of one device since its creation.
@@ -49,6 +50,41 @@ impl Simulation {
         &self.oracle.get_app(device).inbox
     }
 
+    /// Returns the blobs that `device` was told are lost, and that the oracle has exempted.
+    pub fn list_lost_blobs(&self, device: DeviceHandle) -> Vec<BlobId> {
+        let lost_blobs = &self.oracle.get_app(device).lost_blobs;
+        lost_blobs.iter().copied().collect()
+    }
+
+    /// Returns the exemptions so far.
+    pub fn get_loss_counts(&self) -> &LossCounts {
+        &self.oracle.loss_counts
+    }
+
+    /// Returns the current ID of `device`.
+    pub fn get_device_id(&self, device: DeviceHandle) -> DeviceId {
+        self.oracle.get_device_id(device)
+    }
+
+    /// Returns the epoch of `device`, or `None` if it has not joined.
+    pub fn get_epoch(&self, device: DeviceHandle) -> Option<u64> {
+        self.oracle.get_epoch(device)
+    }
+
+    /// Returns the state of the first process of `device`.
+    pub fn get_sync_state(&self, device: DeviceHandle) -> SyncState {
+        self.hosts[device.0].processes[0].device.get_sync_state()
+    }
+
+    /// Returns what the app of `device` was told about `change_id`, or `None` while it is pending.
+    pub fn get_change_result(
+        &self,
+        device: DeviceHandle,
+        change_id: ChangeId,
+    ) -> Option<Result<(), Rejection>> {
+        self.oracle.get_app(device).changes.get(&change_id)?.clone()
+    }
+
     /// Returns the events of `device` other than `Sent`, `Delivered` and `InboxAdvanced`.
     pub fn list_events(&self, device: DeviceHandle) -> &[Event] {
         &self.hosts[device.0].events
@@ -62,7 +98,7 @@ impl Simulation {
     /// Returns the state of `blob` as last reported to its author's app.
     pub fn get_blob_state(&self, blob: BlobId) -> BlobState {
         let blob = self.oracle.get_blob(blob);
-        match (blob.sent_at, blob.delivered_at) {
+        match (blob.sent, blob.delivered_at) {
             (_, Some(_)) => BlobState::Delivered,
             (Some(_), None) => BlobState::Sent,
             (None, None) => BlobState::Queued,
@@ -79,16 +115,19 @@ impl Simulation {
         self.oracle.get_blob(blob).delivered_at
     }
 
-    /// Returns the committed status of `device`.
+    /// Checks and returns the committed status of `device`.
     pub fn get_status(&mut self, device: DeviceHandle) -> Status {
+        let result = self.oracle.check_status(device);
+        self.enforce(result);
         let status = self.oracle.inspect(device).get_status();
         status.expect("the disk is intact")
     }
 
-    /// Returns the members that `device` knows, as their original installations, in order.
-    pub fn list_roster(&mut self, device: DeviceHandle) -> Vec<DeviceHandle> {
+    /// Returns the members of the epoch of `device` in order, each as the first installation that
+    /// still has its ID.
+    pub fn list_roster(&self, device: DeviceHandle) -> Vec<DeviceHandle> {
         let device_ids = self.oracle.list_roster(device).into_iter();
-        let mut roster: Vec<_> = device_ids.map(|id| self.oracle.get_handle(id)).collect();
+        let mut roster: Vec<_> = device_ids.filter_map(|id| self.oracle.find_handle(id)).collect();
         roster.sort();
         roster
     }
@@ -113,12 +152,15 @@ impl Simulation {
         self.oracle.classify_cells(&self.list_stored_cells(owner))
     }
 
-    /// Counts the cells for `owner` that carry no record: status records and other signaling.
-    pub fn count_stored_status_cells(&self, owner: DeviceHandle) -> usize {
-        let cell_ids = self.list_stored_cells(owner).into_iter();
-        cell_ids
-            .filter(|id| !self.oracle.is_record_cell(id))
-            .count()
+    /// Counts the slots that have a value.
+    pub fn count_claimed_slots(&self) -> usize {
+        self.relay.slots.count_chosen_values()
+    }
+
+    /// Returns whether a majority of the replicas has sealed the mailbox of `owner` for `epoch`.
+    pub fn is_sealed(&self, owner: DeviceHandle, epoch: u64) -> bool {
+        let mailbox_id = self.oracle.find_mailbox_id(owner, epoch);
+        mailbox_id.and_then(|id| self.relay.mailboxes.get_seal(id)) == Some(Replication::Majority)
     }
 
     /// Counts the cells in all mailboxes.

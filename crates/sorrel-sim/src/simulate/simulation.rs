@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, SeededBug, Timestamp};
+use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, Timestamp};
 use sorrel_wire::frame::MessageQueue;
 use sorrel_wire::{CellId, MailboxId};
 
@@ -15,7 +14,7 @@ use super::connections::{Connection, Direction};
 use super::disk::{Disk, ProcessStorage};
 use super::faults::FaultRates;
 use super::network::{ConnectionId, LinkProperties};
-use super::oracle::{DeviceHandle, Oracle, RosterView, Violation};
+use super::oracle::{DeviceHandle, EpochView, Oracle, Violation};
 use super::relay::{ModelRelay, RelayAction, RelayLimits, RelayTask};
 use crate::engine::time::{DAY, EventKey, EventQueue};
 use crate::engine::trace::{Trace, VirtualTime};
@@ -36,13 +35,8 @@ pub struct SimulationConfig {
     pub channel_lifetime: Duration,
     /// The initial limits of the relay.
     pub relay_limits: RelayLimits,
-    /// Whether every device polls its peers when it is opened. A restored one always does. The
-    /// default is off, because those polls also repair the effects of unrelated defects.
-    pub may_be_restored: bool,
     /// More write requests than this fail the run as a livelock.
     pub max_write_requests: u64,
-    /// A deliberate defect in every device, to show that the checks detect it.
-    pub seeded_bug: Option<SeededBug>,
     /// Prints a trace to standard output, as does the variable `SORREL_SIM_TRACE`.
     pub is_tracing: bool,
 }
@@ -55,9 +49,7 @@ impl SimulationConfig {
             release_after: DEFAULT_RELEASE_AFTER,
             channel_lifetime: 365 * DAY,
             relay_limits: RelayLimits::default(),
-            may_be_restored: false,
             max_write_requests: u64::MAX,
-            seeded_bug: None,
             is_tracing: false,
         }
     }
@@ -111,7 +103,6 @@ pub(super) struct Host {
     /// Owners of the mailboxes to which every write request of this host is lost.
     pub blocked_recipients: Vec<DeviceHandle>,
     pub clock_offset_ms: i64,
-    pub may_be_restored: bool,
     pub events: Vec<Event>,
     pub connection_attempt_count: u64,
     /// Bytes sent on connections that have closed.
@@ -127,16 +118,17 @@ pub(super) struct ProcessId {
 
 pub(super) struct Process {
     pub device: Device<ProcessStorage>,
-    /// The roster as of its last commit.
-    pub roster: Rc<RosterView>,
+    /// Its ID and epoch as of its last commit.
+    pub view: EpochView,
     pub connection_id: Option<ConnectionId>,
-    pub connected_at: Duration,
+    /// The later of its last connection and its last `request_sync`. No current drain is older.
+    pub sync_requested_at: Duration,
     pub connect_event: Option<EventKey>,
     pub timer_event: Option<EventKey>,
     /// The app has not yet compared its own state with that of the device.
     pub is_just_opened: bool,
-    /// The sequence numbers of the last `Sent` and `Delivered` events.
-    pub last_reported_seqs: [u64; 2],
+    /// The numbers of own blobs up to those of the last `Sent` and `Delivered` events.
+    pub reported_counts: [usize; 2],
 }
 
 pub(super) enum ScheduledEvent {
@@ -145,7 +137,6 @@ pub(super) enum ScheduledEvent {
     Reset(ConnectionId),
     Message(ConnectionId, Direction, Bytes),
     ToggleSession(DeviceHandle),
-    RepairTimeout(DeviceHandle),
     Relay(RelayTask),
 }
 
@@ -160,9 +151,11 @@ impl Simulation {
         let mut rng = derive_rng(config.seed, "simulation", 0);
         let mut relay = ModelRelay::new(rng.random());
         relay.mailboxes.limits = config.relay_limits;
+        let trace = Trace::new(config.is_tracing);
+        relay.is_tracing = trace.is_printing();
         Self {
             oracle: Oracle::new(RuntimeConfig::new(relay.get_verifying_key(), [0; 32])),
-            trace: Trace::new(config.is_tracing),
+            trace,
             config,
             rng,
             events: EventQueue::new(),
@@ -203,7 +196,6 @@ impl Simulation {
             ScheduledEvent::ToggleSession(device) => {
                 self.set_awake(device, !self.hosts[device.0].is_awake);
             }
-            ScheduledEvent::RepairTimeout(device) => self.record_repair_timeout(device),
             ScheduledEvent::Relay(task) => self.relay.handle_task(self.get_now(), task),
         }
         self.drain_relay_actions();
@@ -212,11 +204,6 @@ impl Simulation {
             self.fail(format_args!("livelock: write_requests={write_requests}"));
         }
         true
-    }
-
-    pub(super) fn record_repair_timeout(&mut self, device: DeviceHandle) {
-        let result = self.oracle.record_repair_timeout(device);
-        self.enforce(result);
     }
 
     /// Wakes or suspends the processes of `device`, and schedules its next session change.
@@ -234,7 +221,7 @@ impl Simulation {
         }
         let is_reachable = is_awake && host.presence != Presence::Offline;
         if was_awake != is_awake {
-            self.log(format_args!("{device:?} is_awake={is_awake}"));
+            self.log("net", format_args!("{device:?} is_awake={is_awake}"));
         }
         for process_id in self.list_process_ids(device) {
             match self.get_process(process_id).connection_id {
@@ -259,9 +246,9 @@ impl Simulation {
                 RelayAction::Schedule(delay, task) => {
                     self.events.schedule(delay, ScheduledEvent::Relay(task));
                 }
-                RelayAction::Appended(mailbox_id, cell_ids) => {
+                RelayAction::Appended { mailbox_id, cell_ids, is_sealed } => {
                     self.log_cells("append", mailbox_id, &cell_ids);
-                    let result = self.oracle.record_append(mailbox_id, &cell_ids);
+                    let result = self.oracle.record_append(mailbox_id, &cell_ids, is_sealed);
                     self.enforce(result);
                 }
                 RelayAction::Acked(mailbox_id, cell_ids) => {
@@ -272,10 +259,16 @@ impl Simulation {
                     self.oracle
                         .record_reported_tombstones(mailbox_id, &cell_ids);
                 }
-                RelayAction::Released(mailbox_id, cell_ids, roster) => {
+                RelayAction::Released(mailbox_id, cell_ids, epoch) => {
                     self.log_cells("release", mailbox_id, &cell_ids);
-                    let result = self.oracle.check_release(mailbox_id, &cell_ids, &roster);
+                    let result = self.oracle.check_release(mailbox_id, &cell_ids, epoch);
                     self.enforce(result);
+                }
+                RelayAction::Log(connection_id, id, line) => {
+                    let connection = self.connections.get(&connection_id);
+                    let source = connection.map_or("closed".into(), |c| c.process_id.to_string());
+                    let target = self.oracle.describe_mailbox(id);
+                    self.log("relay", format_args!("{source} -> {target} {line}"));
                 }
             }
         }
@@ -300,17 +293,19 @@ impl Simulation {
         Timestamp(correct_ms.saturating_add_signed(clock_offset_ms))
     }
 
-    pub(super) fn log(&self, line: fmt::Arguments) {
-        self.trace.print_line(self.get_now(), line);
+    /// Prints a line of the trace. `category` is its first word, by which a reader filters.
+    pub(super) fn log(&self, category: &str, line: fmt::Arguments) {
+        if self.trace.is_printing() {
+            let line = self.oracle.replace_device_ids(line.to_string());
+            (self.trace).print_line(self.get_now(), format_args!("{category:<5} {line}"));
+        }
     }
 
     fn log_cells(&self, operation: &str, mailbox_id: MailboxId, cell_ids: &[CellId]) {
-        if !cell_ids.is_empty() {
-            let description = fmt::from_fn(|formatter| {
-                let description = self.oracle.describe_cells(mailbox_id, cell_ids);
-                formatter.write_str(&description)
-            });
-            self.log(format_args!("  relay {operation} {description}"));
+        if self.trace.is_printing() && !cell_ids.is_empty() {
+            let mailbox = self.oracle.describe_mailbox(mailbox_id);
+            let cells = self.oracle.describe_cells(cell_ids);
+            self.log("cells", format_args!("{mailbox} {operation} {cells}"));
         }
     }
 
@@ -322,9 +317,23 @@ impl Simulation {
         }
     }
 
+    /// Ends the trace with the state of each installation, and panics.
     #[track_caller]
     pub(super) fn fail(&self, reason: impl Display) -> ! {
+        for (index, host) in self.hosts.iter().enumerate() {
+            let device = DeviceHandle(index);
+            let processes = host.processes.iter();
+            let states: Vec<_> = processes.map(|p| p.device.get_sync_state()).collect();
+            self.log("state", format_args!(
+                "{device:?} ids={:?} epoch={:?} roster={:?} presence={:?} processes={states:?}",
+                self.oracle.list_device_ids(device),
+                self.oracle.get_epoch(device),
+                self.oracle.list_roster(device),
+                host.presence,
+            ));
+        }
         let time = VirtualTime(self.get_now());
+        let reason = self.oracle.replace_device_ids(reason.to_string());
         panic!("seed={} time={time}: {reason}", self.config.seed)
     }
 }

@@ -1,8 +1,8 @@
-//! What each cell on the relay carries, and which cells have reached a majority of the replicas.
+//! Who owns each mailbox, what each cell carries, and which cells the relay has confirmed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use sorrel_sync::{CellTrace, RecordId};
+use sorrel_sync::{CellTrace, DeviceId, RecordId};
 use sorrel_wire::{CellId, MailboxId};
 
 use super::{BlobId, DeviceHandle, Oracle, Violation};
@@ -12,8 +12,24 @@ use super::{BlobId, DeviceHandle, Oracle, Violation};
 pub struct CellCounts {
     /// Cells that carry part of a blob.
     pub data_cells: u64,
-    /// All others: acknowledgments, status, custody shares, repair requests, roster and keys.
+    /// All others: acknowledgments, status, custody shares, repair requests and keys.
     pub control_cells: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Cells {
+    /// The owner and the epoch of each mailbox.
+    pub mailbox_owners: HashMap<MailboxId, (DeviceId, u64)>,
+    /// The mailboxes of each device ID, oldest first.
+    mailbox_ids: BTreeMap<DeviceId, Vec<MailboxId>>,
+    /// Cells that carry records.
+    pub traced_cells: HashMap<CellId, TracedCell>,
+    /// Released cells that may be copies which their author has not queued yet, with the epoch of
+    /// the releasing process.
+    pub untraced_releases: HashMap<CellId, (MailboxId, u64)>,
+    /// Distinct cells of each copy that have reached a majority of the replicas before a seal, or
+    /// their owner.
+    replicated_counts: HashMap<(MailboxId, RecordId), usize>,
 }
 
 #[derive(Default)]
@@ -22,18 +38,60 @@ pub(super) struct TracedCell {
     is_replicated: bool,
 }
 
+impl Cells {
+    pub fn add_mailbox(&mut self, mailbox_id: MailboxId, owner_id: DeviceId, epoch: u64) {
+        if (self.mailbox_owners.insert(mailbox_id, (owner_id, epoch))).is_none() {
+            self.mailbox_ids.entry(owner_id).or_default().push(mailbox_id);
+        }
+    }
+
+    pub fn list_mailbox_ids(&self, owner_id: DeviceId) -> &[MailboxId] {
+        self.mailbox_ids.get(&owner_id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the number of replicated cells of a record in the mailbox of `owner_id` with the most.
+    pub fn count_replicated_cells(&self, owner_id: DeviceId, record_id: RecordId) -> usize {
+        let mailbox_ids = self.list_mailbox_ids(owner_id).iter();
+        let counts = mailbox_ids.filter_map(|id| self.replicated_counts.get(&(*id, record_id)));
+        counts.max().copied().unwrap_or(0)
+    }
+
+    fn record_replication(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
+        for cell_id in cell_ids {
+            if let Some(cell) = self.traced_cells.get_mut(cell_id)
+                && !std::mem::replace(&mut cell.is_replicated, true)
+            {
+                for &record_id in &cell.record_ids {
+                    let copy = (mailbox_id, record_id);
+                    *self.replicated_counts.entry(copy).or_default() += 1;
+                }
+            }
+        }
+    }
+}
+
 impl Oracle {
-    pub fn record_cell_traces(&mut self, traces: Vec<CellTrace>) -> Result<(), Violation> {
+    /// Records the cells that `uploader` is about to append.
+    pub fn record_cell_traces(
+        &mut self,
+        uploader: DeviceHandle,
+        traces: Vec<CellTrace>,
+    ) -> Result<(), Violation> {
         for trace in traces {
             let Some(record_id) = trace.record else {
                 continue;
             };
-            let cell = self.traced_cells.entry(trace.cell_id).or_default();
+            let cell = self.cells.traced_cells.entry(trace.cell_id).or_default();
             if !cell.record_ids.contains(&record_id) {
                 cell.record_ids.push(record_id);
             }
-            if let Some((mailbox_id, roster)) = self.untraced_releases.remove(&trace.cell_id) {
-                self.check_release(mailbox_id, &[trace.cell_id], &roster)?;
+            if let Some(blob) = self.blobs_by_record.get(&record_id)
+                && !self.blobs[blob.0].upload.has_cells
+            {
+                self.blobs[blob.0].upload = self.build_upload_start(uploader, true);
+            }
+            if let Some((mailbox_id, epoch)) = self.cells.untraced_releases.remove(&trace.cell_id) {
+                self.check_release(mailbox_id, &[trace.cell_id], epoch)?;
             }
         }
         Ok(())
@@ -43,49 +101,60 @@ impl Oracle {
         &mut self,
         mailbox_id: MailboxId,
         cell_ids: &[CellId],
+        is_sealed: bool,
     ) -> Result<(), Violation> {
-        let (owner, counts) = self.record_replication(mailbox_id, cell_ids);
-        self.get_identity_mut(owner).appended.add(counts);
+        if !is_sealed {
+            self.cells.record_replication(mailbox_id, cell_ids);
+        }
+        let (owner_id, _) = self.cells.mailbox_owners[&mailbox_id];
+        let counts = self.classify_cells(cell_ids);
+        self.get_identity_mut(owner_id).appended.add(counts);
         let mut blobs = cell_ids.iter().flat_map(|id| self.list_cell_blobs(id));
-        blobs.try_for_each(|blob| self.check_leak(owner, blob))
+        blobs.try_for_each(|blob| self.check_leak(owner_id, blob))
     }
 
     pub fn record_ack(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
-        let (owner, counts) = self.record_replication(mailbox_id, cell_ids);
-        self.get_identity_mut(owner).acked.add(counts);
+        self.cells.record_replication(mailbox_id, cell_ids);
+        let (owner_id, _) = self.cells.mailbox_owners[&mailbox_id];
+        let counts = self.classify_cells(cell_ids);
+        self.get_identity_mut(owner_id).acked.add(counts);
     }
 
     /// A probe's answer stands for the append that it saves, which the relay would confirm. The
     /// release alone does not count: `sent` needs an answer from the relay.
     pub fn record_reported_tombstones(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
-        self.record_replication(mailbox_id, cell_ids);
+        self.cells.record_replication(mailbox_id, cell_ids);
+    }
+
+    /// Returns every mailbox of the current ID of `device`, oldest first.
+    pub fn list_mailbox_ids(&self, device: DeviceHandle) -> &[MailboxId] {
+        self.cells.list_mailbox_ids(self.get_device_id(device))
+    }
+
+    pub fn find_mailbox_id(&self, owner: DeviceHandle, epoch: u64) -> Option<MailboxId> {
+        let mut mailbox_ids = self.list_mailbox_ids(owner).iter().copied();
+        mailbox_ids.find(|id| self.cells.mailbox_owners[id].1 == epoch)
     }
 
     pub fn get_appended_cells(&self, owner: DeviceHandle) -> CellCounts {
-        self.get_identity(owner).appended
+        self.identities[&self.get_device_id(owner)].appended
     }
 
     pub fn get_acked_cells(&self, owner: DeviceHandle) -> CellCounts {
-        self.get_identity(owner).acked
+        self.identities[&self.get_device_id(owner)].acked
     }
 
     pub fn sum_appended_cells(&self) -> CellCounts {
-        let counts = self.identities.values().map(|identity| identity.appended);
-        CellCounts {
-            data_cells: counts.clone().map(|counts| counts.data_cells).sum(),
-            control_cells: counts.map(|counts| counts.control_cells).sum(),
-        }
+        let mut total = CellCounts::default();
+        (self.identities.values()).for_each(|identity| total.add(identity.appended));
+        total
     }
 
     /// Returns the blobs that a cell carries a part of.
     pub fn list_cell_blobs(&self, cell_id: &CellId) -> impl Iterator<Item = BlobId> {
-        let cell = self.traced_cells.get(cell_id).into_iter();
+        let cell = self.cells.traced_cells.get(cell_id).into_iter();
         cell.flat_map(|cell| &cell.record_ids)
             .filter_map(|record_id| self.blobs_by_record.get(record_id).copied())
-    }
-
-    pub fn is_record_cell(&self, cell_id: &CellId) -> bool {
-        self.traced_cells.contains_key(cell_id)
     }
 
     pub fn classify_cells(&self, cell_ids: &[CellId]) -> CellCounts {
@@ -100,46 +169,30 @@ impl Oracle {
     /// Counts the cells of blobs that have reached the mailboxes of `owner`, without replays.
     pub fn count_distinct_data_cells(&self, owner: DeviceHandle) -> u64 {
         let owner_id = self.get_device_id(owner);
-        let copies = self.blobs.iter().map(|blob| (owner_id, blob.record_id));
-        let cell_counts = copies.filter_map(|copy| self.replicated_cells.get(&copy));
-        cell_counts.sum::<usize>() as u64
+        let count_cells = |blob: &super::Blob| {
+            self.cells.count_replicated_cells(owner_id, blob.record_id) as u64
+        };
+        self.blobs.iter().map(count_cells).sum()
+    }
+
+    /// Names a mailbox by its owner and epoch, and a slot by the start of its ID.
+    pub fn describe_mailbox(&self, mailbox_id: MailboxId) -> String {
+        match self.cells.mailbox_owners.get(&mailbox_id) {
+            Some(&(owner_id, epoch)) => format!("{}@{epoch}", self.describe_device_id(owner_id)),
+            None => data_encoding::HEXLOWER.encode(&mailbox_id.0[..3]),
+        }
     }
 
     /// Describes cells for the trace.
-    pub fn describe_cells(&self, mailbox_id: MailboxId, cell_ids: &[CellId]) -> String {
-        let owner = self.get_handle(self.mailbox_owners[&mailbox_id]);
-        let mailbox_ids = self.list_mailbox_ids(owner);
-        let generation = mailbox_ids.iter().take_while(|id| **id != mailbox_id);
+    pub fn describe_cells(&self, cell_ids: &[CellId]) -> String {
         let blobs = cell_ids.iter().flat_map(|id| self.list_cell_blobs(id));
         let counts = self.classify_cells(cell_ids);
         format!(
-            "mailbox={owner:?}#{} data_cells={} control_cells={} {:?}",
-            generation.count(),
+            "data_cells={} control_cells={} {:?}",
             counts.data_cells,
             counts.control_cells,
             blobs.collect::<BTreeSet<_>>()
         )
-    }
-
-    fn record_replication(
-        &mut self,
-        mailbox_id: MailboxId,
-        cell_ids: &[CellId],
-    ) -> (DeviceHandle, CellCounts) {
-        let owner_id = self.mailbox_owners[&mailbox_id];
-        for cell_id in cell_ids {
-            if let Some(cell) = self.traced_cells.get_mut(cell_id)
-                && !std::mem::replace(&mut cell.is_replicated, true)
-            {
-                for &record_id in &cell.record_ids {
-                    *self
-                        .replicated_cells
-                        .entry((owner_id, record_id))
-                        .or_default() += 1;
-                }
-            }
-        }
-        (self.get_handle(owner_id), self.classify_cells(cell_ids))
     }
 }
 

@@ -1,135 +1,130 @@
 //! The record of sends, and the checks of inbox entries against it.
 
-use std::rc::Rc;
+use sorrel_sync::{DeviceId, InboxContent, InboxEntry, RecordId};
 
-use sorrel_sync::{AppliedRecord, InboxEntry, RecordId};
-
-use super::{Blob, BlobId, DeviceHandle, Oracle, RosterView, Violation};
-use crate::history::{Observation, PayloadDigest};
+use super::{Blob, BlobId, DeviceHandle, Oracle, UploadStart, Violation};
+use crate::history::PayloadDigest;
 
 impl Oracle {
-    /// Registers a committed send. `roster` is that of the author.
+    /// Registers a committed send.
     pub fn record_send(
         &mut self,
         author: DeviceHandle,
         seq: u64,
         record_id: RecordId,
         data: &[u8],
-        roster: Rc<RosterView>,
     ) -> BlobId {
-        let blob = BlobId(self.blobs.len());
-        let digest = PayloadDigest::compute(data);
-        let installation = &mut self.installations[author.0];
-        installation.authored_blobs.push(blob);
-        let stream_seq = installation.authored_blobs.len() as u64;
-        let app = &mut installation.app;
+        let (blob, sender_id) = (BlobId(self.blobs.len()), record_id.author);
+        let previous_blob = self.get_app(author).outbox.last().copied();
         self.blobs.push(Blob {
-            author,
+            sender_id,
             seq,
-            predecessor: app.outbox.values().next_back().copied(),
-            stream_seq,
-            digest,
+            predecessor: previous_blob.filter(|blob| self.blobs[blob.0].sender_id == sender_id),
+            digest: PayloadDigest::compute(data),
             blob_bytes: data.len(),
             record_id,
-            roster,
-            sent_at: None,
+            queued_epoch: self.get_epoch(author).unwrap_or(0),
+            upload: self.build_upload_start(author, false),
+            sent: None,
             delivered_at: None,
-            is_pruned_anywhere: false,
         });
-        let previous_blob = app.outbox.insert(seq, blob);
-        assert_eq!(previous_blob, None, "{author:?} reused seq={seq}");
-        app.seen_blobs.insert(blob);
-        app.retained_blobs.insert(blob);
-        let key = (installation.device_id, seq);
+        self.installations[author.0].app.outbox.push(blob);
+        self.record_seen_blob(author, blob);
+        let key = (sender_id, seq);
         self.blobs_by_seq.entry(key).or_default().push(blob);
         self.blobs_by_record.insert(record_id, blob);
-        self.history.record(Observation::Queued {
-            sender: author,
-            seq: stream_seq,
-            digest,
-        });
         blob
     }
 
+    pub(super) fn build_upload_start(&self, uploader: DeviceHandle, has_cells: bool) -> UploadStart {
+        let own_epoch = self.get_epoch(uploader).unwrap_or(0);
+        UploadStart {
+            time: self.now,
+            epoch: match self.has_recent_relay_loss {
+                true => own_epoch,
+                false => own_epoch.max(self.log.completed_epoch),
+            },
+            has_cells,
+        }
+    }
+
+    /// Checks the next entry that the app of `device` reads. Returns its blob, if it has one.
     pub fn check_inbox_entry(
         &mut self,
-        recipient: DeviceHandle,
+        device: DeviceHandle,
         entry: &InboxEntry,
+    ) -> Result<Option<BlobId>, Violation> {
+        self.installations[device.0].app.cursor = Some(entry.cursor);
+        match entry.content {
+            InboxContent::Blob {
+                sender,
+                seq,
+                ref data,
+                is_recovered,
+            } => return (self.check_blob(device, (sender, seq), data, is_recovered)).map(Some),
+            InboxContent::Lost {
+                sender,
+                first_seq,
+                last_seq,
+            } => self.check_loss_report(device, sender, first_seq..=last_seq)?,
+            InboxContent::LostHistory => self.record_loss_of_unknown_size(device),
+        }
+        Ok(None)
+    }
+
+    /// Exactly once, and in per-sender order. Only a loss report may leave a gap, and only a blob
+    /// that a report names may come late, marked as recovered.
+    fn check_blob(
+        &mut self,
+        device: DeviceHandle,
+        (sender_id, seq): (DeviceId, u64),
+        data: &[u8],
+        is_recovered: bool,
     ) -> Result<BlobId, Violation> {
-        let digest = PayloadDigest::compute(&entry.data);
-        let candidates = self.blobs_by_seq.get(&(entry.sender, entry.seq));
+        let digest = PayloadDigest::compute(data);
+        let candidates = self.blobs_by_seq.get(&(sender_id, seq));
         let blob = (candidates.into_iter().flatten().copied())
             .find(|blob| self.blobs[blob.0].digest == digest)
             .ok_or(Violation::UnknownBlob {
-                recipient,
-                sender: entry.sender,
-                seq: entry.seq,
+                device,
+                sender_id,
+                seq,
             })?;
-        self.check_leak(recipient, blob)?;
-        for skipped_blob in self.list_skipped_blobs(recipient, blob)? {
-            let app = &mut self.installations[recipient.0].app;
-            app.seen_blobs.insert(skipped_blob);
-            let observation = self.blobs[skipped_blob.0].build_reception(recipient);
-            self.history.record(observation);
+        self.check_leak(self.get_device_id(device), blob)?;
+        let app = self.get_app(device);
+        if app.seen_blobs.contains(&blob) {
+            return Err(Violation::Duplicate { device, blob });
         }
-        self.history
-            .record(self.blobs[blob.0].build_reception(recipient));
-        let app = &mut self.installations[recipient.0].app;
-        app.cursor = Some(entry.cursor);
-        app.inbox.push(blob);
-        app.seen_blobs.insert(blob);
-        app.retained_blobs.insert(blob);
-        match self.history.get_interim_verdict() {
-            verdict if verdict.is_clean() => Ok(blob),
-            verdict => Err(Violation::History(verdict.clone())),
+        let is_late = |later_blob: &BlobId| self.blobs[later_blob.0].predecessor == Some(blob);
+        let is_reported_lost = self.is_reported_lost(device, blob);
+        if is_recovered && !is_reported_lost
+            || !is_recovered && is_reported_lost && app.inbox.iter().any(is_late)
+        {
+            return Err(Violation::WrongRecoveryMark {
+                device,
+                blob,
+                is_recovered,
+            });
         }
-    }
-
-    /// Requires an exemption for each record that `device` has applied without its blob. The inbox
-    /// reveals such a record only once it has a successor.
-    pub fn check_skipped_records(&mut self, device: DeviceHandle) -> Result<(), Violation> {
-        for blob in self.iterate_blobs() {
-            let record_id = self.blobs[blob.0].record_id;
-            if !self.get_app(device).seen_blobs.contains(&blob)
-                && !self.is_excused(device, blob)
-                && self.find_applied_record(device, record_id) == Some(AppliedRecord::Pruned)
-            {
-                return Err(Violation::SkippedBlob { device, blob });
-            }
-        }
-        Ok(())
-    }
-
-    /// Iterates from `last_blob` through its predecessors, up to one that `device` has seen.
-    pub(super) fn iterate_unseen_chain(
-        &self,
-        device: DeviceHandle,
-        last_blob: Option<BlobId>,
-    ) -> impl Iterator<Item = BlobId> {
-        let seen_blobs = &self.get_app(device).seen_blobs;
-        std::iter::successors(last_blob, |blob| self.blobs[blob.0].predecessor)
-            .take_while(|blob| !seen_blobs.contains(blob))
-    }
-
-    /// Returns the predecessors of `blob` that `recipient` has not seen, oldest first.
-    fn list_skipped_blobs(
-        &self,
-        recipient: DeviceHandle,
-        blob: BlobId,
-    ) -> Result<Vec<BlobId>, Violation> {
-        let predecessor = self.blobs[blob.0].predecessor;
-        let mut skipped_blobs: Vec<BlobId> =
-            self.iterate_unseen_chain(recipient, predecessor).collect();
-        skipped_blobs.reverse();
-        match skipped_blobs.iter().find(|&&blob| {
-            !self.is_excused(recipient, blob) && !self.is_history_unreachable(recipient, blob)
-        }) {
-            None => Ok(skipped_blobs),
-            Some(&predecessor) => Err(Violation::MissingPredecessor {
-                recipient,
+        if let Some(predecessor) = self.blobs[blob.0].predecessor
+            && !self.is_seen_or_lost(device, predecessor)
+        {
+            return Err(Violation::MissingPredecessor {
+                device,
                 blob,
                 predecessor,
-            }),
+            });
         }
+        self.installations[device.0].app.inbox.push(blob);
+        self.record_seen_blob(device, blob);
+        Ok(blob)
+    }
+
+    fn record_seen_blob(&mut self, device: DeviceHandle, blob: BlobId) {
+        let app = &mut self.installations[device.0].app;
+        app.seen_blobs.insert(blob);
+        app.retained_blobs.insert(blob);
+        let identity = self.get_identity_mut(self.get_device_id(device));
+        identity.seen_blobs.insert(blob);
     }
 }

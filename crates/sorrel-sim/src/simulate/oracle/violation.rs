@@ -3,72 +3,120 @@
 use sorrel_sync::DeviceId;
 
 use super::{BlobId, DeviceHandle};
-use crate::history::Verdict;
 
-/// A broken promise.
+/// A broken promise. The text before the colon names its kind.
 #[derive(Debug, thiserror::Error)]
 pub enum Violation {
-    #[error("history check failed: {0}")]
-    History(Verdict),
-    #[error("copy_count={copy_count} owed copies are missing ({example})")]
-    Incomplete { copy_count: u64, example: String },
-    #[error("{recipient:?} read seq={seq} of sender={sender}, which was never sent")]
+    #[error("missing blob: {device:?} has {blob:?} neither in its inbox nor in a justified loss report")]
+    Incomplete { device: DeviceHandle, blob: BlobId },
+    #[error("unsettled: {device:?} has {state}")]
+    Unsettled { device: DeviceHandle, state: String },
+
+    #[error("unknown blob: {device:?} read seq={seq} of {sender_id}, which was never sent")]
     UnknownBlob {
-        recipient: DeviceHandle,
-        sender: DeviceId,
+        device: DeviceHandle,
+        sender_id: DeviceId,
         seq: u64,
     },
-    #[error("{recipient:?} read {blob:?} before its predecessor {predecessor:?}")]
+    #[error("duplicate: {device:?} read {blob:?}, which it had already seen")]
+    Duplicate { device: DeviceHandle, blob: BlobId },
+    #[error("gap: {device:?} read {blob:?} before its predecessor {predecessor:?}")]
     MissingPredecessor {
-        recipient: DeviceHandle,
+        device: DeviceHandle,
         blob: BlobId,
         predecessor: BlobId,
     },
+    #[error("wrong recovery mark: {device:?} read {blob:?} with is_recovered={is_recovered}")]
+    WrongRecoveryMark {
+        device: DeviceHandle,
+        blob: BlobId,
+        is_recovered: bool,
+    },
+    #[error("leak: {recipient_id} got {blob:?}, whose author knew of its removal")]
+    Leak { recipient_id: DeviceId, blob: BlobId },
+
+    #[error("baseless loss: {device:?} reports seq={seq} of {sender_id}, and lacks no such blob")]
+    BaselessLoss {
+        device: DeviceHandle,
+        sender_id: DeviceId,
+        seq: u64,
+    },
+    #[error("false loss: {device:?} reports {blob:?}, which the member {holder_id} holds")]
+    FalseLoss {
+        device: DeviceHandle,
+        blob: BlobId,
+        holder_id: DeviceId,
+    },
     #[error(
-        "premature sent: {recipient:?} lacks {blob:?}, and replicated_cells={replicated_cells} is \
-         below required_cells={required_cells}"
+        "forbidden loss: {device:?} has lost {blob:?}, and no holder was destroyed, restored or \
+         removed by force, or has pruned it"
+    )]
+    ForbiddenLoss { device: DeviceHandle, blob: BlobId },
+
+    #[error(
+        "premature sent: {device:?} reports {blob:?}, which {recipient_id} lacks, and \
+         replicated_cells={replicated_cells} is below required_cells={required_cells}"
     )]
     PrematureSent {
-        recipient: DeviceHandle,
+        device: DeviceHandle,
         blob: BlobId,
+        recipient_id: DeviceId,
         replicated_cells: usize,
         required_cells: usize,
     },
-    #[error("leak: {recipient:?} got {blob:?}, whose author knew of its removal")]
-    Leak {
-        recipient: DeviceHandle,
-        blob: BlobId,
-    },
-    #[error("skipped blob: {device:?} accepted the record of {blob:?} without the blob")]
-    SkippedBlob { device: DeviceHandle, blob: BlobId },
-    #[error("premature delivered: {recipient:?} has never held {blob:?}")]
+    #[error("premature delivered: {device:?} reports {blob:?}, which {recipient_id} has never held")]
     PrematureDelivered {
-        recipient: DeviceHandle,
+        device: DeviceHandle,
         blob: BlobId,
+        recipient_id: DeviceId,
     },
-    #[error("premature synced: {device:?} lacks {blob:?}, which was sent before it connected")]
+    #[error("premature synced: {device:?} lacks {blob:?}, which was sent before its drain began")]
     PrematureSynced { device: DeviceHandle, blob: BlobId },
-    #[error("unsafe release: a cell of {blob:?} for {owner:?} was released with {holders:?}")]
+    #[error("hidden exclusive blob: {device:?} has exclusive_count=0, and alone holds {blob:?}")]
+    HiddenExclusiveBlob { device: DeviceHandle, blob: BlobId },
+    #[error("sent after removal: {device:?} began to upload {blob:?} after its removal returned")]
+    SentAfterRemoval { device: DeviceHandle, blob: BlobId },
+    #[error("synced after removal: {device:?} began its drain after its removal returned")]
+    SyncedAfterRemoval { device: DeviceHandle },
+
+    #[error(
+        "unsafe release: a cell of {blob:?} for {owner_id} was released in epoch={epoch} with \
+         holders={holder_ids:?}"
+    )]
     UnsafeRelease {
-        owner: DeviceHandle,
-        blob: Option<BlobId>,
-        holders: Vec<DeviceHandle>,
+        owner_id: DeviceId,
+        blob: BlobId,
+        epoch: u64,
+        holder_ids: Vec<DeviceId>,
     },
-    #[error("early prune: {device:?} deleted {blob:?}, which {member:?} has never held")]
+    #[error("early prune: {device:?} deleted {blob:?}, which {member_id} has never held")]
     EarlyPrune {
         device: DeviceHandle,
         blob: BlobId,
-        member: DeviceHandle,
+        member_id: DeviceId,
     },
-    #[error("{device:?} has roster={roster:?}, expected {expectation}")]
-    Roster {
+
+    #[error("roster fork: {device:?} has another entry for epoch={epoch}")]
+    RosterFork { device: DeviceHandle, epoch: u64 },
+    #[error("unrequested change: epoch={epoch} adds or removes {target_id}")]
+    UnrequestedChange { target_id: DeviceId, epoch: u64 },
+    #[error("unpermitted change: {device:?} accepted one without the right to change the roster")]
+    UnpermittedChange { device: DeviceHandle },
+    #[error("unguarded removal: {device:?} removed {target_id} while it lacked {blob:?}")]
+    UnguardedRemoval {
         device: DeviceHandle,
-        roster: Vec<DeviceHandle>,
-        expectation: String,
+        target_id: DeviceId,
+        blob: BlobId,
     },
-    #[error("{device:?} has not settled: {status}")]
-    Unsettled {
+    #[error(
+        "wrong change result: {device:?} reports is_committed={is_committed} for {target_id}, and \
+         the rosters show otherwise"
+    )]
+    WrongChangeResult {
         device: DeviceHandle,
-        status: String,
+        target_id: DeviceId,
+        is_committed: bool,
     },
+    #[error("false copy: {device:?} took a new ID, and its directory was never copied")]
+    FalseCopy { device: DeviceHandle },
 }

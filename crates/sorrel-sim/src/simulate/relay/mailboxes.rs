@@ -1,10 +1,12 @@
-//! What the model relay stores: per mailbox, a set of cells with expiring tombstones.
+//! What the model relay stores: per mailbox, cells with expiring tombstones, a seal and tokens.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
-use sorrel_wire::mailbox::{CellState, RefusalReason};
-use sorrel_wire::{Cell, CellBody, CellId, MailboxId};
+use sorrel_wire::mailbox::{
+    CellState, MAX_READER_TOKENS, RESERVED_CELLS, RefusalReason, TokenUpdate,
+};
+use sorrel_wire::{Cell, CellBody, CellId, MailboxId, ReaderToken};
 
 use crate::engine::time::HOUR;
 
@@ -32,7 +34,7 @@ impl Default for RelayLimits {
     }
 }
 
-/// How many replicas hold a cell.
+/// How many replicas hold a cell, a seal or a token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Replication {
     Minority,
@@ -44,6 +46,8 @@ pub struct Mailboxes {
     pub limits: RelayLimits,
     cells: BTreeMap<MailboxId, BTreeMap<CellId, (CellBody, Replication)>>,
     cell_count: usize,
+    seals: BTreeMap<MailboxId, Replication>,
+    tokens: BTreeMap<MailboxId, BTreeMap<ReaderToken, Replication>>,
     tombstones: HashSet<(MailboxId, CellId)>,
     /// Tombstones with their creation time, oldest first.
     tombstone_queue: VecDeque<(Duration, MailboxId, CellId)>,
@@ -61,6 +65,57 @@ impl Mailboxes {
     pub fn list_cell_ids(&self, mailbox_id: MailboxId) -> Vec<CellId> {
         let cells = self.cells.get(&mailbox_id).into_iter();
         cells.flat_map(BTreeMap::keys).copied().collect()
+    }
+
+    pub fn get_seal(&self, mailbox_id: MailboxId) -> Option<Replication> {
+        self.seals.get(&mailbox_id).copied()
+    }
+
+    pub fn add_seal(&mut self, mailbox_id: MailboxId, replication: Replication) {
+        let seal = self.seals.entry(mailbox_id).or_insert(replication);
+        *seal = replication.max(*seal);
+    }
+
+    pub fn lose_minority_seal(&mut self, mailbox_id: MailboxId) {
+        if self.get_seal(mailbox_id) == Some(Replication::Minority) {
+            self.seals.remove(&mailbox_id);
+        }
+    }
+
+    pub fn list_tokens(&self, mailbox_id: MailboxId) -> Vec<(ReaderToken, Replication)> {
+        let tokens = self.tokens.get(&mailbox_id).into_iter().flatten();
+        tokens
+            .map(|(token, replication)| (*token, *replication))
+            .collect()
+    }
+
+    /// Returns false, and changes nothing, if `update` would leave too many tokens. A replaced token
+    /// has no tombstone, so a late update brings it back.
+    pub fn update_tokens(
+        &mut self,
+        mailbox_id: MailboxId,
+        update: &TokenUpdate,
+        replication: Replication,
+    ) -> bool {
+        let tokens = self.tokens.entry(mailbox_id).or_default();
+        let is_kept = |token: &ReaderToken| !update.replaced.contains(token);
+        let other_tokens = tokens.keys().filter(|&token| *token != update.token);
+        if other_tokens.filter(|token| is_kept(token)).count() >= MAX_READER_TOKENS {
+            return false;
+        }
+        if replication == Replication::Majority {
+            tokens.retain(|token, _| is_kept(token));
+        }
+        let stored_replication = tokens.entry(update.token).or_insert(replication);
+        *stored_replication = replication.max(*stored_replication);
+        true
+    }
+
+    pub fn lose_minority_token(&mut self, mailbox_id: MailboxId, token: ReaderToken) {
+        let tokens = self.tokens.entry(mailbox_id).or_default();
+        if tokens.get(&token) == Some(&Replication::Minority) {
+            tokens.remove(&token);
+        }
     }
 
     pub fn get_cell(&self, mailbox_id: MailboxId, id: CellId) -> Option<Cell> {
@@ -91,6 +146,7 @@ impl Mailboxes {
         mailbox_id: MailboxId,
         append: &[Cell],
         released_ids: &[CellId],
+        is_reserved: bool,
     ) -> Result<(), RefusalReason> {
         let is_present = |cell_id| self.get_replication(mailbox_id, cell_id).is_some();
         let is_new = |id| !is_present(id) && !self.tombstones.contains(&(mailbox_id, id));
@@ -100,6 +156,10 @@ impl Mailboxes {
             return Ok(());
         }
         let resulting_count = self.count_cells(mailbox_id) + added_count - freed_count;
+        let resulting_count = match is_reserved {
+            true => resulting_count.saturating_sub(RESERVED_CELLS as usize),
+            false => resulting_count,
+        };
         if resulting_count > self.limits.mailbox_quota_cells {
             Err(RefusalReason::MailboxQuota)
         } else if self.cell_count >= self.limits.watermark_cells && resulting_count > RESERVE_CELLS
@@ -147,7 +207,7 @@ impl Mailboxes {
         }
     }
 
-    /// Loses every cell and tombstone.
+    /// Loses every cell, tombstone, seal and token.
     pub fn clear(&mut self) {
         *self = Self {
             limits: self.limits,

@@ -3,11 +3,14 @@
 //! It speaks the real frames and sealed channels, and may show every behavior that the wire
 //! contract permits. Like the devices it does no I/O: inputs produce [`RelayAction`]s.
 
+mod changes;
 mod mailboxes;
+mod slots;
 mod subscriptions;
 mod writes;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,21 +25,29 @@ use sorrel_wire::frame::{
 use sorrel_wire::mailbox::WriteRequest;
 use sorrel_wire::relay_key::{RelayPrivateKey, SignedRelayKey};
 use sorrel_wire::signature::{SigningKey, VerifyingKey};
-use sorrel_wire::{Cell, CellId, MailboxId};
+use sorrel_wire::{Cell, CellId, MailboxId, ReadAuthorization};
 
+use self::changes::Change;
 use self::mailboxes::Mailboxes;
 pub use self::mailboxes::RelayLimits;
 pub(super) use self::mailboxes::Replication;
+use self::slots::Slots;
 use self::subscriptions::Subscription;
 use super::faults::FaultRates;
 use super::network::ConnectionId;
-use super::oracle::RosterView;
+use crate::engine::time::MINUTE;
 
 /// The channel cache is emptied at this size. That costs only public-key operations.
 const MAX_CACHED_CHANNELS: usize = 8192;
 
 /// The `retry_after_ms` of every `Overloaded` answer.
 const RETRY_AFTER_MS: u32 = 2000;
+
+/// The time within which a change on a minority of the replicas spreads or vanishes.
+const MAX_REPAIR_DELAY: Duration = MINUTE.saturating_mul(5);
+
+/// Names an open request or subscription.
+type RequestKey = (ConnectionId, Tag);
 
 /// Whether the relay serves devices.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,6 +71,21 @@ pub enum UpdateFault {
     MinorityWrite(Duration),
 }
 
+/// A breach of the wire contract, which shows that the checks detect its consequences.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RelayDefect {
+    /// It confirms writes without applying them.
+    DiscardsWrites,
+    /// It reports `is_caught_up` without pushing the stored cells.
+    HidesBacklog,
+    /// It reports no reader token.
+    HidesTokens,
+    /// It treats every mailbox as unsealed.
+    IgnoresSeals,
+    /// It answers each claim with the claimed value.
+    AcceptsEveryClaim,
+}
+
 /// An output of the model relay.
 pub(super) enum RelayAction {
     Transmit(ConnectionId, GatewayFrame),
@@ -67,44 +93,54 @@ pub(super) enum RelayAction {
     /// Asks for [`ModelRelay::handle_task`] after a delay.
     Schedule(Duration, RelayTask),
     /// An append has put these cells on a majority of the replicas, or met their tombstones.
-    Appended(MailboxId, Vec<CellId>),
+    Appended {
+        mailbox_id: MailboxId,
+        cell_ids: Vec<CellId>,
+        /// The seal came first, so the owner's final drain may miss them.
+        is_sealed: bool,
+    },
     /// The owner has acked these cells.
     Acked(MailboxId, Vec<CellId>),
-    /// A release removed these cells, or left tombstones that keep them out.
-    Released(MailboxId, Vec<CellId>, Rc<RosterView>),
+    /// A release removed these cells, or left tombstones that keep them out. With the epoch of the
+    /// releasing process.
+    Released(MailboxId, Vec<CellId>, u64),
     /// A probe has found the tombstones of these cells.
     ReportedRemoved(MailboxId, Vec<CellId>),
+    /// A line for the trace about a mailbox or a slot.
+    Log(ConnectionId, MailboxId, String),
 }
 
 /// Work that the relay has deferred.
 pub(super) enum RelayTask {
     Write(PendingWrite),
-    /// A duplicate, a resurrection, or a minority write that anti-entropy spreads.
-    Apply(Update),
-    /// The only replica that holds these cells is lost.
-    LoseMinorityCells(Update),
+    Answer(RequestKey, DownstreamBody),
+    Push(RequestKey, Vec<CellId>),
+    /// A duplicate of a request arrives.
+    Replay(MailboxId, Change),
+    /// Anti-entropy spreads a change from a minority of the replicas.
+    Spread(MailboxId, Change),
+    /// The only replica that has a change is lost.
+    LoseMinority(MailboxId, Change),
+    /// A removed cell returns after its tombstone has expired.
+    Resurrect(MailboxId, Cell),
 }
 
 pub(super) struct PendingWrite {
-    connection_id: ConnectionId,
-    tag: Tag,
+    key: RequestKey,
     channel: Rc<Channel>,
     request_nonce: Nonce,
     request: WriteRequest,
-    sender_roster: Rc<RosterView>,
-}
-
-#[derive(Clone)]
-pub(super) struct Update {
-    mailbox_id: MailboxId,
-    append: Vec<Cell>,
-    released_ids: Vec<CellId>,
-    sender_roster: Rc<RosterView>,
+    is_reserved: bool,
+    sender_epoch: u64,
 }
 
 pub(super) struct ModelRelay {
     pub mailboxes: Mailboxes,
+    pub slots: Slots,
     pub faults: FaultRates,
+    pub defect: Option<RelayDefect>,
+    /// Whether it emits [`RelayAction::Log`].
+    pub is_tracing: bool,
     pub availability: Availability,
     /// Write requests received so far, and the cell IDs in the probes among them.
     pub write_request_count: u64,
@@ -121,7 +157,11 @@ pub(super) struct ModelRelay {
     private_key: RelayPrivateKey,
     signed_key: SignedRelayKey,
     channels: HashMap<ChannelHeader, Rc<Channel>>,
-    subscriptions: BTreeMap<(ConnectionId, Tag), Subscription>,
+    /// The last valid authorization of each mailbox, which saves signature checks.
+    authorizations: HashMap<MailboxId, ReadAuthorization>,
+    subscriptions: BTreeMap<RequestKey, Subscription>,
+    /// The time of the current input.
+    now: Duration,
     actions: VecDeque<RelayAction>,
     rng: ChaCha8Rng,
 }
@@ -133,7 +173,10 @@ impl ModelRelay {
         let private_key = RelayPrivateKey::from_seed(1, &rng.random());
         Self {
             mailboxes: Mailboxes::default(),
+            slots: Slots::default(),
             faults: FaultRates::default(),
+            defect: None,
+            is_tracing: false,
             availability: Availability::Up,
             write_request_count: 0,
             probed_cell_count: 0,
@@ -145,7 +188,9 @@ impl ModelRelay {
             signed_key: private_key.get_public_key().sign(&signing_key),
             private_key,
             channels: HashMap::new(),
+            authorizations: HashMap::new(),
             subscriptions: BTreeMap::new(),
+            now: Duration::ZERO,
             actions: VecDeque::new(),
             rng,
         }
@@ -170,7 +215,7 @@ impl ModelRelay {
     }
 
     /// Returns whether a request in `message` was answered with `Overloaded`. The relay only passes
-    /// `sender_roster` on, in [`RelayAction::Released`].
+    /// `sender_epoch` on, in [`RelayAction::Released`].
     ///
     /// Panics if the device breaks the wire contract: the simulated network corrupts nothing.
     pub fn handle_message(
@@ -178,11 +223,11 @@ impl ModelRelay {
         now: Duration,
         connection_id: ConnectionId,
         message: &[u8],
-        sender_roster: &Rc<RosterView>,
+        sender_epoch: u64,
     ) -> bool {
         let mut has_shed_request = false;
         assert!(message.len() <= MAX_MESSAGE_BYTES, "oversize message");
-        self.mailboxes.expire_tombstones(now);
+        self.advance_time(now);
         for frame in decode_frames(message) {
             match frame.expect("a device sent a malformed frame") {
                 DeviceFrame::Ping => self
@@ -190,7 +235,7 @@ impl ModelRelay {
                     .push_back(RelayAction::Transmit(connection_id, GatewayFrame::Pong)),
                 DeviceFrame::Forward(frame) => {
                     self.write_request_count +=
-                        u64::from(matches!(frame.body, UpstreamBody::Write(..)));
+                        u64::from(is_write(&frame.body));
                     if self.should_shed(&frame.body) {
                         let failure = Failure::Overloaded {
                             retry_after_ms: RETRY_AFTER_MS,
@@ -198,7 +243,7 @@ impl ModelRelay {
                         self.transmit((connection_id, frame.tag), DownstreamBody::Failure(failure));
                         has_shed_request = true;
                     } else {
-                        self.handle_frame(now, connection_id, frame, sender_roster);
+                        self.handle_frame(connection_id, frame, sender_epoch);
                     }
                 }
             }
@@ -207,51 +252,58 @@ impl ModelRelay {
     }
 
     pub fn handle_task(&mut self, now: Duration, task: RelayTask) {
-        self.mailboxes.expire_tombstones(now);
+        self.advance_time(now);
         match task {
-            RelayTask::Write(write) => self.execute_write(now, write),
-            RelayTask::Apply(update) => self.apply_update(now, update),
-            RelayTask::LoseMinorityCells(update) => {
-                for cell in update.append {
-                    let replication = self.mailboxes.get_replication(update.mailbox_id, cell.id);
-                    if replication == Some(Replication::Minority) {
-                        self.mailboxes.delete(update.mailbox_id, cell.id);
-                    }
+            RelayTask::Write(write) => self.execute_write(write),
+            RelayTask::Answer(key, body) => self.transmit(key, body),
+            RelayTask::Push(key, cell_ids) => self.push_cells(key, &cell_ids),
+            RelayTask::Replay(mailbox_id, change) => {
+                if !(change.is_refused_by_seal() && self.read_seal(mailbox_id)) {
+                    self.apply_to_majority(mailbox_id, change);
                 }
+            }
+            RelayTask::Spread(mailbox_id, change) => {
+                self.apply_to_majority(mailbox_id, change);
+            }
+            RelayTask::LoseMinority(mailbox_id, change) => self.lose_minority(mailbox_id, change),
+            RelayTask::Resurrect(mailbox_id, cell) => {
+                self.store_cells(mailbox_id, &[cell], Replication::Majority);
             }
         }
     }
 
-    /// Stores `cells` regardless of the limits, and pushes the new ones.
-    pub fn store_cells(&mut self, mailbox_id: MailboxId, cells: &[Cell], replication: Replication) {
-        let new_ids: Vec<CellId> = cells
-            .iter()
-            .filter(|&cell| self.mailboxes.insert(mailbox_id, cell.clone(), replication))
-            .map(|cell| cell.id)
-            .collect();
-        self.push_new_cells(mailbox_id, &new_ids);
+    pub fn seal_mailbox(&mut self, mailbox_id: MailboxId) {
+        self.apply_to_majority(mailbox_id, Change::Seal);
+    }
+
+    /// Loses every cell, tombstone, seal, token and slot.
+    pub fn wipe_storage(&mut self) {
+        self.mailboxes.clear();
+        self.slots = Slots::default();
+    }
+
+    fn advance_time(&mut self, now: Duration) {
+        self.now = now;
+        self.mailboxes.expire_tombstones(now);
     }
 
     fn should_shed(&mut self, body: &UpstreamBody) -> bool {
-        matches!(body, UpstreamBody::Write(..) | UpstreamBody::Subscribe(..))
+        (is_write(body) || matches!(body, UpstreamBody::Subscribe(..)))
             && (self.availability == Availability::Overloaded
                 || self.rng.random_bool(self.faults.overload))
     }
 
-    fn handle_frame(
-        &mut self,
-        now: Duration,
-        connection_id: ConnectionId,
-        frame: UpstreamFrame,
-        sender_roster: &Rc<RosterView>,
-    ) {
+    fn handle_frame(&mut self, connection_id: ConnectionId, frame: UpstreamFrame, sender_epoch: u64) {
         let key = (connection_id, frame.tag);
         match frame.body {
             UpstreamBody::Write(header, sealed) => {
-                self.accept_write(now, key, header, sealed, sender_roster.clone())
+                self.accept_write(key, (header, sealed), false, sender_epoch);
+            }
+            UpstreamBody::ReservedWrite(header, sealed) => {
+                self.accept_write(key, (header, sealed), true, sender_epoch);
             }
             UpstreamBody::Subscribe(header, sealed) => self.open_subscription(key, header, sealed),
-            UpstreamBody::Ack(sealed) => self.handle_ack(now, key, sealed),
+            UpstreamBody::Ack(sealed) => self.handle_ack(key, sealed),
             UpstreamBody::Unsubscribe => drop(self.subscriptions.remove(&key)),
         }
     }
@@ -267,12 +319,25 @@ impl ModelRelay {
         Rc::clone(channel)
     }
 
-    fn transmit(&mut self, key: (ConnectionId, Tag), body: DownstreamBody) {
-        self.actions.push_back(build_transmit(key, body));
+    fn transmit(&mut self, (connection_id, tag): RequestKey, body: DownstreamBody) {
+        let frame = GatewayFrame::Forward(DownstreamFrame { tag, body });
+        self.actions
+            .push_back(RelayAction::Transmit(connection_id, frame));
+    }
+
+    fn defer_task(&mut self, max_delay: Duration, task: RelayTask) {
+        let delay = max_delay.mul_f64(self.rng.random());
+        self.actions.push_back(RelayAction::Schedule(delay, task));
+    }
+
+    fn log_request(&mut self, connection_id: ConnectionId, id: MailboxId, line: fmt::Arguments) {
+        if self.is_tracing {
+            let action = RelayAction::Log(connection_id, id, line.to_string());
+            self.actions.push_back(action);
+        }
     }
 }
 
-fn build_transmit((connection_id, tag): (ConnectionId, Tag), body: DownstreamBody) -> RelayAction {
-    let frame = GatewayFrame::Forward(DownstreamFrame { tag, body });
-    RelayAction::Transmit(connection_id, frame)
+fn is_write(body: &UpstreamBody) -> bool {
+    matches!(body, UpstreamBody::Write(..) | UpstreamBody::ReservedWrite(..))
 }

@@ -1,29 +1,32 @@
-//! Updates and probes, and the ways in which they fail.
+//! Write requests, and the ways in which they fail.
 
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
 use sorrel_wire::channel::{ChannelHeader, Context, Sealed};
-use sorrel_wire::frame::{DownstreamBody, Failure, Tag};
-use sorrel_wire::mailbox::{CellState, WriteOperation, WriteRequest, WriteResponse};
+use sorrel_wire::frame::{DownstreamBody, Failure};
+use sorrel_wire::mailbox::{CellState, RefusalReason, WriteOperation, WriteRequest, WriteResponse};
+use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, CellId, MailboxId};
 
+use super::changes::{Change, Update};
 use super::mailboxes::Replication;
-use super::{ModelRelay, PendingWrite, RelayAction, RelayTask, Update, UpdateFault};
-use crate::engine::time::MINUTE;
+use super::{
+    MAX_REPAIR_DELAY, ModelRelay, PendingWrite, RelayAction, RelayDefect, RelayTask, RequestKey, UpdateFault,
+};
 use crate::simulate::network::ConnectionId;
-use crate::simulate::oracle::RosterView;
+
+/// `None` if the device gets no answer.
+type Answer = Option<Result<WriteResponse, Failure>>;
 
 impl ModelRelay {
     pub(super) fn accept_write(
         &mut self,
-        now: Duration,
-        (connection_id, tag): (ConnectionId, Tag),
-        header: ChannelHeader,
-        sealed: Sealed,
-        sender_roster: Rc<RosterView>,
+        key: RequestKey,
+        (header, sealed): (ChannelHeader, Sealed),
+        is_reserved: bool,
+        sender_epoch: u64,
     ) {
         let channel = self.open_channel(header);
         let request_nonce = sealed.nonce;
@@ -31,24 +34,23 @@ impl ModelRelay {
             .open(Context::Write, sealed)
             .expect("a device sent a write request that does not open");
         assert!(request.operation.is_within_limits(), "oversize batch");
+        assert!(
+            is_reserved || !request.operation.needs_reserved_write(),
+            "a device sent a seal or a claim in an ordinary write"
+        );
         if let WriteOperation::Update { append, .. } = &request.operation {
             append.iter().for_each(|cell| self.check_nonce(cell));
         }
         let write = PendingWrite {
-            connection_id,
-            tag,
+            key,
             channel,
             request_nonce,
             request,
-            sender_roster,
+            is_reserved,
+            sender_epoch,
         };
-        if self.rng.random_bool(self.faults.lost_request) {
-            return;
-        }
-        if self.faults.max_request_delay.is_zero() {
-            self.execute_write(now, write);
-        } else {
-            self.defer_task(self.faults.max_request_delay, RelayTask::Write(write));
+        if !self.rng.random_bool(self.faults.lost_request) {
+            self.run_after_request_delay(RelayTask::Write(write));
         }
     }
 
@@ -60,37 +62,61 @@ impl ModelRelay {
         assert_eq!(first_tag, tag, "a device reused a nonce");
     }
 
-    pub(super) fn execute_write(&mut self, now: Duration, write: PendingWrite) {
-        let mailbox_id = write.request.write_key.derive_mailbox_id();
-        if self
-            .blocked_routes
-            .contains(&(write.connection_id, mailbox_id))
-        {
+    fn run_after_request_delay(&mut self, task: RelayTask) {
+        match self.faults.max_request_delay {
+            Duration::ZERO => self.handle_task(self.now, task),
+            max_delay => self.defer_task(max_delay, task),
+        }
+    }
+
+    pub(super) fn execute_write(&mut self, write: PendingWrite) {
+        let (connection_id, _) = write.key;
+        let WriteRequest {
+            write_key,
+            operation,
+        } = write.request;
+        let (mailbox_id, operation_name) = match operation {
+            WriteOperation::Update { .. } => (write_key.derive_mailbox_id(), "update"),
+            WriteOperation::Probe { .. } => (write_key.derive_mailbox_id(), "probe"),
+            WriteOperation::Seal => (write_key.derive_mailbox_id(), "seal"),
+            WriteOperation::AddToken(_) => (write_key.derive_mailbox_id(), "add_token"),
+            WriteOperation::ClaimSlot(_) => (write_key.derive_slot_id(), "claim_slot"),
+            WriteOperation::ReadSlot => (write_key.derive_slot_id(), "read_slot"),
+        };
+        if self.blocked_routes.contains(&(connection_id, mailbox_id)) {
             return;
         }
-        let outcome = match write.request.operation {
-            WriteOperation::Probe { cell_ids } => {
-                self.probed_cell_count += cell_ids.len() as u64;
-                let get_state = |cell_id: &CellId| self.mailboxes.get_state(mailbox_id, *cell_id);
-                let states = cell_ids.iter().map(get_state).collect();
-                let removed_ids = (cell_ids.into_iter())
-                    .filter(|cell_id| get_state(cell_id) == CellState::Removed);
-                let action = RelayAction::ReportedRemoved(mailbox_id, removed_ids.collect());
-                self.actions.push_back(action);
-                Some(Ok(WriteResponse::Probed(states)))
-            }
+        let mut answer = match operation {
             WriteOperation::Update { append, release } => {
                 let released_ids = release.iter().map(|key| key.derive_cell_id(&mailbox_id));
                 let update = Update {
-                    mailbox_id,
                     append,
                     released_ids: released_ids.collect(),
-                    sender_roster: write.sender_roster,
+                    sender_epoch: write.sender_epoch,
                 };
-                self.execute_update(now, write.connection_id, update)
+                self.execute_update(connection_id, mailbox_id, update, write.is_reserved)
+            }
+            WriteOperation::Probe { cell_ids } => Some(Ok(self.probe_cells(mailbox_id, cell_ids))),
+            WriteOperation::Seal => self.execute_change(mailbox_id, Change::Seal, Ok(())),
+            WriteOperation::AddToken(update) => {
+                self.execute_change(mailbox_id, Change::Token(update), Ok(()))
+            }
+            WriteOperation::ClaimSlot(value) => Some(self.claim_slot(mailbox_id, value)),
+            WriteOperation::ReadSlot => {
+                let value = self.slots.read_slot(mailbox_id, &mut self.rng);
+                Some(Ok(WriteResponse::Slot(value)))
             }
         };
-        let body = match outcome {
+        if self.rng.random_bool(self.faults.lost_confirmation) {
+            let has_failure = self.rng.random::<bool>();
+            answer = has_failure.then_some(Err(Failure::Unavailable));
+        }
+        self.log_request(
+            connection_id,
+            mailbox_id,
+            format_args!("{operation_name} is_reserved={} {answer:?}", write.is_reserved),
+        );
+        let body = match answer {
             None => return,
             Some(Err(failure)) => DownstreamBody::Failure(failure),
             Some(Ok(response)) => {
@@ -99,34 +125,89 @@ impl ModelRelay {
                 DownstreamBody::Response(write.channel.seal(context, &response, &mut self.rng))
             }
         };
-        self.transmit((write.connection_id, write.tag), body);
+        self.run_after_request_delay(RelayTask::Answer(write.key, body));
     }
 
-    /// Returns the answer, or `None` if the device gets none.
+    fn probe_cells(&mut self, mailbox_id: MailboxId, cell_ids: Vec<CellId>) -> WriteResponse {
+        self.probed_cell_count += cell_ids.len() as u64;
+        if self.read_seal(mailbox_id) {
+            return WriteResponse::Sealed;
+        }
+        let get_state = |cell_id: &CellId| self.mailboxes.get_state(mailbox_id, *cell_id);
+        let states = cell_ids.iter().map(get_state).collect();
+        let removed_ids =
+            (cell_ids.into_iter()).filter(|cell_id| get_state(cell_id) == CellState::Removed);
+        let action = RelayAction::ReportedRemoved(mailbox_id, removed_ids.collect());
+        self.actions.push_back(action);
+        WriteResponse::Probed(states)
+    }
+
+    fn claim_slot(
+        &mut self,
+        slot_id: MailboxId,
+        value: SlotValue,
+    ) -> Result<WriteResponse, Failure> {
+        if self.rng.random_bool(self.faults.minority_write) {
+            self.slots.propose_value(slot_id, value);
+            return Err(Failure::Unavailable);
+        }
+        let value = match self.defect {
+            Some(RelayDefect::AcceptsEveryClaim) => Some(value),
+            _ => self.slots.claim_slot(slot_id, value, &mut self.rng),
+        };
+        Ok(WriteResponse::Slot(value))
+    }
+
     fn execute_update(
         &mut self,
-        now: Duration,
         connection_id: ConnectionId,
+        mailbox_id: MailboxId,
         update: Update,
-    ) -> Option<Result<WriteResponse, Failure>> {
-        let mailbox_id = update.mailbox_id;
+        is_reserved: bool,
+    ) -> Answer {
         let scripted_fault = (self.scripted_faults.get_mut(&mailbox_id))
             .filter(|_| !update.append.is_empty())
             .and_then(VecDeque::pop_front);
-        if let Some(fault) = scripted_fault {
-            return self.inject_fault(now, connection_id, update, fault);
+        let Update {
+            append,
+            released_ids,
+            ..
+        } = &update;
+        let admission = (self.mailboxes).check_limits(mailbox_id, append, released_ids, is_reserved);
+        let change = Change::Update(update);
+        match scripted_fault {
+            None => self.execute_change(mailbox_id, change, admission),
+            Some(UpdateFault::LostRequest) => None,
+            Some(UpdateFault::LostConfirmation) => {
+                self.execute_change(mailbox_id, change, admission);
+                self.actions.push_back(RelayAction::Reset(connection_id));
+                None
+            }
+            Some(UpdateFault::MinorityWrite(lifetime)) => {
+                self.apply_to_minority(mailbox_id, &change);
+                let task = RelayTask::LoseMinority(mailbox_id, change);
+                self.actions
+                    .push_back(RelayAction::Schedule(lifetime, task));
+                Some(Err(Failure::Unavailable))
+            }
         }
+    }
 
-        let admission =
-            (self.mailboxes).check_limits(mailbox_id, &update.append, &update.released_ids);
+    pub(super) fn execute_change(
+        &mut self,
+        mailbox_id: MailboxId,
+        change: Change,
+        admission: Result<(), RefusalReason>,
+    ) -> Answer {
+        if change.is_refused_by_seal() && self.read_seal(mailbox_id) {
+            if admission.is_ok() && self.rng.random_bool(self.faults.unsealed_replica) {
+                self.apply_unconfirmed(mailbox_id, change, true);
+            }
+            return Some(Ok(WriteResponse::Sealed));
+        }
         if self.rng.random_bool(self.faults.minority_write) {
-            self.store_cells(mailbox_id, &update.append, Replication::Minority);
             // A refused update never spreads: the other replicas are at their limit.
-            let task = match admission.is_ok() && self.rng.random() {
-                true => RelayTask::Apply(update),
-                false => RelayTask::LoseMinorityCells(update),
-            };
-            self.defer_task(5 * MINUTE, task);
+            self.apply_unconfirmed(mailbox_id, change, admission.is_ok());
             return Some(admission.map_or_else(
                 |reason| Ok(WriteResponse::Refused(reason)),
                 |()| Err(Failure::Unavailable),
@@ -135,90 +216,36 @@ impl ModelRelay {
         if let Err(reason) = admission {
             return Some(Ok(WriteResponse::Refused(reason)));
         }
-        if self.rng.random_bool(self.faults.duplicate_request) {
-            let max_delay = 2 * self.mailboxes.limits.tombstone_lifetime;
-            self.defer_task(max_delay, RelayTask::Apply(update.clone()));
-        }
-        self.apply_update(now, update);
-        if self.rng.random_bool(self.faults.lost_confirmation) {
-            return self
-                .rng
-                .random_bool(0.5)
-                .then_some(Err(Failure::Unavailable));
-        }
-        let is_under_pressure = self.mailboxes.is_under_pressure(mailbox_id);
-        Some(Ok(WriteResponse::Confirmed { is_under_pressure }))
+        self.schedule_duplicate(mailbox_id, &change);
+        let is_seal = matches!(change, Change::Seal);
+        let is_applied = self.defect == Some(RelayDefect::DiscardsWrites)
+            || self.apply_to_majority(mailbox_id, change);
+        Some(Ok(match (is_seal, is_applied) {
+            (true, _) => WriteResponse::Sealed,
+            (false, true) => WriteResponse::Confirmed {
+                is_under_pressure: self.mailboxes.is_under_pressure(mailbox_id),
+            },
+            (false, false) => WriteResponse::Refused(RefusalReason::MailboxQuota),
+        }))
     }
 
-    fn inject_fault(
-        &mut self,
-        now: Duration,
-        connection_id: ConnectionId,
-        update: Update,
-        fault: UpdateFault,
-    ) -> Option<Result<WriteResponse, Failure>> {
-        match fault {
-            UpdateFault::LostRequest => None,
-            UpdateFault::LostConfirmation => {
-                self.apply_update(now, update);
-                self.actions.push_back(RelayAction::Reset(connection_id));
-                None
-            }
-            UpdateFault::MinorityWrite(lifetime) => {
-                self.store_cells(update.mailbox_id, &update.append, Replication::Minority);
-                let task = RelayTask::LoseMinorityCells(update);
-                self.actions
-                    .push_back(RelayAction::Schedule(lifetime, task));
-                Some(Err(Failure::Unavailable))
-            }
-        }
-    }
-
-    pub(super) fn apply_update(&mut self, now: Duration, mut update: Update) {
-        let mailbox_id = update.mailbox_id;
-        update.released_ids.retain(|&cell_id| {
-            let is_effective =
-                self.remove_cell(now, mailbox_id, cell_id) || self.has_tombstones_for_absent_cells;
-            if is_effective {
-                self.mailboxes.add_tombstone(now, mailbox_id, cell_id);
-            }
-            is_effective
-        });
-        let appended_ids = update.append.iter().map(|cell| cell.id).collect();
-        self.actions.extend([
-            RelayAction::Released(mailbox_id, update.released_ids, update.sender_roster),
-            RelayAction::Appended(mailbox_id, appended_ids),
-        ]);
-        self.store_cells(mailbox_id, &update.append, Replication::Majority);
-    }
-
-    /// Replaces a cell with a tombstone. Returns whether it was stored.
-    pub(super) fn remove_cell(
-        &mut self,
-        now: Duration,
-        mailbox_id: MailboxId,
-        cell_id: CellId,
-    ) -> bool {
-        let Some(cell) = self.mailboxes.delete(mailbox_id, cell_id) else {
-            return false;
+    fn apply_unconfirmed(&mut self, mailbox_id: MailboxId, change: Change, can_spread: bool) {
+        self.apply_to_minority(mailbox_id, &change);
+        let task = match can_spread && self.rng.random() {
+            true => RelayTask::Spread(mailbox_id, change),
+            false => RelayTask::LoseMinority(mailbox_id, change),
         };
-        self.mailboxes.add_tombstone(now, mailbox_id, cell_id);
-        if self.rng.random_bool(self.faults.resurrection) {
-            let lifetime = self.mailboxes.limits.tombstone_lifetime;
-            let task = RelayTask::Apply(Update {
-                mailbox_id,
-                append: vec![cell],
-                released_ids: Vec::new(),
-                sender_roster: Rc::default(),
-            });
-            let delay = lifetime.mul_f64(self.rng.random_range(1.0..2.0));
-            self.actions.push_back(RelayAction::Schedule(delay, task));
-        }
-        true
+        self.defer_task(MAX_REPAIR_DELAY, task);
     }
 
-    fn defer_task(&mut self, max_delay: Duration, task: RelayTask) {
-        let delay = max_delay.mul_f64(self.rng.random());
-        self.actions.push_back(RelayAction::Schedule(delay, task));
+    /// Returns whether a majority read, or the replicas that answer a write, show a seal.
+    pub(super) fn read_seal(&mut self, mailbox_id: MailboxId) -> bool {
+        let seal = self.mailboxes.get_seal(mailbox_id);
+        self.defect != Some(RelayDefect::IgnoresSeals)
+            && seal.is_some_and(|replication| self.is_visible(replication))
+    }
+
+    pub(super) fn is_visible(&mut self, replication: Replication) -> bool {
+        replication == Replication::Majority || !self.rng.random_bool(self.faults.missed_minority)
     }
 }

@@ -2,26 +2,33 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use sorrel_sync::{Device, DeviceConfig, DeviceError, MemoryStorage, RuntimeConfig, Timestamp};
 
 use crate::simulate::disk::{Disk, ProcessStorage};
 use crate::simulate::driver::SimulatedDevice;
 use crate::simulate::network::LinkProperties;
 use crate::simulate::oracle::{AppState, DeviceHandle};
-use crate::simulate::simulation::{Host, Presence, ProcessId, ScheduledEvent, Simulation};
+use crate::simulate::simulation::{Host, Presence, ProcessId, Simulation};
 
 /// A copy of a device's disk and of its app's state.
 #[derive(Clone)]
 pub struct Backup {
+    original: DeviceHandle,
     storage: MemoryStorage,
     app: AppState,
+}
+
+impl Backup {
+    /// Returns the installation that it was taken from.
+    pub fn get_original(&self) -> DeviceHandle {
+        self.original
+    }
 }
 
 impl Simulation {
     /// Sets whether `device` runs and has a network.
     pub fn set_presence(&mut self, device: DeviceHandle, presence: Presence) {
-        self.log(format_args!("{device:?} is {presence:?}"));
+        self.log("net", format_args!("{device:?} is {presence:?}"));
         self.hosts[device.0].presence = presence;
         let is_awake = matches!(presence, Presence::Online | Presence::Offline);
         self.set_awake(device, is_awake);
@@ -36,6 +43,7 @@ impl Simulation {
 
     /// Suspends every device for `duration`, which costs nothing, and then restores its presence.
     pub fn skip_time(&mut self, duration: Duration) {
+        self.log("op", format_args!("every device is suspended for {duration:?}"));
         let devices = self.list_live_devices();
         let presences: Vec<_> = devices.iter().map(|d| self.hosts[d.0].presence).collect();
         self.set_presences(&devices, Presence::Asleep);
@@ -47,7 +55,7 @@ impl Simulation {
 
     /// Sets the link of `device`. This resets its connections.
     pub fn set_link(&mut self, device: DeviceHandle, link: LinkProperties) {
-        self.log(format_args!("{device:?} has {link:?}"));
+        self.log("op", format_args!("{device:?} has {link:?}"));
         self.reset_connections(device);
         self.hosts[device.0].link = link;
     }
@@ -63,7 +71,7 @@ impl Simulation {
 
     /// Kills every process of `device` and starts it again on the same disk.
     pub fn restart(&mut self, device: DeviceHandle) {
-        self.log(format_args!("{device:?} restarts"));
+        self.log("op", format_args!("{device:?} restarts"));
         for process_id in self.list_process_ids(device) {
             self.restart_process(process_id);
         }
@@ -71,70 +79,65 @@ impl Simulation {
 
     /// Starts or kills processes until `process_count` share the disk of `device`.
     pub fn set_process_count(&mut self, device: DeviceHandle, process_count: usize) {
-        self.log(format_args!("{device:?} has process_count={process_count}"));
+        self.log("op", format_args!("{device:?} has process_count={process_count}"));
         let host = &self.hosts[device.0];
         let (disk, clock_offset_ms) = (host.disk.clone(), host.clock_offset_ms);
-        let may_be_restored = host.may_be_restored;
         for index in (process_count..host.processes.len()).rev() {
             self.kill_process(ProcessId { device, index });
         }
         for index in self.hosts[device.0].processes.len()..process_count {
-            let opened_device = self.open_device(&disk, clock_offset_ms, may_be_restored);
+            let opened_device = self.open_device(&disk, clock_offset_ms);
             self.start_process(device, index, opened_device);
         }
     }
 
     /// Stops `device` for good. It stays in the roster until a member removes it.
     pub fn destroy(&mut self, device: DeviceHandle) {
-        self.log(format_args!("{device:?} is destroyed"));
+        self.log("op", format_args!("{device:?} is destroyed"));
         self.set_process_count(device, 0);
         self.set_presence(device, Presence::Asleep);
         self.oracle.record_destruction(device);
     }
 
-    /// Copies the committed state of `device`.
+    /// Copies the committed state of `device`, whose processes keep running.
     pub fn take_backup(&mut self, device: DeviceHandle) -> Backup {
-        self.log(format_args!("{device:?} is backed up"));
+        self.log("op", format_args!("{device:?} is backed up"));
         Backup {
+            original: device,
             storage: self.hosts[device.0].disk.take_backup(),
-            app: self.oracle.copy_app_state(device),
+            app: self.oracle.get_app(device).clone(),
         }
+    }
+
+    /// Like [`Self::take_backup`], while no process of `device` runs.
+    pub fn take_closed_backup(&mut self, device: DeviceHandle) -> Backup {
+        let process_count = self.hosts[device.0].processes.len();
+        self.set_process_count(device, 0);
+        let backup = self.take_backup(device);
+        self.set_process_count(device, process_count);
+        backup
     }
 
     /// Starts a new, online installation from `backup`. It is a restore if the original is
     /// destroyed, and a clone if the original keeps running.
     pub fn restore_backup(&mut self, backup: &Backup) -> DeviceHandle {
         let disk = Disk::from_backup(backup.storage.clone());
-        let opened_device = self.open_device(&disk, 0, true);
+        let opened_device = self.open_device(&disk, 0);
         let device = self.add_host(disk, opened_device, backup.app.clone());
-        self.hosts[device.0].may_be_restored = true;
-        let original = self.oracle.get_handle(self.oracle.get_device_id(device));
-        self.log(format_args!("{device:?} is restored from {original:?}"));
-        for copy in self.list_live_devices() {
-            if self.oracle.get_device_id(copy) == self.oracle.get_device_id(device) {
-                let event = ScheduledEvent::RepairTimeout(copy);
-                self.events.schedule(self.config.release_after, event);
-            }
-        }
-        // A client notices a copied file, but not a file system that was rolled back.
-        if self.rng.random() {
-            self.log(format_args!("{device:?} knows that its storage is a copy"));
-            let result = self.call_device(device, Device::handle_storage_copied, |_, ()| ());
-            self.expect_success(result);
-        }
+        let original = backup.original;
+        self.log("op", format_args!("{device:?} is restored from {original:?}"));
         device
     }
 
     /// Sets the wall clock of `device` to the correct time plus `offset_ms`.
     pub fn set_clock_offset(&mut self, device: DeviceHandle, offset_ms: i64) {
-        self.log(format_args!("{device:?} has clock offset_ms={offset_ms}"));
+        self.log("op", format_args!("{device:?} has clock offset_ms={offset_ms}"));
         self.hosts[device.0].clock_offset_ms = offset_ms;
-        self.record_repair_timeout(device);
     }
 
     /// While the disk of `device` is full, every transaction that stores a value fails.
     pub fn set_disk_full(&mut self, device: DeviceHandle, is_full: bool) {
-        self.log(format_args!("{device:?} has disk is_full={is_full}"));
+        self.log("op", format_args!("{device:?} has disk is_full={is_full}"));
         self.hosts[device.0].disk.set_full(is_full);
     }
 
@@ -180,7 +183,6 @@ impl Simulation {
             link: LinkProperties::default(),
             blocked_recipients: Vec::new(),
             clock_offset_ms: 0,
-            may_be_restored: self.config.may_be_restored,
             events: Vec::new(),
             connection_attempt_count: 0,
             uploaded_bytes: 0,

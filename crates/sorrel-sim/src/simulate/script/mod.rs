@@ -3,5 +3,6 @@
 mod app;
 mod devices;
 mod relay;
+mod roster;
 
 pub use devices::Backup;

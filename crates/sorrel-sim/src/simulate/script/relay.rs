@@ -3,43 +3,68 @@
 use bytes::Bytes;
 use rand::RngExt;
 use sorrel_sync::Forgery;
+use sorrel_wire::slot::SLOT_BYTES;
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 use crate::simulate::faults::FaultRates;
 use crate::simulate::oracle::{BlobId, DeviceHandle};
-use crate::simulate::relay::{Availability, RelayLimits, Replication, UpdateFault};
+use crate::simulate::relay::{Availability, RelayDefect, RelayLimits, Replication, UpdateFault};
 use crate::simulate::simulation::Simulation;
 use crate::workload::generate_payload;
 
 impl Simulation {
     /// Sets the rates of the random faults.
     pub fn set_fault_rates(&mut self, faults: FaultRates) {
-        self.log(format_args!("{faults:?}"));
+        self.log("fault", format_args!("{faults:?}"));
         self.faults = faults;
         self.relay.faults = faults;
     }
 
     /// Sets the limits of the relay. Stored cells stay.
     pub fn set_relay_limits(&mut self, limits: RelayLimits) {
-        self.log(format_args!("relay has {limits:?}"));
+        self.log("fault", format_args!("relay has {limits:?}"));
         self.relay.mailboxes.limits = limits;
     }
 
     /// Sets whether the relay serves devices. Unless it is `Up`, this resets every connection.
     pub fn set_availability(&mut self, availability: Availability) {
-        self.log(format_args!("relay is {availability:?}"));
+        self.log("fault", format_args!("relay is {availability:?}"));
         self.relay.availability = availability;
         if availability != Availability::Up {
             self.reset_all_connections();
         }
     }
 
-    /// Loses every stored cell and tombstone, which exceeds the relay's promise.
+    /// Loses every cell, tombstone, seal, token and slot, which exceeds the relay's promise.
     pub fn wipe_relay(&mut self) {
-        self.log(format_args!("relay loses all cells"));
-        self.relay.mailboxes.clear();
-        self.oracle.record_cell_loss();
+        self.log("fault", format_args!("relay loses everything"));
+        self.relay.wipe_storage();
+        self.oracle.record_relay_loss();
         self.reset_all_connections();
+    }
+
+    /// Makes the relay break its contract, without telling the oracle.
+    pub fn set_relay_defect(&mut self, defect: Option<RelayDefect>) {
+        self.log("fault", format_args!("relay has defect={defect:?}"));
+        self.relay.defect = defect;
+    }
+
+    /// Seals the newest mailbox of `owner`, as any holder of its write key can.
+    pub fn inject_seal(&mut self, owner: DeviceHandle) {
+        self.log("fault", format_args!("the mailbox of {owner:?} is sealed"));
+        self.relay.seal_mailbox(self.get_mailbox_id(owner));
+        self.drain_relay_actions();
+    }
+
+    /// Claims the slot of the entry after the epoch of `member` with random bytes.
+    pub fn inject_invalid_entry(&mut self, member: DeviceHandle) {
+        self.log("fault", format_args!("{member:?} claims the next slot with random bytes"));
+        let epoch = self.oracle.get_epoch(member).expect("it has joined");
+        let keys = self.oracle.inspect(member).derive_write_keys(epoch);
+        let slot_id = keys.expect("the disk is intact").next_slot.derive_slot_id();
+        let value = Bytes::from(generate_payload(self.rng.random(), SLOT_BYTES as u32));
+        let value = value.try_into().expect("the value has SLOT_BYTES");
+        self.relay.slots.claim_slot(slot_id, value, &mut self.rng);
     }
 
     /// Applies `fault` to one of the next appends to the mailbox of `recipient`, in call order.
@@ -63,16 +88,15 @@ impl Simulation {
         }
     }
 
-    /// Stores `cell_count` random cells in the first mailbox of `owner`, regardless of its quota.
-    /// That is the one whose write key a removed device knows, if `owner` has moved since.
+    /// Stores `cell_count` random cells in the newest mailbox of `owner`, regardless of its quota.
     pub fn inject_poison_cells(&mut self, owner: DeviceHandle, cell_count: usize) {
-        self.log(format_args!("{owner:?} gets {cell_count} poison cells"));
+        self.log("fault", format_args!("{owner:?} gets {cell_count} poison cells"));
         let generate_cell = |_| {
             let body = generate_payload(self.rng.random(), CELL_BYTES as u32);
             build_cell(CellId(self.rng.random()), body)
         };
         let cells: Vec<Cell> = (0..cell_count).map(generate_cell).collect();
-        self.store_cells(self.oracle.list_mailbox_ids(owner)[0], &cells);
+        self.store_cells(self.get_mailbox_id(owner), &cells);
     }
 
     /// Stores a defective record from `sender` in the mailbox of `recipient`.
@@ -97,7 +121,7 @@ impl Simulation {
             .expect("the mailbox holds a cell of the blob");
         let mut body = cell.body.as_ref().to_vec();
         body[self.rng.random_range(0..CELL_BYTES)] ^= 1;
-        self.oracle.record_cell_loss();
+        self.oracle.record_relay_loss();
         self.store_cells(mailbox_id, &[build_cell(cell.id, body)]);
     }
 
@@ -115,7 +139,7 @@ impl Simulation {
 
     fn get_mailbox_id(&self, owner: DeviceHandle) -> MailboxId {
         let mailbox_ids = self.oracle.list_mailbox_ids(owner);
-        *mailbox_ids.last().expect("every device has a mailbox")
+        *mailbox_ids.last().expect("the device has been added")
     }
 }
 

@@ -1,0 +1,132 @@
+//! What an app does with the events and the inbox of a process. The oracle checks each report.
+
+use sorrel_sync::{BlobState, ChangeState, DeviceId, Event};
+
+use super::oracle::DeviceHandle;
+use super::simulation::{ProcessId, Simulation};
+
+/// Inbox entries per read.
+const INBOX_PAGE_ENTRIES: usize = 256;
+
+impl Simulation {
+    pub(super) fn run_app(&mut self, process_id: ProcessId) {
+        let device = process_id.device;
+        // Events are not repeated after a restart, so the app asks for what it has missed.
+        if std::mem::take(&mut self.get_process(process_id).is_just_opened) {
+            self.read_inbox(process_id);
+            self.read_blob_states(device);
+            self.read_change_states(device);
+        }
+        while let Some(event) = self.get_process(process_id).device.poll_event() {
+            self.handle_event(process_id, event);
+        }
+    }
+
+    fn handle_event(&mut self, process_id: ProcessId, event: Event) {
+        let device = process_id.device;
+        self.log("event", format_args!("{process_id} {event:?}"));
+        match &event {
+            Event::InboxAdvanced => return self.read_inbox(process_id),
+            &Event::Sent { sender, seq, .. } => {
+                return self.handle_report(process_id, (sender, seq), BlobState::Sent);
+            }
+            &Event::Delivered { sender, seq, .. } => {
+                return self.handle_report(process_id, (sender, seq), BlobState::Delivered);
+            }
+            Event::Synced { .. } => self.handle_synced(process_id),
+            Event::ChangeFinished { change_id, result } => {
+                let result = (self.oracle).check_change_result(device, *change_id, result.clone());
+                self.enforce(result);
+            }
+            Event::Forked if !self.oracle.has_recent_relay_loss() => {
+                self.fail(format_args!("false fork: {device:?} reports one on an intact relay"));
+            }
+            _ => {}
+        }
+        self.hosts[device.0].events.push(event);
+    }
+
+    fn handle_synced(&mut self, process_id: ProcessId) {
+        let process = &self.hosts[process_id.device.0].processes[process_id.index];
+        let mailbox_id = process.device.get_mailbox_id();
+        let subscription_time = (process.connection_id.zip(mailbox_id)).and_then(
+            |(connection_id, mailbox_id)| self.relay.find_subscription_time(connection_id, mailbox_id),
+        );
+        let drain_start = (process.sync_requested_at).max(subscription_time.unwrap_or_default());
+        let result = self.oracle.check_synced(process_id.device, drain_start);
+        self.enforce(result);
+    }
+
+    fn handle_report(&mut self, process_id: ProcessId, id: (DeviceId, u64), state: BlobState) {
+        let Some(index) = self.oracle.find_outbox_index(process_id.device, id) else {
+            self.fail(format_args!("unknown report: {process_id} has {state:?} for {id:?}"));
+        };
+        let reported_counts = &mut self.get_process(process_id).reported_counts;
+        let reported_count = &mut reported_counts[usize::from(state == BlobState::Delivered)];
+        if std::mem::replace(reported_count, index + 1) > index {
+            self.fail(format_args!("misordered report: {process_id} has {state:?} for {id:?}"));
+        }
+        let result = (self.oracle).check_report(process_id.device, index + 1, state);
+        self.enforce(result);
+    }
+
+    /// Reads the inbox from the app's cursor.
+    fn read_inbox(&mut self, process_id: ProcessId) {
+        let device = process_id.device;
+        loop {
+            let cursor = self.oracle.get_app(device).cursor;
+            let entries = (self.get_process(process_id).device)
+                .read_inbox(cursor, INBOX_PAGE_ENTRIES)
+                .unwrap_or_else(|error| self.fail(format_args!("{device:?} read_inbox: {error}")));
+            if entries.is_empty() {
+                break;
+            }
+            for entry in entries {
+                let result = self.oracle.check_inbox_entry(device, &entry);
+                match result {
+                    Ok(Some(blob)) => self.log("inbox", format_args!("{device:?} reads {blob:?}")),
+                    _ => self.log("inbox", format_args!("{device:?} reads {:?}", entry.content)),
+                }
+                self.enforce(result);
+            }
+        }
+        // The reads opened a transaction. On a full disk its commit may fail, which loses nothing.
+        if let Err(error) = self.commit_process(process_id) {
+            self.log("fault", format_args!("{process_id} {error}"));
+        }
+    }
+
+    fn read_blob_states(&mut self, device: DeviceHandle) {
+        let app = self.oracle.get_app(device);
+        for index in app.delivered_count..app.outbox.len() {
+            let blob = (self.oracle).get_blob(self.oracle.get_app(device).outbox[index]);
+            let id = sorrel_sync::BlobId {
+                sender: blob.sender_id,
+                seq: blob.seq,
+            };
+            let state = match self.oracle.inspect(device).get_blob_state(id) {
+                Ok(Some(BlobState::Queued)) => return,
+                Ok(Some(state)) => state,
+                other => self.fail(format_args!("{device:?} has {other:?} for {id:?}")),
+            };
+            let result = self.oracle.check_report(device, index + 1, state);
+            self.enforce(result);
+        }
+    }
+
+    fn read_change_states(&mut self, device: DeviceHandle) {
+        let mut changes = self.oracle.get_app(device).changes.clone();
+        changes.retain(|_, result| result.is_none());
+        for change_id in changes.into_keys() {
+            let result = match self.oracle.inspect(device).get_change_state(change_id) {
+                Ok(Some(ChangeState::Pending)) => continue,
+                Ok(Some(ChangeState::Committed)) => Ok(()),
+                Ok(Some(ChangeState::Rejected(rejection))) => Err(rejection),
+                other => self.fail(format_args!("{device:?} has {other:?} for {change_id:?}")),
+            };
+            self.log("event", format_args!("{device:?} finds {result:?} for {change_id:?}"));
+            let result = self.oracle.check_change_result(device, change_id, result);
+            self.enforce(result);
+        }
+    }
+}

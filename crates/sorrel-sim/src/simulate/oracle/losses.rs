@@ -1,0 +1,199 @@
+//! Loss reports, the only exemption from delivery.
+//!
+//! A device may go without a blob only if its app has a report that names the blob, and the oracle
+//! finds both that no member can supply the blob and a permitted cause.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use sorrel_sync::DeviceId;
+
+use super::{BlobId, DeviceHandle, Oracle, Violation};
+
+/// Why no member can supply a blob. If its holders were lost in several ways, the first counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LossReason {
+    /// Its author never reported it sent, so it was not promised.
+    NeverSent,
+    /// A holder pruned it.
+    Pruned,
+    /// A holder was replaced by a backup that lacks it.
+    Restored,
+    /// A holder was destroyed.
+    Destroyed,
+    /// A running holder was removed by force.
+    ForcedRemoval,
+    /// The relay lost confirmed cells, which the invariants exclude.
+    RelayLoss,
+}
+
+/// The number of pairs of a device and a blob that were exempt from delivery, by reason.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct LossCounts(pub BTreeMap<LossReason, u64>);
+
+/// What an app was told is lost.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum LossReport {
+    Range {
+        sender_id: DeviceId,
+        seqs: RangeInclusive<u64>,
+    },
+    /// It covers the blobs that existed at the time, which are those below `blob_count`.
+    UnknownSize { blob_count: usize },
+}
+
+impl Oracle {
+    pub(super) fn record_loss_of_unknown_size(&mut self, device: DeviceHandle) {
+        let blob_count = self.blobs.len();
+        let reports = &mut self.installations[device.0].app.loss_reports;
+        reports.push(LossReport::UnknownSize { blob_count });
+    }
+
+    /// Requires for each of `seqs` a blob that `device` lacks and may lose. A restored sender can
+    /// have several with one sequence number.
+    pub(super) fn check_loss_report(
+        &mut self,
+        device: DeviceHandle,
+        sender_id: DeviceId,
+        seqs: RangeInclusive<u64>,
+    ) -> Result<(), Violation> {
+        for seq in seqs.clone() {
+            let blobs = self.blobs_by_seq.get(&(sender_id, seq)).cloned();
+            let mut result = Err(Violation::BaselessLoss {
+                device,
+                sender_id,
+                seq,
+            });
+            for blob in blobs.unwrap_or_default() {
+                if !self.get_app(device).seen_blobs.contains(&blob) {
+                    let blob_result = self.check_loss(device, blob);
+                    result = result.or(blob_result);
+                }
+            }
+            result?;
+        }
+        let reports = &mut self.installations[device.0].app.loss_reports;
+        reports.push(LossReport::Range { sender_id, seqs });
+        Ok(())
+    }
+
+    /// Returns whether the app of `device` has `blob`, or a justified report of its loss.
+    pub(super) fn is_seen_or_lost(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
+        let app = self.get_app(device);
+        app.seen_blobs.contains(&blob)
+            || app.lost_blobs.contains(&blob)
+            || self.is_reported_lost(device, blob) && self.check_loss(device, blob).is_ok()
+    }
+
+    pub(super) fn is_reported_lost(&self, device: DeviceHandle, blob_id: BlobId) -> bool {
+        let blob = &self.blobs[blob_id.0];
+        let mut reports = self.get_app(device).loss_reports.iter();
+        reports.any(|report| match report {
+            LossReport::Range { sender_id, seqs } => {
+                *sender_id == blob.sender_id && seqs.contains(&blob.seq)
+            }
+            LossReport::UnknownSize { blob_count } => blob_id.0 < *blob_count,
+        })
+    }
+
+    /// Exempts `device` from receiving `blob`, if the invariants allow that.
+    fn check_loss(&mut self, device: DeviceHandle, blob: BlobId) -> Result<(), Violation> {
+        if self.get_app(device).lost_blobs.contains(&blob) {
+            return Ok(());
+        }
+        if let Some(holder_id) = self.find_supplier(device, blob) {
+            return Err(Violation::FalseLoss {
+                device,
+                blob,
+                holder_id,
+            });
+        }
+        let reason = (self.find_loss_reason(blob)).ok_or(Violation::ForbiddenLoss { device, blob })?;
+        *self.loss_counts.0.entry(reason).or_default() += 1;
+        self.installations[device.0].app.lost_blobs.insert(blob);
+        Ok(())
+    }
+
+    /// Returns another member of the epoch of `device` that holds `blob`, and cannot have answered
+    /// otherwise: no installation that has been in that epoch under its ID lacks the blob.
+    ///
+    /// A destroyed member counts until it is removed, since only a timeout could tell it from a
+    /// dormant one.
+    fn find_supplier(&mut self, device: DeviceHandle, blob: BlobId) -> Option<DeviceId> {
+        let (own_id, epoch) = (self.get_device_id(device), self.get_epoch(device)?);
+        let member_ids = self.log.list_members(epoch).into_iter();
+        member_ids.filter(|id| *id != own_id).find(|member_id| {
+            let mut has_holder = false;
+            for (member, last_epoch) in self.identities[member_id].installations.clone() {
+                match self.holds_blob(member, blob) {
+                    true => has_holder |= self.get_device_id(member) == *member_id,
+                    false if last_epoch >= Some(epoch) => return false,
+                    false => {}
+                }
+            }
+            has_holder
+        })
+    }
+
+    fn find_loss_reason(&mut self, blob: BlobId) -> Option<LossReason> {
+        if self.blobs[blob.0].sent.is_none() {
+            return Some(LossReason::NeverSent);
+        }
+        let device_ids: Vec<DeviceId> = self.identities.keys().copied().collect();
+        let reasons = device_ids
+            .into_iter()
+            .filter_map(|device_id| self.find_holder_loss(device_id, blob));
+        let holder_reason = reasons.min();
+        holder_reason.or((blob.0 < self.first_intact_blob).then_some(LossReason::RelayLoss))
+    }
+
+    /// Returns the permitted way, if any, in which `device_id` has ceased to be a holder of `blob`.
+    fn find_holder_loss(&mut self, device_id: DeviceId, blob: BlobId) -> Option<LossReason> {
+        if !self.has_received(device_id, blob) {
+            return None;
+        }
+        let devices = self.list_installations_of(device_id);
+        let has_pruned = |device: &DeviceHandle| {
+            let app = self.get_app(*device);
+            app.seen_blobs.contains(&blob) && !app.retained_blobs.contains(&blob)
+        };
+        if devices.iter().any(has_pruned) {
+            return Some(LossReason::Pruned);
+        }
+        if devices.iter().any(|&device| !self.holds_blob(device, blob)) {
+            return Some(LossReason::Restored);
+        }
+        let removal = self.log.get_removal(device_id)?;
+        removal.is_forced.then_some(match removal.was_abandoned {
+            true => LossReason::Destroyed,
+            false => LossReason::ForcedRemoval,
+        })
+    }
+}
+
+impl LossCounts {
+    /// Adds the counts of `other`.
+    pub fn add(&mut self, other: &Self) {
+        for (&reason, count) in &other.0 {
+            *self.0.entry(reason).or_default() += count;
+        }
+    }
+}
+
+impl fmt::Display for LossCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = [
+            (LossReason::Pruned, "pruned"),
+            (LossReason::Restored, "restored"),
+            (LossReason::Destroyed, "destroyed"),
+            (LossReason::ForcedRemoval, "forced_removal"),
+            (LossReason::NeverSent, "never_sent"),
+            (LossReason::RelayLoss, "relay_loss"),
+        ];
+        let fields = names.map(|(reason, name)| {
+            format!("lost_{name}={}", self.0.get(&reason).copied().unwrap_or(0))
+        });
+        formatter.write_str(&fields.join(" "))
+    }
+}
