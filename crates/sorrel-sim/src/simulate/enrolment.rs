@@ -1,9 +1,13 @@
-//! Forms a group of real devices through a fault-free model relay, for the load generator.
+//! Runs devices against a fault-free model relay, without links or an oracle. The load generator
+//! forms its groups this way.
 
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use sorrel_sync::{Device, DeviceConfig, Event, RuntimeConfig, Storage, Timestamp};
+use sorrel_sync::{
+    Device, DeviceConfig, Event, LinkCode, MemoryStorage, Rejection, RuntimeConfig, Storage,
+    Timestamp,
+};
 use sorrel_wire::frame::MessageQueue;
 
 use super::network::ConnectionId;
@@ -11,6 +15,9 @@ use super::relay::{ModelRelay, RelayAction};
 
 /// Far more than any group needs; it turns a protocol bug into an error.
 const MAX_ROUND_COUNT: usize = 10_000;
+
+/// Keeps the connections of a [`LocalGroup`] apart from those of a simulation on the same relay.
+const FIRST_CONNECTION_ID: u64 = 1 << 63;
 
 /// Creates one device per entry of `configs`. The first founds a group and adds the others, and all
 /// exchange rosters, link keys and acknowledgments until none has anything left to send.
@@ -20,12 +27,8 @@ pub(crate) fn form_group<S: Storage + Default>(
     configs: impl Iterator<Item = DeviceConfig>,
     start: Timestamp,
 ) -> anyhow::Result<Vec<Device<S>>> {
-    let mut group = LocalGroup {
-        relay: ModelRelay::new(rand::random()),
-        members: Vec::new(),
-        start,
-        elapsed: Duration::ZERO,
-    };
+    let mut relay = ModelRelay::new(rand::random());
+    let mut group = LocalGroup::new(&mut relay, start);
     for config in configs {
         group.add_member(config)?;
     }
@@ -40,9 +43,26 @@ pub(crate) fn form_group<S: Storage + Default>(
     Ok(members.map(|member| member.device).collect())
 }
 
-struct LocalGroup<S> {
-    relay: ModelRelay,
-    /// Indexed by connection ID.
+/// Founds a group on `relay`, and returns the result of adding `link_code` to it.
+pub(super) fn add_to_new_group(
+    relay: &mut ModelRelay,
+    runtime: RuntimeConfig,
+    start: Timestamp,
+    link_code: &LinkCode,
+) -> anyhow::Result<Result<(), Rejection>> {
+    let (storage, config) = (MemoryStorage::default(), DeviceConfig::default());
+    let mut founder = Device::create(storage, config, runtime, start)?;
+    founder.add_device(link_code, true)?;
+    let mut group = LocalGroup::new(relay, start);
+    group.connect_device(founder);
+    group.run_until(|member| member.change_result.is_some())?;
+    group.relay.handle_disconnected(ConnectionId(FIRST_CONNECTION_ID));
+    (group.members[0].change_result.take()).context("the change has finished")
+}
+
+struct LocalGroup<'a, S> {
+    relay: &'a mut ModelRelay,
+    /// In the order of their connection IDs.
     members: Vec<Member<S>>,
     start: Timestamp,
     /// Virtual time, which advances only when every device waits for a timer.
@@ -54,12 +74,23 @@ struct Member<S> {
     has_input: bool,
     timer_deadline: Option<Duration>,
     synced_member_count: Option<usize>,
+    /// The result of its last roster change.
+    change_result: Option<Result<(), Rejection>>,
 }
 
-impl<S: Storage + Default> LocalGroup<S> {
+impl<'a, S: Storage + Default> LocalGroup<'a, S> {
+    fn new(relay: &'a mut ModelRelay, start: Timestamp) -> Self {
+        Self {
+            relay,
+            members: Vec::new(),
+            start,
+            elapsed: Duration::ZERO,
+        }
+    }
+
     fn add_member(&mut self, config: DeviceConfig) -> anyhow::Result<()> {
         let runtime = RuntimeConfig::new(self.relay.get_verifying_key(), rand::random());
-        let mut device = match self.members.first_mut() {
+        let device = match self.members.first_mut() {
             None => Device::create(S::default(), config, runtime, self.start)?,
             Some(founder) => {
                 let device = Device::link(S::default(), config, runtime, self.start)?;
@@ -68,16 +99,21 @@ impl<S: Storage + Default> LocalGroup<S> {
                 device
             }
         };
+        self.connect_device(device);
+        Ok(())
+    }
+
+    fn connect_device(&mut self, mut device: Device<S>) {
         device.handle_connected();
-        self.relay
-            .handle_connected(ConnectionId(self.members.len() as u64));
+        let connection_id = ConnectionId(FIRST_CONNECTION_ID + self.members.len() as u64);
+        self.relay.handle_connected(connection_id);
         self.members.push(Member {
             device,
             has_input: true,
             timer_deadline: None,
             synced_member_count: None,
+            change_result: None,
         });
-        Ok(())
     }
 
     /// Runs until no message is in flight and every member satisfies `is_done`.
@@ -98,8 +134,8 @@ impl<S: Storage + Default> LocalGroup<S> {
 
     fn deliver_frames(&mut self) -> anyhow::Result<()> {
         while let Some(action) = self.relay.poll_action() {
-            if let RelayAction::Transmit(ConnectionId(index), frame) = action {
-                let member = &mut self.members[index as usize];
+            if let RelayAction::Transmit(ConnectionId(id), frame) = action {
+                let member = &mut self.members[(id - FIRST_CONNECTION_ID) as usize];
                 let mut queue = MessageQueue::default();
                 queue.push_frame(&frame);
                 let message = queue.pop_message().context("a frame makes a message")?;
@@ -112,7 +148,7 @@ impl<S: Storage + Default> LocalGroup<S> {
 
     fn commit_members(&mut self) -> anyhow::Result<()> {
         let now = Timestamp(self.start.0 + self.elapsed.as_millis() as u64);
-        for (index, member) in (0..).zip(&mut self.members) {
+        for (id, member) in (FIRST_CONNECTION_ID..).zip(&mut self.members) {
             let is_due = (member.timer_deadline).is_some_and(|deadline| deadline <= self.elapsed);
             if !std::mem::take(&mut member.has_input) && !is_due {
                 continue;
@@ -125,18 +161,19 @@ impl<S: Storage + Default> LocalGroup<S> {
             while let Some(message) = member.device.poll_transmit() {
                 self.relay.handle_message(
                     self.elapsed,
-                    ConnectionId(index),
+                    ConnectionId(id),
                     &message,
                     0,
                 );
             }
             while let Some(event) = member.device.poll_event() {
-                member.synced_member_count = match event {
-                    Event::Synced { members } => Some(members),
-                    Event::Waiting { .. } => None,
-                    Event::MemberAdded { .. } | Event::ChangeFinished { result: Ok(()), .. } => continue,
+                match event {
+                    Event::Synced { members } => member.synced_member_count = Some(members),
+                    Event::Waiting { .. } => member.synced_member_count = None,
+                    Event::ChangeFinished { result, .. } => member.change_result = Some(result),
+                    Event::MemberAdded { .. } => {}
                     unexpected => bail!("unexpected event {unexpected:?}"),
-                };
+                }
             }
         }
         Ok(())

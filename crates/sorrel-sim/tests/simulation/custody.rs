@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use sorrel_sim::simulate::{
-    DAY, HOUR, MINUTE, Presence, RelayLimits, Simulation, UpdateFault, measure_retention,
+    DAY, HOUR, MINUTE, Presence, RelayLimits, Simulation, UpdateFault, map_in_parallel, measure_retention,
 };
 use sorrel_sim::workload::Workload;
 use sorrel_sync::{BlobState, Event};
@@ -281,4 +281,53 @@ fn stores_under_five_percent_of_the_droppable_cells_after_eighteen_months() {
         "{retention:?}"
     );
     assert!(retention.compute_droppable_share() <= 0.05, "{retention:?}");
+}
+
+#[test]
+fn storage_levels_off_and_the_space_of_removed_sleepers_comes_back() {
+    const GROUP_COUNT: u64 = 1000;
+    let cell_counts = map_in_parallel(0..GROUP_COUNT, 4.try_into().unwrap(), |seed| {
+        let mut simulation = Simulation::from_seed(seed);
+        let members: [_; 5] = simulation.create_group();
+        let (sleepers, senders) = members.split_at(1 + seed as usize % 2);
+        simulation.set_presences(sleepers, Presence::Asleep);
+        let mut stored_cells = [0; 2];
+        for half in &mut stored_cells {
+            for &sender in senders.iter().cycle().take(15) {
+                simulation.send_blobs(sender, 2, SMALL_BLOB_BYTES);
+                simulation.run_for(MINUTE);
+                simulation.skip_time(6 * DAY);
+            }
+            *half = simulation.count_relay_cells();
+        }
+
+        for (index, &sleeper) in sleepers.iter().enumerate() {
+            if (seed as usize / 2 + index).is_multiple_of(2) {
+                simulation.destroy(sleeper);
+                simulation.remove_device(senders[0], sleeper).unwrap();
+            } else {
+                simulation.set_presence(sleeper, Presence::Online);
+            }
+        }
+        simulation.run_until_converged();
+        simulation.run_sessions(21 * DAY, 3);
+        for device in members {
+            let data_cells = simulation.count_stored_cells(device).data_cells;
+            assert_eq!(data_cells, 0, "seed={seed} {device:?}");
+        }
+        [
+            stored_cells[0],
+            stored_cells[1],
+            simulation.count_relay_cells(),
+        ]
+    });
+    let [day_90_cells, day_180_cells, final_cells] = [0, 1, 2].map(|index| {
+        cell_counts
+            .iter()
+            .map(|counts| counts[index])
+            .sum::<usize>()
+    });
+    println!("day_90_cells={day_90_cells} day_180_cells={day_180_cells} final_cells={final_cells}");
+    // Without eviction the count would double.
+    assert!(day_180_cells * 10 <= day_90_cells * 11);
 }

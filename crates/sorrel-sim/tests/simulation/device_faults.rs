@@ -1,199 +1,14 @@
-//! Restores, clones, full disks, wrong clocks, shared storage and poison cells.
+//! Full disks, wrong clocks, shared storage and poison cells.
 
-use sorrel_sim::simulate::{
-    DAY, FaultRates, HOUR, MINUTE, Presence, RelayLimits, SECOND, Simulation,
-};
-use sorrel_sync::{BlobState, DeviceError, Event, Forgery, StorageError};
+use sorrel_sim::simulate::{DAY, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sync::{BlobState, DeviceError, Forgery, StorageError};
 
 use crate::{
-    SMALL_BLOB_BYTES, build_simulation_with_quota, list_missing_counts, list_sorted_inbox,
-    send_until_sent,
+    SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent,
+    wake_and_converge,
 };
 
 const YEAR_MS: i64 = 365 * 86_400_000;
-
-#[test]
-fn delivers_both_branches_when_a_restored_device_reuses_sequence_numbers() {
-    let mut simulation = Simulation::from_seed(1);
-    let [original, peer, other_peer] = simulation.create_group();
-    let mut blobs = send_until_sent(&mut simulation, original, 90);
-    simulation.run_until_converged();
-    let backup = simulation.take_backup(original);
-
-    // A year of traffic, so that the link keys of the backup are out of date.
-    let mut peer_blobs = Vec::new();
-    for _ in 0..10 {
-        blobs.extend(send_until_sent(&mut simulation, original, 1));
-        peer_blobs.extend(send_until_sent(&mut simulation, peer, 1));
-        simulation.run_sessions(36 * DAY, 3);
-    }
-    simulation.destroy(original);
-    let restored = simulation.restore_backup(&backup);
-    let branch_blob = simulation.send_blob(restored, b"a second record 91");
-    assert_eq!(simulation.get_seq(branch_blob), 91);
-    blobs.push(branch_blob);
-    simulation.run_until_converged();
-
-    assert_eq!(simulation.list_inbox(peer), blobs);
-    assert_eq!(simulation.list_inbox(other_peer).len(), 111);
-    assert_eq!(simulation.list_inbox(restored), peer_blobs);
-    assert!(simulation.list_events(restored).contains(&Event::Restored));
-    simulation.assert_silence();
-}
-
-#[test]
-fn a_restored_device_that_sends_nothing_gets_back_what_it_had_acknowledged() {
-    let mut simulation = Simulation::from_seed(2);
-    let [author, original] = simulation.create_group();
-    let backup = simulation.take_backup(original);
-    let blobs = send_until_sent(&mut simulation, author, 20);
-    simulation.run_until_converged();
-    simulation.destroy(original);
-    simulation.skip_time(30 * DAY);
-
-    let restored = simulation.restore_backup(&backup);
-    simulation.run_until_converged();
-    assert_eq!(simulation.list_inbox(restored), blobs);
-    assert!(simulation.list_events(restored).contains(&Event::Restored));
-}
-
-#[test]
-fn a_restored_device_continues_past_blobs_that_every_peer_has_pruned() {
-    let mut simulation = Simulation::from_seed(3);
-    let [author, original] = simulation.create_group();
-    let backup = simulation.take_backup(original);
-    send_until_sent(&mut simulation, author, 20);
-    simulation.run_until_converged();
-    assert_eq!(simulation.prune(author), 20);
-    simulation.destroy(original);
-
-    let restored = simulation.restore_backup(&backup);
-    let blobs = send_until_sent(&mut simulation, author, 5);
-    simulation.run_until_converged();
-    assert_eq!(simulation.list_inbox(restored), blobs);
-}
-
-#[test]
-fn an_open_repair_request_in_an_old_backup_does_not_count_as_timed_out() {
-    let mut simulation = Simulation::from_seed(4);
-    let [author, pruner, original] = simulation.create_group();
-    simulation.set_presence(original, Presence::Asleep);
-    let blobs = send_until_sent(&mut simulation, author, 3);
-    simulation.run_sessions(21 * DAY, 21);
-    simulation.set_presences(&[author, pruner], Presence::Asleep);
-    simulation.set_presence(original, Presence::Online);
-    simulation.run_for(MINUTE);
-    let backup = simulation.take_backup(original);
-    simulation.set_presences(&[author, pruner], Presence::Online);
-    simulation.run_sessions(10 * DAY, 10);
-    assert_eq!(simulation.prune(pruner), 3);
-
-    simulation.destroy(original);
-    simulation.set_presence(author, Presence::Asleep);
-    let restored = simulation.restore_backup(&backup);
-    simulation.run_sessions(2 * DAY, 2);
-    simulation.set_presence(author, Presence::Online);
-    simulation.run_until_converged();
-    assert_eq!(simulation.list_inbox(restored), blobs);
-}
-
-/// The clone is suspended at each step of the repair of blobs that every peer has pruned.
-#[test]
-fn a_clone_that_accepts_pruned_records_still_fetches_later_blobs_that_one_peer_has_kept() {
-    for step_index in 0..16 {
-        let mut simulation = Simulation::from_seed(3);
-        let [author, holder, original] = simulation.create_group();
-        let backup = simulation.take_backup(original);
-        let deliver_and_prune = |simulation: &mut Simulation, pruners: &[_]| {
-            simulation.set_presence(original, Presence::Online);
-            let blobs = send_until_sent(simulation, author, 3);
-            simulation.run_sessions(DAY, 3);
-            for &pruner in pruners {
-                assert_eq!(simulation.prune(pruner), 3);
-            }
-            simulation.set_presence(original, Presence::Asleep);
-            blobs
-        };
-        deliver_and_prune(&mut simulation, &[author, holder]);
-        let clone = simulation.restore_backup(&backup);
-        simulation.run_until(|simulation| !list_missing_counts(simulation, clone).is_empty());
-        simulation.run_for(step_index / 2 * SECOND / 25);
-        simulation.set_presence(clone, Presence::Asleep);
-        let pruner = [author, holder][step_index as usize % 2];
-        let expected_blobs = deliver_and_prune(&mut simulation, &[pruner]);
-
-        simulation.set_presence(clone, Presence::Online);
-        simulation.restart(clone);
-        simulation.run_for(MINUTE);
-        assert_eq!(
-            simulation.list_inbox(clone),
-            expected_blobs,
-            "step_index={step_index}"
-        );
-    }
-}
-
-#[test]
-fn a_device_restored_from_before_all_its_peers_were_replaced_is_found_again() {
-    let mut simulation = Simulation::from_seed(10);
-    let [old_peer, original] = simulation.create_group();
-    let backup = simulation.take_backup(original);
-    let new_peer = simulation.add_device(old_peer);
-    simulation.run_until_converged();
-    simulation.destroy(old_peer);
-    simulation.remove_device(new_peer, old_peer);
-    simulation.run_for(HOUR);
-    assert_eq!(simulation.count_mailboxes(original), 2);
-    simulation.destroy(original);
-
-    let restored = simulation.restore_backup(&backup);
-    let blobs = send_until_sent(&mut simulation, new_peer, 3);
-    simulation.run_until_converged();
-    assert_eq!(simulation.list_inbox(restored), blobs);
-}
-
-#[test]
-fn introduces_the_group_again_to_a_device_restored_from_before_it_joined() {
-    let mut simulation = Simulation::from_seed(11);
-    let [author, _] = simulation.create_group();
-    let original = simulation.add_device(author);
-    let backup = simulation.take_backup(original);
-    simulation.run_sessions(DAY, 2);
-    simulation.destroy(original);
-
-    // The restored device acks cells that it cannot decrypt, and they leave no trace.
-    simulation.set_relay_limits(RelayLimits {
-        tombstone_lifetime: SECOND,
-        ..RelayLimits::default()
-    });
-    let restored = simulation.restore_backup(&backup);
-    let blobs = send_until_sent(&mut simulation, author, 3);
-    simulation.run_for(HOUR);
-    assert_eq!(simulation.list_inbox(restored), blobs);
-}
-
-#[test]
-fn peers_get_the_blobs_of_two_clones_once_each() {
-    let mut simulation = Simulation::from_seed(4);
-    let [original, peer] = simulation.create_group();
-    let mut blobs = send_until_sent(&mut simulation, original, 5);
-    let backup = simulation.take_backup(original);
-    let clone = simulation.restore_backup(&backup);
-    for sender in [original, clone].repeat(10) {
-        blobs.extend(send_until_sent(&mut simulation, sender, 2));
-        simulation.run_for(MINUTE);
-    }
-    assert_eq!(list_sorted_inbox(&simulation, peer), blobs);
-    let is_told = |device| simulation.list_events(device).contains(&Event::Restored);
-    assert!(is_told(original) || is_told(clone));
-
-    // The user is told, and retires one of the two.
-    let peer_blobs = send_until_sent(&mut simulation, peer, 5);
-    simulation.run_for(MINUTE);
-    simulation.destroy(original);
-    simulation.run_until_converged();
-    assert_eq!(simulation.list_inbox(clone), peer_blobs);
-}
 
 #[test]
 fn a_device_with_a_full_disk_acknowledges_nothing_and_counts_as_no_holder() {
@@ -248,6 +63,48 @@ fn delivers_and_evicts_with_clocks_that_are_years_wrong_and_jump() {
 }
 
 #[test]
+fn a_forward_clock_jump_loses_no_blob_of_a_removed_device() {
+    let mut simulation = Simulation::from_seed(1);
+    let [remover, removed, sleeper] = simulation.create_group();
+    simulation.set_presence(sleeper, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, removed, 5);
+    simulation.remove_device(remover, removed).unwrap();
+    simulation.set_clock_offset(remover, 20 * YEAR_MS);
+    simulation.run_for(HOUR);
+    simulation.destroy(remover);
+
+    // The jump comes between its first two connections.
+    simulation.set_presence(sleeper, Presence::Online);
+    simulation.run_for(SECOND / 10);
+    simulation.set_clock_offset(sleeper, 20 * YEAR_MS);
+    simulation.reset_connections(sleeper);
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(sleeper), blobs);
+}
+
+#[test]
+fn two_processes_acknowledge_in_time_after_a_backward_clock_jump() {
+    for seed in 0..10 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, shared_device] = simulation.create_group();
+        simulation.set_clock_offset(shared_device, YEAR_MS);
+        simulation.set_process_count(shared_device, 2);
+        for offset_ms in [0, -YEAR_MS, -2 * YEAR_MS] {
+            simulation.run_for(MINUTE);
+            simulation.set_clock_offset(shared_device, offset_ms);
+            let blobs = send_until_sent(&mut simulation, author, 1);
+            simulation.run_for(SECOND);
+            // The remaining process inherits the deadline that the other may have stored.
+            simulation.set_process_count(shared_device, 1);
+            simulation.run_for(9 * SECOND);
+            let state = simulation.get_blob_state(blobs[0]);
+            assert_eq!(state, BlobState::Delivered, "seed={seed}");
+            simulation.set_process_count(shared_device, 2);
+        }
+    }
+}
+
+#[test]
 fn two_crashing_processes_on_one_storage_act_as_one_device() {
     let mut simulation = Simulation::from_seed(7);
     let [shared_device, peer] = simulation.create_group();
@@ -266,11 +123,7 @@ fn two_crashing_processes_on_one_storage_act_as_one_device() {
     simulation.run_until_converged();
     assert_eq!(simulation.list_inbox(peer), own_blobs);
     assert_eq!(simulation.list_inbox(shared_device), peer_blobs);
-    assert!(
-        !simulation
-            .list_events(shared_device)
-            .contains(&Event::Restored)
-    );
+    assert_eq!(simulation.list_roster(peer), [shared_device, peer]);
     simulation.assert_silence();
 }
 

@@ -146,35 +146,3 @@ fn spreads_blob_that_destroyed_author_uploaded_for_one_recipient() {
     simulation.run_sessions(20 * DAY, 20);
     assert_eq!(simulation.list_inbox(other), [blob]);
 }
-
-#[test]
-fn reports_synced_without_an_unsent_blob_that_only_another_member_waits_for() {
-    let mut simulation = Simulation::from_seed(19);
-    let [author, witness, member, sleeper] = simulation.create_group();
-    simulation.set_presences(&[witness, sleeper], Presence::Asleep);
-    for recipient in [member, sleeper] {
-        simulation.drop_updates(author, recipient);
-    }
-    let blobs = simulation.send_blobs(author, 2, SMALL_BLOB_BYTES);
-    simulation.run_for(SECOND);
-    simulation.destroy(author);
-    simulation.damage_cell(witness, blobs[0]);
-    simulation.set_presence(witness, Presence::Online);
-    // A takeover makes `witness` send statuses that name the heads which it lacks.
-    send_until_sent(&mut simulation, member, 1);
-    simulation.set_presence(member, Presence::Asleep);
-    simulation.run_sessions(25 * DAY, 25);
-
-    for is_author_removed in [false, true] {
-        if is_author_removed {
-            simulation.remove_device(member, author);
-        }
-        simulation.set_presence(member, Presence::Online);
-        simulation.run_for(MINUTE);
-        simulation.clear_events(member);
-        simulation.reset_connections(member);
-        simulation.run_for(MINUTE);
-        assert!(has_synced(&simulation, member));
-        assert!(simulation.holds_blob(member, blobs[1]));
-    }
-}

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use sorrel_sim::simulate::{
-    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, SimulationConfig,
+    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation,
     UpdateFault,
 };
 use sorrel_sim::workload::derive_rng;
@@ -193,10 +193,10 @@ fn the_mailbox_of_a_sleeper_holds_at_most_one_status_record_per_peer() {
         simulation.run_sessions(DAY, 1);
         simulation.restart(peer);
         // In a group of five, a status record fits in one cell.
-        let status_cells = simulation.count_stored_status_cells(sleeper);
+        let status_cells = simulation.count_stored_cells(sleeper).control_cells as usize;
         assert!(status_cells <= peers.len(), "status_cells={status_cells}");
     }
-    assert!(simulation.count_stored_status_cells(sleeper) > 0);
+    assert!(simulation.count_stored_cells(sleeper).control_cells > 0);
 }
 
 #[test]
@@ -263,13 +263,10 @@ fn count_control_cells(simulation: &Simulation) -> u64 {
 }
 
 #[test]
-fn restarts_add_no_cells_to_the_home_mailbox_of_a_sleeper() {
-    let mut simulation = Simulation::new(SimulationConfig {
-        may_be_restored: true,
-        ..SimulationConfig::from_seed(21)
-    });
+fn restarts_add_no_cells_to_the_mailboxes_of_a_sleeper() {
+    let mut simulation = Simulation::from_seed(21);
     let [member, sleeper, removed] = simulation.create_group();
-    simulation.remove_device(member, removed);
+    simulation.remove_device(member, removed).unwrap();
     simulation.run_for(10 * MINUTE);
     simulation.set_presence(sleeper, Presence::Asleep);
     let [first_count, second_count] = [(); 2].map(|()| {
@@ -289,8 +286,7 @@ fn backs_off_from_an_online_peer_that_cannot_acknowledge() {
     crate::send_until_sent(&mut simulation, author, 3);
     simulation.run_until_converged();
     assert_eq!(simulation.prune(author), 3);
-    let new_device = simulation.add_device(adder);
-    simulation.set_presence(new_device, Presence::Asleep);
+    let new_device = simulation.add_dormant_device(adder);
     simulation.run_for(MINUTE);
 
     // `new_device` answers every poll, and waits for the history that only `adder` has kept.

@@ -56,6 +56,16 @@ impl Simulation {
         self.drain_relay_actions();
     }
 
+    /// Deletes every cell in the mailbox of `owner` for `epoch`, without telling the oracle. A
+    /// removed device with modified code can do that to its own cells.
+    pub fn delete_cells(&mut self, owner: DeviceHandle, epoch: u64) {
+        let mailbox_id = self.oracle.find_mailbox_id(owner, epoch);
+        let mailbox_id = mailbox_id.expect("the owner is a member of the epoch");
+        for cell_id in self.relay.mailboxes.list_cell_ids(mailbox_id) {
+            self.relay.mailboxes.delete(mailbox_id, cell_id);
+        }
+    }
+
     /// Claims the slot of the entry after the epoch of `member` with random bytes.
     pub fn inject_invalid_entry(&mut self, member: DeviceHandle) {
         self.log("fault", format_args!("{member:?} claims the next slot with random bytes"));

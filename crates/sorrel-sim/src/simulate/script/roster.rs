@@ -3,6 +3,7 @@
 use sorrel_sync::{ChangeId, Device, DeviceError, DeviceId, LinkCode, Rejection};
 
 use crate::simulate::driver::SimulatedDevice;
+use crate::simulate::enrolment::add_to_new_group;
 use crate::simulate::oracle::{DeviceHandle, RosterRequest};
 use crate::simulate::simulation::{Presence, Simulation};
 
@@ -105,6 +106,14 @@ impl Simulation {
         self.request_change(device, (request, self.get_device_id(device)), |device| {
             device.leave_group(is_forced)
         })
+    }
+
+    /// Founds another group on the same relay, and returns the result of adding `link_code` to it.
+    /// Virtual time does not advance, and the oracle does not see that group.
+    pub fn add_to_other_group(&mut self, link_code: &LinkCode) -> Result<(), Rejection> {
+        let (config, start) = (self.build_runtime_config(), self.read_clock(0));
+        let result = add_to_new_group(&mut self.relay, config, start, link_code);
+        result.unwrap_or_else(|error| self.fail(error))
     }
 
     /// Runs until the app of `device` has the result of `change_id`.
