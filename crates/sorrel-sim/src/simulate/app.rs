@@ -39,7 +39,9 @@ impl Simulation {
                 self.enforce(result);
             }
             Event::Forked if !self.oracle.has_recent_relay_loss() => {
-                self.fail(format_args!("false fork: {device:?} reports one on an intact relay"));
+                self.fail(format_args!(
+                    "false fork: {device:?} reports one on an intact relay"
+                ));
             }
             _ => {}
         }
@@ -49,9 +51,10 @@ impl Simulation {
     fn handle_synced(&mut self, process_id: ProcessId) {
         let process = &self.hosts[process_id.device.0].processes[process_id.index];
         let mailbox_id = process.device.get_mailbox_id();
-        let subscription_time = (process.connection_id.zip(mailbox_id)).and_then(
-            |(connection_id, mailbox_id)| self.relay.find_subscription_time(connection_id, mailbox_id),
-        );
+        let subscription_time =
+            (process.connection_id.zip(mailbox_id)).and_then(|(connection_id, mailbox_id)| {
+                self.relay.find_subscription_time(connection_id, mailbox_id)
+            });
         let drain_start = (process.sync_requested_at).max(subscription_time.unwrap_or_default());
         let result = self.oracle.check_synced(process_id.device, drain_start);
         self.enforce(result);
@@ -59,12 +62,16 @@ impl Simulation {
 
     fn handle_report(&mut self, process_id: ProcessId, id: (DeviceId, u64), state: BlobState) {
         let Some(index) = self.oracle.find_outbox_index(process_id.device, id) else {
-            self.fail(format_args!("unknown report: {process_id} has {state:?} for {id:?}"));
+            self.fail(format_args!(
+                "unknown report: {process_id} has {state:?} for {id:?}"
+            ));
         };
         let reported_counts = &mut self.get_process(process_id).reported_counts;
         let reported_count = &mut reported_counts[usize::from(state == BlobState::Delivered)];
         if std::mem::replace(reported_count, index + 1) > index {
-            self.fail(format_args!("misordered report: {process_id} has {state:?} for {id:?}"));
+            self.fail(format_args!(
+                "misordered report: {process_id} has {state:?} for {id:?}"
+            ));
         }
         let result = (self.oracle).check_report(process_id.device, index + 1, state);
         self.enforce(result);
@@ -85,7 +92,10 @@ impl Simulation {
                 let result = self.oracle.check_inbox_entry(device, &entry);
                 match result {
                     Ok(Some(blob)) => self.log("inbox", format_args!("{device:?} reads {blob:?}")),
-                    _ => self.log("inbox", format_args!("{device:?} reads {:?}", entry.content)),
+                    _ => self.log(
+                        "inbox",
+                        format_args!("{device:?} reads {:?}", entry.content),
+                    ),
                 }
                 self.enforce(result);
             }
@@ -124,7 +134,10 @@ impl Simulation {
                 Ok(Some(ChangeState::Rejected(rejection))) => Err(rejection),
                 other => self.fail(format_args!("{device:?} has {other:?} for {change_id:?}")),
             };
-            self.log("event", format_args!("{device:?} finds {result:?} for {change_id:?}"));
+            self.log(
+                "event",
+                format_args!("{device:?} finds {result:?} for {change_id:?}"),
+            );
             let result = self.oracle.check_change_result(device, change_id, result);
             self.enforce(result);
         }

@@ -23,7 +23,10 @@ impl Simulation {
     /// Commits and handles the outputs, with faults.
     pub(super) fn step_process(&mut self, process_id: ProcessId) {
         if self.rng.random_bool(self.faults.crash / 2.0) {
-            self.log("fault", format_args!("{process_id} crashed before a commit"));
+            self.log(
+                "fault",
+                format_args!("{process_id} crashed before a commit"),
+            );
             return self.restart_process(process_id);
         }
         let disk = self.hosts[process_id.device.0].disk.clone();
@@ -60,11 +63,7 @@ impl Simulation {
         config
     }
 
-    pub(super) fn open_device(
-        &mut self,
-        disk: &Disk,
-        clock_offset_ms: i64,
-    ) -> SimulatedDevice {
+    pub(super) fn open_device(&mut self, disk: &Disk, clock_offset_ms: i64) -> SimulatedDevice {
         let config = self.build_runtime_config();
         Device::open(
             disk.open_storage(),
@@ -112,10 +111,7 @@ impl Simulation {
     pub(super) fn restart_process(&mut self, process_id: ProcessId) {
         self.kill_process(process_id);
         let host = &self.hosts[process_id.device.0];
-        let opened_device = self.open_device(
-            &host.disk.clone(),
-            host.clock_offset_ms,
-        );
+        let opened_device = self.open_device(&host.disk.clone(), host.clock_offset_ms);
         self.start_process(process_id.device, process_id.index, opened_device);
     }
 
@@ -128,7 +124,10 @@ impl Simulation {
             let mailbox_id = process.device.get_mailbox_id();
             let result = self.oracle.check_epoch(process_id.device, view, mailbox_id);
             let roster = self.oracle.list_roster(process_id.device);
-            self.log("epoch", format_args!("{process_id} has {view:?} roster={roster:?}"));
+            self.log(
+                "epoch",
+                format_args!("{process_id} has {view:?} roster={roster:?}"),
+            );
             self.enforce(result);
         }
         Ok(())
@@ -171,7 +170,10 @@ impl Simulation {
             self.transmit_message(connection_id, Direction::Upstream(epoch), message);
         }
         if let Some(reason) = close_reason {
-            self.log("net", format_args!("{process_id} closes its connection: {reason}"));
+            self.log(
+                "net",
+                format_args!("{process_id} closes its connection: {reason}"),
+            );
             self.reset_connection(connection_id);
         }
     }

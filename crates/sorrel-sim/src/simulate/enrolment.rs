@@ -56,7 +56,9 @@ pub(super) fn add_to_new_group(
     let mut group = LocalGroup::new(relay, start);
     group.connect_device(founder);
     group.run_until(|member| member.change_result.is_some())?;
-    group.relay.handle_disconnected(ConnectionId(FIRST_CONNECTION_ID));
+    group
+        .relay
+        .handle_disconnected(ConnectionId(FIRST_CONNECTION_ID));
     (group.members[0].change_result.take()).context("the change has finished")
 }
 
@@ -94,7 +96,9 @@ impl<'a, S: Storage + Default> LocalGroup<'a, S> {
             None => Device::create(S::default(), config, runtime, self.start)?,
             Some(founder) => {
                 let device = Device::link(S::default(), config, runtime, self.start)?;
-                let link_code = device.get_link_code().context("a new device has a link code")?;
+                let link_code = device
+                    .get_link_code()
+                    .context("a new device has a link code")?;
                 founder.device.add_device(&link_code, true)?;
                 device
             }
@@ -159,12 +163,8 @@ impl<'a, S: Storage + Default> LocalGroup<'a, S> {
                 .poll_timeout()
                 .map(|delay| self.elapsed + delay);
             while let Some(message) = member.device.poll_transmit() {
-                self.relay.handle_message(
-                    self.elapsed,
-                    ConnectionId(id),
-                    &message,
-                    0,
-                );
+                self.relay
+                    .handle_message(self.elapsed, ConnectionId(id), &message, 0);
             }
             while let Some(event) = member.device.poll_event() {
                 match event {

@@ -127,7 +127,9 @@ impl Simulation {
             // An error means that the remover has just learned of its own removal.
             let _ = self.request_removal(remover, awaited_id, true);
         }
-        removers.iter().any(|(_, state)| *state != SyncState::NotInGroup)
+        removers
+            .iter()
+            .any(|(_, state)| *state != SyncState::NotInGroup)
     }
 
     /// Lets `duration` pass cheaply: `session_count` times, every device is suspended and then has

@@ -127,7 +127,9 @@ impl Simulation {
     /// still has its ID.
     pub fn list_roster(&self, device: DeviceHandle) -> Vec<DeviceHandle> {
         let device_ids = self.oracle.list_roster(device).into_iter();
-        let mut roster: Vec<_> = device_ids.filter_map(|id| self.oracle.find_handle(id)).collect();
+        let mut roster: Vec<_> = device_ids
+            .filter_map(|id| self.oracle.find_handle(id))
+            .collect();
         roster.sort();
         roster
     }

@@ -246,7 +246,11 @@ impl Simulation {
                 RelayAction::Schedule(delay, task) => {
                     self.events.schedule(delay, ScheduledEvent::Relay(task));
                 }
-                RelayAction::Appended { mailbox_id, cell_ids, is_sealed } => {
+                RelayAction::Appended {
+                    mailbox_id,
+                    cell_ids,
+                    is_sealed,
+                } => {
                     self.log_cells("append", mailbox_id, &cell_ids);
                     let result = self.oracle.record_append(mailbox_id, &cell_ids, is_sealed);
                     self.enforce(result);
@@ -324,13 +328,16 @@ impl Simulation {
             let device = DeviceHandle(index);
             let processes = host.processes.iter();
             let states: Vec<_> = processes.map(|p| p.device.get_sync_state()).collect();
-            self.log("state", format_args!(
-                "{device:?} ids={:?} epoch={:?} roster={:?} presence={:?} processes={states:?}",
-                self.oracle.list_device_ids(device),
-                self.oracle.get_epoch(device),
-                self.oracle.list_roster(device),
-                host.presence,
-            ));
+            self.log(
+                "state",
+                format_args!(
+                    "{device:?} ids={:?} epoch={:?} roster={:?} presence={:?} processes={states:?}",
+                    self.oracle.list_device_ids(device),
+                    self.oracle.get_epoch(device),
+                    self.oracle.list_roster(device),
+                    host.presence,
+                ),
+            );
         }
         let time = VirtualTime(self.get_now());
         let reason = self.oracle.replace_device_ids(reason.to_string());

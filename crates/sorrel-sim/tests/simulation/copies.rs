@@ -241,7 +241,10 @@ fn a_backup_from_before_it_removed_its_only_peer_sends_nothing_to_that_peer() {
     simulation.stop_faults();
     assert!(simulation.run_until_converged_with_removals());
     assert!(!simulation.list_roster(restored).contains(&removed));
-    assert_eq!(simulation.get_device_traffic(removed).appended.data_cells, 0);
+    assert_eq!(
+        simulation.get_device_traffic(removed).appended.data_cells,
+        0
+    );
     assert!(!simulation.holds_blob(removed, blobs[0]));
 }
 
@@ -388,7 +391,9 @@ fn applies_a_pending_addition_once_across_two_processes_and_a_backup() {
     let [original, peer] = simulation.create_group();
     simulation.set_process_count(original, 2);
     let (visitor, link_code) = simulation.link_device();
-    let change_id = simulation.request_addition(original, &link_code, true).unwrap();
+    let change_id = simulation
+        .request_addition(original, &link_code, true)
+        .unwrap();
     let backup = simulation.take_backup(original);
     let old_epoch = simulation.get_epoch(peer).unwrap();
     simulation.run_until_converged();

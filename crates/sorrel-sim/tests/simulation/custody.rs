@@ -3,7 +3,8 @@
 use std::num::NonZeroUsize;
 
 use sorrel_sim::simulate::{
-    DAY, HOUR, MINUTE, Presence, RelayLimits, Simulation, UpdateFault, map_in_parallel, measure_retention,
+    DAY, HOUR, MINUTE, Presence, RelayLimits, Simulation, UpdateFault, map_in_parallel,
+    measure_retention,
 };
 use sorrel_sim::workload::Workload;
 use sorrel_sync::{BlobState, Event};

@@ -18,7 +18,9 @@ fn agrees_on_concurrent_roster_changes_in_every_reconnection_order() {
         let devices = [remover, adder, removed, sleeper, added];
         simulation.set_presences(&devices, Presence::Offline);
         request_forced_removal(&mut simulation, remover, removed);
-        simulation.request_addition(adder, &link_code, true).unwrap();
+        simulation
+            .request_addition(adder, &link_code, true)
+            .unwrap();
         let blobs = [remover, sleeper].map(|sender| simulation.send_blob(sender, b"note"));
 
         for index in order {
@@ -67,7 +69,9 @@ fn welcomes_a_device_whose_adder_is_destroyed_after_the_claim() {
         let [adder, peer] = simulation.create_group();
         let blobs = send_until_sent(&mut simulation, adder, 2);
         let (new_device, link_code) = simulation.link_device();
-        simulation.request_addition(adder, &link_code, true).unwrap();
+        simulation
+            .request_addition(adder, &link_code, true)
+            .unwrap();
         simulation.run_for(SECOND / 50 * step_count);
         simulation.destroy(adder);
 
@@ -78,7 +82,10 @@ fn welcomes_a_device_whose_adder_is_destroyed_after_the_claim() {
             assert_eq!(simulation.list_inbox(new_device), blobs);
         }
     }
-    assert!((1..16).contains(&joined_count), "joined_count={joined_count}");
+    assert!(
+        (1..16).contains(&joined_count),
+        "joined_count={joined_count}"
+    );
 }
 
 #[test]
@@ -226,7 +233,9 @@ fn refuses_a_link_code_that_another_group_has_used() {
     let mut simulation = Simulation::from_seed(11);
     let [phone] = simulation.create_group();
     let (laptop, link_code) = simulation.link_device();
-    simulation.request_addition(phone, &link_code, true).unwrap();
+    simulation
+        .request_addition(phone, &link_code, true)
+        .unwrap();
     simulation.run_until_converged();
     let result = simulation.add_to_other_group(&link_code);
     assert_eq!(result, Err(Rejection::LinkCodeUsed));

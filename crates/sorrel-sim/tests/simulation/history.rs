@@ -22,7 +22,11 @@ fn reports_history_undelivered_and_refused_until_the_new_device_has_it() {
         let status = simulation.get_status(old_phone);
         let mut members = status.members.iter();
         let member = members.find(|member| member.device_id == new_id).unwrap();
-        (member.delivered_count, member.unacknowledged_count, status.exclusive_count)
+        (
+            member.delivered_count,
+            member.unacknowledged_count,
+            status.exclusive_count,
+        )
     };
     simulation.run_for(MINUTE);
     assert_eq!(get_counts(&mut simulation), (0, 10, 10));
@@ -50,7 +54,10 @@ fn refuses_to_remove_the_only_holder_of_the_history_during_its_transfer() {
     simulation.set_presence(new_phone, Presence::Online);
     simulation.run_until(|simulation| simulation.get_epoch(new_phone).is_some());
     let result = simulation.remove_device(new_phone, old_phone);
-    assert!(matches!(result, Err(Rejection::MissingBlobs { .. })), "{result:?}");
+    assert!(
+        matches!(result, Err(Rejection::MissingBlobs { .. })),
+        "{result:?}"
+    );
 
     wait_until_synced(&mut simulation, new_phone);
     assert_eq!(simulation.remove_device(new_phone, old_phone), Ok(()));
@@ -69,7 +76,10 @@ fn refuses_to_remove_the_last_holder_of_the_blobs_of_a_retired_device() {
     simulation.set_presence(new_phone, Presence::Online);
     simulation.run_for(MINUTE);
     let result = simulation.remove_device(new_phone, old_phone);
-    assert!(matches!(result, Err(Rejection::MissingBlobs { .. })), "{result:?}");
+    assert!(
+        matches!(result, Err(Rejection::MissingBlobs { .. })),
+        "{result:?}"
+    );
 
     wake_and_converge(&mut simulation);
     assert_eq!(simulation.remove_device(new_phone, old_phone), Ok(()));
@@ -200,7 +210,9 @@ fn completes_a_sleeper_after_twenty_replacements_of_its_holders() {
         simulation.run_sessions(13 * DAY, 6);
         let replaced_holder = holders.remove(0);
         simulation.destroy(replaced_holder);
-        simulation.remove_device(holders[0], replaced_holder).unwrap();
+        simulation
+            .remove_device(holders[0], replaced_holder)
+            .unwrap();
         simulation.run_sessions(14 * DAY, 7);
     }
     assert!(simulation.get_relay_traffic().released_cells >= 500);

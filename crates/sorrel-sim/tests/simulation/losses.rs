@@ -1,8 +1,6 @@
 //! Loss reports: when a device makes one, when it must not, and what follows.
 
-use sorrel_sim::simulate::{
-    BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, Simulation,
-};
+use sorrel_sim::simulate::{BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, Simulation};
 use sorrel_sync::{Rejection, SyncState};
 
 use crate::{
@@ -31,14 +29,25 @@ fn reports_the_blobs_of_forcibly_removed_holders_lost_and_delivers_the_later_one
         assert_waiting(&mut simulation, laptop, 3);
         let result = simulation.remove_device(laptop, holder);
         assert!(
-            matches!(result, Err(Rejection::MissingBlobs { missing_count: 3, .. })),
+            matches!(
+                result,
+                Err(Rejection::MissingBlobs {
+                    missing_count: 3,
+                    ..
+                })
+            ),
             "{result:?}"
         );
         simulation.force_removal(laptop, holder);
     }
     wait_until_synced(&mut simulation, laptop);
     assert_eq!(simulation.list_inbox(laptop), later_blobs);
-    assert_losses(&simulation, laptop, &evicted_blobs, LossReason::ForcedRemoval);
+    assert_losses(
+        &simulation,
+        laptop,
+        &evicted_blobs,
+        LossReason::ForcedRemoval,
+    );
     assert_eq!(simulation.get_status(laptop).missing_count, 0);
 }
 
@@ -98,7 +107,9 @@ fn does_not_answer_before_it_has_drained_the_sealed_mailbox_with_the_blobs() {
     let blobs = send_until_sent(&mut simulation, author, 3);
     let (new_device, link_code) = simulation.link_device();
     simulation.drop_updates(author, new_device);
-    simulation.request_addition(author, &link_code, true).unwrap();
+    simulation
+        .request_addition(author, &link_code, true)
+        .unwrap();
     simulation.run_until(|simulation| simulation.get_epoch(new_device).is_some());
     simulation.destroy(author);
     simulation.force_removal(new_device, author);
@@ -114,12 +125,17 @@ fn reports_a_loss_of_unknown_size_if_every_member_is_removed_before_it_has_their
     let blobs = send_until_sent(&mut simulation, old_phone, 3);
     let (new_phone, link_code) = simulation.link_device();
     simulation.drop_updates(old_phone, new_phone);
-    simulation.request_addition(old_phone, &link_code, true).unwrap();
+    simulation
+        .request_addition(old_phone, &link_code, true)
+        .unwrap();
     assert_waiting(&mut simulation, new_phone, 0);
     simulation.destroy(old_phone);
 
     let result = simulation.remove_device(new_phone, old_phone);
-    assert!(matches!(result, Err(Rejection::MissingBlobs { .. })), "{result:?}");
+    assert!(
+        matches!(result, Err(Rejection::MissingBlobs { .. })),
+        "{result:?}"
+    );
     simulation.force_removal(new_phone, old_phone);
     simulation.run_until_converged();
     assert_losses(&simulation, new_phone, &blobs, LossReason::Destroyed);
@@ -172,7 +188,10 @@ fn keeps_the_order_when_the_author_of_lost_history_is_restored_to_an_older_and_a
     simulation.destroy(restored);
     simulation.restore_backup(&new_backup);
     assert!(simulation.run_until_converged_with_removals());
-    assert_eq!(simulation.list_inbox(new_device), [history, later_blobs].concat());
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [history, later_blobs].concat()
+    );
 }
 
 #[test]
@@ -194,6 +213,12 @@ fn marks_a_blob_as_recovered_if_it_arrives_after_its_loss_report() {
     let clone = simulation.restore_backup(&backup);
     simulation.run_until_converged();
     simulation.run_for(MINUTE);
-    assert!(matches!(simulation.get_sync_state(clone), SyncState::Synced { members: 4 }));
-    assert_eq!(simulation.list_inbox(new_device), [later_blobs, blobs].concat());
+    assert!(matches!(
+        simulation.get_sync_state(clone),
+        SyncState::Synced { members: 4 }
+    ));
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [later_blobs, blobs].concat()
+    );
 }

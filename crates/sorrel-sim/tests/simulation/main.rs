@@ -77,7 +77,9 @@ fn request_forced_removal(
     device: DeviceHandle,
 ) -> ChangeId {
     let device_id = simulation.get_device_id(device);
-    simulation.request_removal(remover, device_id, true).unwrap()
+    simulation
+        .request_removal(remover, device_id, true)
+        .unwrap()
 }
 
 /// Runs for a minute, and requires that `device` then waits for `missing_count` blobs.
@@ -93,7 +95,12 @@ fn assert_waiting(simulation: &mut Simulation, device: DeviceHandle, missing_cou
 
 /// Requires that `device` has reported exactly `blobs` lost, and that every loss has `reason`.
 #[track_caller]
-fn assert_losses(simulation: &Simulation, device: DeviceHandle, blobs: &[BlobId], reason: LossReason) {
+fn assert_losses(
+    simulation: &Simulation,
+    device: DeviceHandle,
+    blobs: &[BlobId],
+    reason: LossReason,
+) {
     assert_eq!(simulation.list_lost_blobs(device), blobs);
     let reasons: Vec<_> = simulation.get_loss_counts().0.keys().collect();
     assert_eq!(reasons, [&reason]);

@@ -84,7 +84,8 @@ fn applies_exactly_one_removal_when_two_devices_remove_each_other() {
         let changes = [(0, 1), (1, 0)].map(|(remover, target)| {
             request_forced_removal(&mut simulation, members[remover], members[target])
         });
-        let results = [0, 1].map(|index| simulation.wait_for_change(members[index], changes[index]));
+        let results =
+            [0, 1].map(|index| simulation.wait_for_change(members[index], changes[index]));
         let loser_index = usize::from(results[0].is_ok());
         assert_eq!(results[loser_index], Err(Rejection::Removed), "seed={seed}");
         assert_eq!(results[1 - loser_index], Ok(()), "seed={seed}");
@@ -119,14 +120,22 @@ fn a_device_without_the_right_to_change_the_roster_can_only_leave() {
     let mut simulation = Simulation::from_seed(5);
     let [phone] = simulation.create_group();
     let (tablet, link_code) = simulation.link_device();
-    simulation.request_addition(phone, &link_code, false).unwrap();
+    simulation
+        .request_addition(phone, &link_code, false)
+        .unwrap();
     simulation.run_until_converged();
 
     let result = simulation.request_removal(tablet, simulation.get_device_id(phone), true);
-    assert!(matches!(result, Err(DeviceError::NotPermitted)), "{result:?}");
+    assert!(
+        matches!(result, Err(DeviceError::NotPermitted)),
+        "{result:?}"
+    );
     let (_, link_code) = simulation.link_device();
     let result = simulation.request_addition(tablet, &link_code, true);
-    assert!(matches!(result, Err(DeviceError::NotPermitted)), "{result:?}");
+    assert!(
+        matches!(result, Err(DeviceError::NotPermitted)),
+        "{result:?}"
+    );
     let change_id = simulation.request_departure(tablet, false).unwrap();
     assert_eq!(simulation.wait_for_change(tablet, change_id), Ok(()));
     simulation.run_until_converged();
@@ -165,7 +174,13 @@ fn refuses_to_replace_both_holders_of_evicted_blobs_before_their_successors_have
     for (new_phone, old_phone) in new_phones.into_iter().zip(old_phones) {
         let result = simulation.remove_device(new_phone, old_phone);
         assert!(
-            matches!(result, Err(Rejection::MissingBlobs { missing_count: 100, .. })),
+            matches!(
+                result,
+                Err(Rejection::MissingBlobs {
+                    missing_count: 100,
+                    ..
+                })
+            ),
             "{result:?}"
         );
     }
@@ -188,7 +203,9 @@ fn checks_a_queued_removal_again_when_it_reaches_the_relay() {
     simulation.set_presence(remover, Presence::Asleep);
     let changes = [author, holder].map(|target| {
         let target_id = simulation.get_device_id(target);
-        simulation.request_removal(remover, target_id, false).unwrap()
+        simulation
+            .request_removal(remover, target_id, false)
+            .unwrap()
     });
     let blobs = send_until_sent(&mut simulation, author, 5);
     evict_copies(&mut simulation, remover);
@@ -197,7 +214,10 @@ fn checks_a_queued_removal_again_when_it_reaches_the_relay() {
     simulation.set_presence(remover, Presence::Online);
     for change_id in changes {
         let result = simulation.wait_for_change(remover, change_id);
-        assert!(matches!(result, Err(Rejection::MissingBlobs { .. })), "{result:?}");
+        assert!(
+            matches!(result, Err(Rejection::MissingBlobs { .. })),
+            "{result:?}"
+        );
     }
     wake_and_converge(&mut simulation);
     assert_eq!(simulation.list_inbox(remover), blobs);
@@ -249,7 +269,9 @@ fn delivers_what_a_removed_device_sent_before_its_removal_and_nothing_later() {
 
         let late_blobs = simulation.send_blobs(removed, 5, SMALL_BLOB_BYTES);
         let (accomplice, link_code) = simulation.link_device();
-        let change_id = simulation.request_addition(removed, &link_code, true).unwrap();
+        let change_id = simulation
+            .request_addition(removed, &link_code, true)
+            .unwrap();
         simulation.set_presence(removed, Presence::Online);
         let result = simulation.wait_for_change(removed, change_id);
         assert_eq!(result, Err(Rejection::Removed));

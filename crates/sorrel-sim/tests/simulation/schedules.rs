@@ -55,10 +55,7 @@ fn commands_report_a_closed_standard_output_without_a_panic() {
     }
 }
 
-fn run_seeds(
-    seeds: Range<u64>,
-    profile: Profile,
-) -> Vec<RunSummary> {
+fn run_seeds(seeds: Range<u64>, profile: Profile) -> Vec<RunSummary> {
     map_in_parallel(seeds, 4.try_into().unwrap(), |seed| {
         run_schedule(ScheduleOptions {
             seed,

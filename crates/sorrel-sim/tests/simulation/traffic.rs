@@ -6,8 +6,7 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use sorrel_sim::simulate::{
-    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation,
-    UpdateFault,
+    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation, UpdateFault,
 };
 use sorrel_sim::workload::derive_rng;
 use sorrel_sync::BlobState;

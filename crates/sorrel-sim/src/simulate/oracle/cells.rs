@@ -41,7 +41,10 @@ pub(super) struct TracedCell {
 impl Cells {
     pub fn add_mailbox(&mut self, mailbox_id: MailboxId, owner_id: DeviceId, epoch: u64) {
         if (self.mailbox_owners.insert(mailbox_id, (owner_id, epoch))).is_none() {
-            self.mailbox_ids.entry(owner_id).or_default().push(mailbox_id);
+            self.mailbox_ids
+                .entry(owner_id)
+                .or_default()
+                .push(mailbox_id);
         }
     }
 
@@ -169,9 +172,8 @@ impl Oracle {
     /// Counts the cells of blobs that have reached the mailboxes of `owner`, without replays.
     pub fn count_distinct_data_cells(&self, owner: DeviceHandle) -> u64 {
         let owner_id = self.get_device_id(owner);
-        let count_cells = |blob: &super::Blob| {
-            self.cells.count_replicated_cells(owner_id, blob.record_id) as u64
-        };
+        let count_cells =
+            |blob: &super::Blob| self.cells.count_replicated_cells(owner_id, blob.record_id) as u64;
         self.blobs.iter().map(count_cells).sum()
     }
 

@@ -36,7 +36,11 @@ impl Oracle {
         blob
     }
 
-    pub(super) fn build_upload_start(&self, uploader: DeviceHandle, has_cells: bool) -> UploadStart {
+    pub(super) fn build_upload_start(
+        &self,
+        uploader: DeviceHandle,
+        has_cells: bool,
+    ) -> UploadStart {
         let own_epoch = self.get_epoch(uploader).unwrap_or(0);
         UploadStart {
             time: self.now,

@@ -109,7 +109,8 @@ impl Oracle {
                 holder_id,
             });
         }
-        let reason = (self.find_loss_reason(blob)).ok_or(Violation::ForbiddenLoss { device, blob })?;
+        let reason =
+            (self.find_loss_reason(blob)).ok_or(Violation::ForbiddenLoss { device, blob })?;
         *self.loss_counts.0.entry(reason).or_default() += 1;
         self.installations[device.0].app.lost_blobs.insert(blob);
         Ok(())

@@ -115,7 +115,8 @@ impl Oracle {
 
     /// Returns whether `device` has joined, and no device has yet shown its removal.
     pub fn is_member(&self, device: DeviceHandle) -> bool {
-        self.get_epoch(device).is_some() && self.log.get_removal(self.get_device_id(device)).is_none()
+        self.get_epoch(device).is_some()
+            && self.log.get_removal(self.get_device_id(device)).is_none()
     }
 
     /// Returns whether the addition of `device`, or of its original, allowed roster changes.
@@ -189,7 +190,12 @@ impl Oracle {
         }
         if is_committed {
             self.log.completed_epoch = self.log.completed_epoch.max(epoch.unwrap_or(0));
-            if let Some(removal) = self.log.removals.get_mut(&target_id).filter(|_| !is_addition) {
+            if let Some(removal) = self
+                .log
+                .removals
+                .get_mut(&target_id)
+                .filter(|_| !is_addition)
+            {
                 removal.returned_at.get_or_insert(self.now);
             }
         } else if is_only_request && let Some(request) = self.log.requests.get_mut(&change_id) {

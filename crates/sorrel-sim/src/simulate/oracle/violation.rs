@@ -7,7 +7,9 @@ use super::{BlobId, DeviceHandle};
 /// A broken promise. The text before the colon names its kind.
 #[derive(Debug, thiserror::Error)]
 pub enum Violation {
-    #[error("missing blob: {device:?} has {blob:?} neither in its inbox nor in a justified loss report")]
+    #[error(
+        "missing blob: {device:?} has {blob:?} neither in its inbox nor in a justified loss report"
+    )]
     Incomplete { device: DeviceHandle, blob: BlobId },
     #[error("unsettled: {device:?} has {state}")]
     Unsettled { device: DeviceHandle, state: String },
@@ -33,7 +35,10 @@ pub enum Violation {
         is_recovered: bool,
     },
     #[error("leak: {recipient_id} got {blob:?}, whose author knew of its removal")]
-    Leak { recipient_id: DeviceId, blob: BlobId },
+    Leak {
+        recipient_id: DeviceId,
+        blob: BlobId,
+    },
 
     #[error("baseless loss: {device:?} reports seq={seq} of {sender_id}, and lacks no such blob")]
     BaselessLoss {
@@ -64,7 +69,9 @@ pub enum Violation {
         replicated_cells: usize,
         required_cells: usize,
     },
-    #[error("premature delivered: {device:?} reports {blob:?}, which {recipient_id} has never held")]
+    #[error(
+        "premature delivered: {device:?} reports {blob:?}, which {recipient_id} has never held"
+    )]
     PrematureDelivered {
         device: DeviceHandle,
         blob: BlobId,

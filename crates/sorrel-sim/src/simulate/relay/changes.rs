@@ -39,7 +39,9 @@ impl ModelRelay {
     pub(super) fn apply_to_minority(&mut self, mailbox_id: MailboxId, change: &Change) {
         let replication = Replication::Minority;
         match change {
-            Change::Update(update) => return self.store_cells(mailbox_id, &update.append, replication),
+            Change::Update(update) => {
+                return self.store_cells(mailbox_id, &update.append, replication);
+            }
             Change::Seal => self.mailboxes.add_seal(mailbox_id, replication),
             Change::Token(update) | Change::Ack(_, update) => {
                 (self.mailboxes).update_tokens(mailbox_id, update, replication);

@@ -234,8 +234,7 @@ impl ModelRelay {
                     .actions
                     .push_back(RelayAction::Transmit(connection_id, GatewayFrame::Pong)),
                 DeviceFrame::Forward(frame) => {
-                    self.write_request_count +=
-                        u64::from(is_write(&frame.body));
+                    self.write_request_count += u64::from(is_write(&frame.body));
                     if self.should_shed(&frame.body) {
                         let failure = Failure::Overloaded {
                             retry_after_ms: RETRY_AFTER_MS,
@@ -293,7 +292,12 @@ impl ModelRelay {
                 || self.rng.random_bool(self.faults.overload))
     }
 
-    fn handle_frame(&mut self, connection_id: ConnectionId, frame: UpstreamFrame, sender_epoch: u64) {
+    fn handle_frame(
+        &mut self,
+        connection_id: ConnectionId,
+        frame: UpstreamFrame,
+        sender_epoch: u64,
+    ) {
         let key = (connection_id, frame.tag);
         match frame.body {
             UpstreamBody::Write(header, sealed) => {
@@ -339,5 +343,8 @@ impl ModelRelay {
 }
 
 fn is_write(body: &UpstreamBody) -> bool {
-    matches!(body, UpstreamBody::Write(..) | UpstreamBody::ReservedWrite(..))
+    matches!(
+        body,
+        UpstreamBody::Write(..) | UpstreamBody::ReservedWrite(..)
+    )
 }

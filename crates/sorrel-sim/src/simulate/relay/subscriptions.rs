@@ -51,7 +51,9 @@ impl ModelRelay {
         mailbox_id: MailboxId,
     ) -> Option<Duration> {
         (self.iterate_subscriptions(connection_id))
-            .filter(|subscription| subscription.mailbox_id == mailbox_id && subscription.is_caught_up)
+            .filter(|subscription| {
+                subscription.mailbox_id == mailbox_id && subscription.is_caught_up
+            })
             .map(|subscription| subscription.opened_at)
             .min()
     }
@@ -227,7 +229,8 @@ impl ModelRelay {
         let mut cells = Vec::new();
         while cells.len() < MAX_BATCH_CELLS
             && subscription.credit_cells > 0
-            && let Some(cell_ids) = (subscription.pending_ids.iter_mut()).find(|ids| !ids.is_empty())
+            && let Some(cell_ids) =
+                (subscription.pending_ids.iter_mut()).find(|ids| !ids.is_empty())
         {
             let index = self.rng.random_range(0..cell_ids.len());
             let cell_id = match self.rng.random_bool(self.faults.duplicate_push) {

@@ -13,7 +13,8 @@ use sorrel_wire::{Cell, CellId, MailboxId};
 use super::changes::{Change, Update};
 use super::mailboxes::Replication;
 use super::{
-    MAX_REPAIR_DELAY, ModelRelay, PendingWrite, RelayAction, RelayDefect, RelayTask, RequestKey, UpdateFault,
+    MAX_REPAIR_DELAY, ModelRelay, PendingWrite, RelayAction, RelayDefect, RelayTask, RequestKey,
+    UpdateFault,
 };
 use crate::simulate::network::ConnectionId;
 
@@ -114,7 +115,10 @@ impl ModelRelay {
         self.log_request(
             connection_id,
             mailbox_id,
-            format_args!("{operation_name} is_reserved={} {answer:?}", write.is_reserved),
+            format_args!(
+                "{operation_name} is_reserved={} {answer:?}",
+                write.is_reserved
+            ),
         );
         let body = match answer {
             None => return,
@@ -173,7 +177,8 @@ impl ModelRelay {
             released_ids,
             ..
         } = &update;
-        let admission = (self.mailboxes).check_limits(mailbox_id, append, released_ids, is_reserved);
+        let admission =
+            (self.mailboxes).check_limits(mailbox_id, append, released_ids, is_reserved);
         let change = Change::Update(update);
         match scripted_fault {
             None => self.execute_change(mailbox_id, change, admission),

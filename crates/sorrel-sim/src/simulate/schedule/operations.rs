@@ -282,4 +282,3 @@ fn sample_link(rng: &mut SeededRng) -> LinkProperties {
         connection_lifetime: choose(rng, &[None, None, Some(3 * SECOND), Some(30 * SECOND)]),
     }
 }
-

@@ -48,9 +48,12 @@ impl Simulation {
         self.call_device(sender, send, |simulation, (seq, record_id)| {
             let blob = simulation.oracle.record_send(sender, seq, record_id, data);
             let (sender_id, blob_bytes) = (record_id.author, data.len());
-            simulation.log("op", format_args!(
-                "{sender:?} sends {blob:?} sender={sender_id} seq={seq} blob_bytes={blob_bytes}"
-            ));
+            simulation.log(
+                "op",
+                format_args!(
+                    "{sender:?} sends {blob:?} sender={sender_id} seq={seq} blob_bytes={blob_bytes}"
+                ),
+            );
             blob
         })
     }
@@ -83,9 +86,10 @@ impl Simulation {
     pub fn try_prune(&mut self, device: DeviceHandle) -> Result<u64, DeviceError> {
         let cursor = self.oracle.get_app(device).cursor;
         let check_pruning = |simulation: &mut Self, record_count| {
-            simulation.log("op", format_args!(
-                "{device:?} prunes record_count={record_count}"
-            ));
+            simulation.log(
+                "op",
+                format_args!("{device:?} prunes record_count={record_count}"),
+            );
             if record_count > 0 {
                 let result = simulation.oracle.check_pruning(device);
                 simulation.enforce(result);
@@ -109,7 +113,10 @@ impl Simulation {
         let process_id = ProcessId { device, index };
         let result = self.commit_operation(process_id, operation);
         if let Err(error) = &result {
-            self.log("op", format_args!("{process_id} refuses the operation: {error}"));
+            self.log(
+                "op",
+                format_args!("{process_id} refuses the operation: {error}"),
+            );
         }
         let result = result.map(|value| record(self, value));
         self.step_process(process_id);

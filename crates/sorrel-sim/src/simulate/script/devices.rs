@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sorrel_sync::{Device, DeviceConfig, DeviceError, MemoryStorage, RuntimeConfig, Timestamp};
+use sorrel_sync::{DeviceConfig, DeviceError, MemoryStorage, RuntimeConfig, Timestamp};
 
 use crate::simulate::disk::{Disk, ProcessStorage};
 use crate::simulate::driver::SimulatedDevice;
@@ -43,7 +43,10 @@ impl Simulation {
 
     /// Suspends every device for `duration`, which costs nothing, and then restores its presence.
     pub fn skip_time(&mut self, duration: Duration) {
-        self.log("op", format_args!("every device is suspended for {duration:?}"));
+        self.log(
+            "op",
+            format_args!("every device is suspended for {duration:?}"),
+        );
         let devices = self.list_live_devices();
         let presences: Vec<_> = devices.iter().map(|d| self.hosts[d.0].presence).collect();
         self.set_presences(&devices, Presence::Asleep);
@@ -79,7 +82,10 @@ impl Simulation {
 
     /// Starts or kills processes until `process_count` share the disk of `device`.
     pub fn set_process_count(&mut self, device: DeviceHandle, process_count: usize) {
-        self.log("op", format_args!("{device:?} has process_count={process_count}"));
+        self.log(
+            "op",
+            format_args!("{device:?} has process_count={process_count}"),
+        );
         let host = &self.hosts[device.0];
         let (disk, clock_offset_ms) = (host.disk.clone(), host.clock_offset_ms);
         for index in (process_count..host.processes.len()).rev() {
@@ -125,13 +131,19 @@ impl Simulation {
         let opened_device = self.open_device(&disk, 0);
         let device = self.add_host(disk, opened_device, backup.app.clone());
         let original = backup.original;
-        self.log("op", format_args!("{device:?} is restored from {original:?}"));
+        self.log(
+            "op",
+            format_args!("{device:?} is restored from {original:?}"),
+        );
         device
     }
 
     /// Sets the wall clock of `device` to the correct time plus `offset_ms`.
     pub fn set_clock_offset(&mut self, device: DeviceHandle, offset_ms: i64) {
-        self.log("op", format_args!("{device:?} has clock offset_ms={offset_ms}"));
+        self.log(
+            "op",
+            format_args!("{device:?} has clock offset_ms={offset_ms}"),
+        );
         self.hosts[device.0].clock_offset_ms = offset_ms;
     }
 

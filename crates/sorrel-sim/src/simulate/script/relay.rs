@@ -68,7 +68,10 @@ impl Simulation {
 
     /// Claims the slot of the entry after the epoch of `member` with random bytes.
     pub fn inject_invalid_entry(&mut self, member: DeviceHandle) {
-        self.log("fault", format_args!("{member:?} claims the next slot with random bytes"));
+        self.log(
+            "fault",
+            format_args!("{member:?} claims the next slot with random bytes"),
+        );
         let epoch = self.oracle.get_epoch(member).expect("it has joined");
         let keys = self.oracle.inspect(member).derive_write_keys(epoch);
         let slot_id = keys.expect("the disk is intact").next_slot.derive_slot_id();
@@ -100,7 +103,10 @@ impl Simulation {
 
     /// Stores `cell_count` random cells in the newest mailbox of `owner`, regardless of its quota.
     pub fn inject_poison_cells(&mut self, owner: DeviceHandle, cell_count: usize) {
-        self.log("fault", format_args!("{owner:?} gets {cell_count} poison cells"));
+        self.log(
+            "fault",
+            format_args!("{owner:?} gets {cell_count} poison cells"),
+        );
         let generate_cell = |_| {
             let body = generate_payload(self.rng.random(), CELL_BYTES as u32);
             build_cell(CellId(self.rng.random()), body)
