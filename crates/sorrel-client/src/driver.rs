@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use sorrel_net::device::{
-    ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
+    self, ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
 };
 use sorrel_sync::{CloseReason, Device, DeviceError, Event, Storage, Timestamp};
 use tokio::time::{Instant, sleep_until};
@@ -71,7 +71,7 @@ pub enum ConnectionState {
 /// Why a connection or an attempt ended. The driver retries after every one of them.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
-    /// No gateway accepted the connection.
+    /// No gateway accepted the connection, or the gateway revoked its access token.
     #[error(transparent)]
     Connect(ConnectError),
     /// The established connection failed.
@@ -104,6 +104,24 @@ impl ConnectionState {
         match self {
             Self::Connecting { last_error } => last_error.as_deref(),
             Self::Offline | Self::Connected => None,
+        }
+    }
+}
+
+impl ConnectionError {
+    /// Returns whether retrying is futile until the URL, the program or the deployment changes.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, Self::Connect(error) if error.is_permanent())
+    }
+}
+
+impl From<SocketError> for ConnectionError {
+    fn from(error: SocketError) -> Self {
+        match error {
+            SocketError::ClosedByPeer(device::CloseReason::Unauthorized) => {
+                Self::Connect(ConnectError::Unauthorized)
+            }
+            error => Self::Socket(error),
         }
     }
 }
@@ -302,7 +320,7 @@ impl<S: Storage> Driver<S> {
             std::iter::from_fn(|| self.device.poll_transmit())
                 .find_map(|message| socket.queue_message(message).err())
         };
-        (self.socket_error.take().or_else(queue_error)).map(ConnectionError::Socket)
+        (self.socket_error.take().or_else(queue_error)).map(ConnectionError::from)
     }
 
     fn start_connecting(&mut self) {

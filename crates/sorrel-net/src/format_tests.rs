@@ -142,10 +142,29 @@ async fn accepts_stored_upgrade_request_and_refuses_unknown_version() {
     result.unwrap();
     fixtures.assert_text("upgrade-response.http", &response);
 
-    let request = request.replace("GET /v", "GET /v9");
-    let (result, response) = server.send_upgrade_request(&request).await;
-    assert!(matches!(result, Err(AcceptError::UnsupportedVersion)));
-    assert!(response.starts_with("HTTP/1.1 404 "), "{response}");
+    let old_request = Fixtures::new("wire", 1).read_file("upgrade-request.http", || unreachable!());
+    let old_request = String::from_utf8(old_request).unwrap();
+    for request in [old_request, request.replace("GET /v", "GET /v9")] {
+        let (result, response) = server.send_upgrade_request(&request).await;
+        assert!(matches!(result, Err(AcceptError::UnsupportedVersion)));
+        fixtures.assert_text("version-response.http", &response);
+    }
+}
+
+#[test]
+fn names_the_side_that_needs_an_upgrade() {
+    for (header, expected_prefix) in [
+        ("", "the relay needs an upgrade"),
+        (
+            "Sorrel-Protocol-Version: 99\r\n",
+            "this program needs an upgrade",
+        ),
+    ] {
+        let head = format!("HTTP/1.1 404 Not Found\r\n{header}\r\n");
+        let error = crate::device::check_upgrade_response(head.as_bytes(), "").unwrap_err();
+        assert!(error.is_permanent());
+        assert!(error.to_string().starts_with(expected_prefix), "{error}");
+    }
 }
 
 #[tokio::test]
@@ -172,7 +191,7 @@ async fn exchanges_stored_message_on_both_kinds_of_link() {
     let server = Server::bind();
     let acceptor = LinkAcceptor::new(&server.credentials).unwrap();
     let message = open_wire_fixtures().read_file("link-message.bin", || vec![2, 0, 0, 0, 8, 9]);
-    for (protocol, is_control) in [("sorrel-link/1", false), ("sorrel-control/1", true)] {
+    for (protocol, is_control) in [("sorrel-link/2", false), ("sorrel-control/2", true)] {
         let accept = async { acceptor.accept(server.accept_stream().await).await };
         let (link, stream) = tokio::join!(accept, server.connect_tls(Some(protocol)));
         let (link, mut stream) = (link.unwrap(), stream.unwrap());

@@ -1,9 +1,10 @@
 //! Listening sockets.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -22,9 +23,19 @@ pub struct BindError {
 }
 
 /// Listens on `address`, also if connections of a previous process are still in `TIME_WAIT`.
+///
+/// `[::]` accepts both address families, or only IPv4 if the kernel has no IPv6.
 pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, BindError> {
     let listen = || {
+        let mut address = address;
+        if address.ip() == Ipv6Addr::UNSPECIFIED && TcpSocket::new_v6().is_err() {
+            address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+        }
         let socket = create_socket(address)?;
+        if address.is_ipv6() {
+            // The default depends on `net.ipv6.bindv6only`.
+            SockRef::from(&socket).set_only_v6(false)?;
+        }
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
@@ -36,7 +47,10 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, BindError> {
 pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok(connection) => return connection,
+            Ok((stream, address)) => {
+                // A dual-stack listener reports IPv4 peers as IPv4-mapped IPv6 addresses.
+                return (stream, (address.ip().to_canonical(), address.port()).into());
+            }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept connections");

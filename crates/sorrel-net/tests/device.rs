@@ -115,6 +115,15 @@ async fn times_out_on_a_silent_gateway() {
     assert!(matches!(result, Err(ConnectError::Timeout(_))));
 }
 
+#[tokio::test]
+async fn ipv6_wildcard_listener_accepts_ipv4_and_reports_its_plain_address() {
+    let listener = bind_listener("[::]:0".parse().unwrap()).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let stream = tokio::net::TcpStream::connect(("127.0.0.1", port)).await;
+    let expected_address = stream.as_ref().unwrap().local_addr().unwrap();
+    assert_eq!(accept_connection(&listener).await.1, expected_address);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn connects_from_the_given_local_address() {

@@ -216,6 +216,12 @@ impl<S: Storage> Device<S> {
         self.session.handle_message(message);
     }
 
+    /// Reports that bytes have moved in either direction, also within a message. The next commit
+    /// restarts the connection timeout, so a slow link does not count as dead.
+    pub fn handle_transfer_progress(&mut self) {
+        self.session.restart_connection_timeout();
+    }
+
     /// Makes delayed acknowledgments due in the next commit. A process that is about to exit calls
     /// it, and then waits for [`is_idle`](Self::is_idle).
     pub fn flush_acknowledgments(&mut self) {

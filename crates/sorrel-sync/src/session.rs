@@ -231,6 +231,12 @@ impl Session {
         }
     }
 
+    pub fn restart_connection_timeout(&mut self) {
+        if let Some(connection) = &mut self.connection {
+            connection.waiting_since = None;
+        }
+    }
+
     pub fn pop_message(&mut self) -> Option<Bytes> {
         self.connection.as_mut()?.pop_message()
     }

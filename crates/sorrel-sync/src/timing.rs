@@ -17,8 +17,9 @@ pub const DEFAULT_RELEASE_AFTER: Duration = DAY.saturating_mul(7);
 pub(crate) const MIN_RELEASE_AFTER: Duration = Duration::from_millis(100);
 pub(crate) const MAX_RELEASE_AFTER: Duration = DAY.saturating_mul(36_500);
 
-/// Silence from the device after which it pings the gateway.
-pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// Silence from the device after which it pings the gateway. It is below 30 s, a common idle
+/// timeout of load balancers.
+pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(25);
 
 /// Silence from the gateway, while an answer is due, after which the connection counts as dead.
 pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);

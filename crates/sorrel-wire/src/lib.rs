@@ -20,4 +20,4 @@ pub use cell::{CELL_BYTES, Cell, CellBody};
 pub use keys::{CellId, MailboxId, ReadKey, ReleaseKey, WriteKey};
 
 /// Version of every format in this crate. Connections negotiate it before the first frame.
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;

@@ -74,7 +74,8 @@ fn derives_stored_keys_and_identifiers() {
     let relay_key = RelayPrivateKey::from_seed(7, &[3; 32]).get_public_key();
     let signed_key = relay_key.sign(&SigningKey::from_seed(&[4; 32]));
     let query = NodeListQuery::from_nodes(5, &[(NodeId(6), "node:7".into())]);
-    open_fixtures().assert_vectors(
+    // Stored mailboxes and cells depend on these, so every protocol version has those of the first.
+    Fixtures::new("wire", 1).assert_vectors(
         "derivations.txt",
         &[
             ("write key", &write_key.0),

@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sorrel_wire::PROTOCOL_VERSION;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
-use super::{MessageSocket, compute_accept_key, get_upgrade_path};
+use super::{MessageSocket, VERSION_HEADER, compute_accept_key, get_upgrade_path};
 use crate::credentials::{Credentials, CredentialsError};
 use crate::relay_url::AccessToken;
 use crate::{http, tls};
@@ -29,7 +30,7 @@ pub enum AcceptError {
     Malformed,
 
     /// Answered with status 404.
-    #[error("the path names no supported protocol version")]
+    #[error("the gateway supports only protocol_version={PROTOCOL_VERSION}")]
     UnsupportedVersion,
 
     /// Answered with status 401.
@@ -65,11 +66,12 @@ impl DeviceAcceptor {
                 Ok((MessageSocket::new(stream.into()), access_token))
             }
             Err(error) => {
+                let version_header = format!("{VERSION_HEADER}: {PROTOCOL_VERSION}\r\n");
                 let (status, headers) = match error {
                     AcceptError::Unauthorized => {
                         ("401 Unauthorized", "WWW-Authenticate: Bearer\r\n")
                     }
-                    AcceptError::UnsupportedVersion => ("404 Not Found", ""),
+                    AcceptError::UnsupportedVersion => ("404 Not Found", &*version_header),
                     AcceptError::Malformed | AcceptError::Io(_) => ("400 Bad Request", ""),
                 };
                 http::write_response(stream, status, headers, &format!("{error}\n")).await?;

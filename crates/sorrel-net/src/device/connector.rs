@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use super::{MessageSocket, compute_accept_key, get_upgrade_path};
+use super::{MessageSocket, VERSION_HEADER, compute_accept_key, get_upgrade_path};
 use crate::credentials::Role;
 use crate::relay_url::{AccessToken, HostPort, RelayUrl};
 use crate::{http, listener, tls};
@@ -51,13 +51,21 @@ pub enum ConnectError {
         retry_after: Duration,
     },
 
-    /// Retrying helps only once the URL or the gateway's configuration has changed.
+    /// The token is revoked or wrong. Retrying helps only once the URL or the gateway's configuration
+    /// has changed.
     #[error("the gateway does not accept the access token of the relay URL")]
     Unauthorized,
 
-    /// Retrying helps only after an upgrade.
-    #[error("the gateway does not support protocol_version={PROTOCOL_VERSION}")]
-    UnsupportedVersion,
+    /// Retrying helps only after an upgrade: of this program if `gateway_version` is above
+    /// [`PROTOCOL_VERSION`], else of the relay.
+    #[error(
+        "{} needs an upgrade: protocol_version={PROTOCOL_VERSION}, gateway_version={gateway_version}",
+        if *gateway_version > PROTOCOL_VERSION { "this program" } else { "the relay" }
+    )]
+    UnsupportedVersion {
+        /// The gateway's protocol version.
+        gateway_version: u8,
+    },
 
     /// The peer is not a gateway of this relay, for example a captive portal. Retry with backoff.
     #[error("the gateway's certificate does not match the trust anchor of the relay URL")]
@@ -164,7 +172,7 @@ impl GatewayConnector {
 impl ConnectError {
     /// Returns whether retrying is futile until the URL or the deployment changes.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Unauthorized | Self::UnsupportedVersion)
+        matches!(self, Self::Unauthorized | Self::UnsupportedVersion { .. })
     }
 }
 
@@ -215,7 +223,7 @@ pub(crate) fn format_upgrade_request(key: &str, access_token: &AccessToken) -> S
     )
 }
 
-fn check_upgrade_response(head: &[u8], key: &str) -> Result<(), ConnectError> {
+pub(crate) fn check_upgrade_response(head: &[u8], key: &str) -> Result<(), ConnectError> {
     let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
     let mut response = httparse::Response::new(&mut headers);
     response.parse(head).map_err(io::Error::other)?;
@@ -223,7 +231,12 @@ fn check_upgrade_response(head: &[u8], key: &str) -> Result<(), ConnectError> {
     match response.code.unwrap_or_default() {
         101 if accept_key == Some(&compute_accept_key(key)) => Ok(()),
         401 => Err(ConnectError::Unauthorized),
-        404 => Err(ConnectError::UnsupportedVersion),
+        404 => {
+            let version = http::find_header(response.headers, VERSION_HEADER);
+            // Version 1 sends no such header.
+            let gateway_version = version.and_then(|text| text.parse().ok()).unwrap_or(1);
+            Err(ConnectError::UnsupportedVersion { gateway_version })
+        }
         code => Err(io::Error::other(format!("invalid upgrade response, status={code}")).into()),
     }
 }

@@ -1,6 +1,6 @@
 //! Connections between a device and a gateway: WebSocket over TLS 1.3.
 //!
-//! The upgrade request is `GET /v1` with `Authorization: Bearer ACCESS_TOKEN`. A gateway that
+//! The upgrade request is `GET /v2` with `Authorization: Bearer ACCESS_TOKEN`. A gateway that
 //! admits no connection answers the TLS ClientHello with a plaintext HTTP 503 and `Retry-After`
 //! instead, which costs it no public-key operation.
 
@@ -13,14 +13,17 @@ use data_encoding::BASE64;
 use sorrel_wire::PROTOCOL_VERSION;
 
 pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
-#[cfg(test)]
-pub(crate) use connector::format_upgrade_request;
 pub use connector::{ConnectError, ConnectOptions, GatewayConnector};
+#[cfg(test)]
+pub(crate) use connector::{check_upgrade_response, format_upgrade_request};
 pub use socket::{CloseReason, MessageSocket, SocketError};
 
 // For the fuzz targets.
 #[doc(hidden)]
 pub use {acceptor::check_upgrade_request, connector::parse_rejection};
+
+/// In the 404 response to another version's path, it holds the gateway's protocol version.
+const VERSION_HEADER: &str = "Sorrel-Protocol-Version";
 
 fn get_upgrade_path() -> String {
     format!("/v{PROTOCOL_VERSION}")

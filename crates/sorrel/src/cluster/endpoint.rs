@@ -55,9 +55,10 @@ impl Location {
         let HostPort { host, port } = &self.address;
         let listen_ip = match host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             Err(_) if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // Accepts both address families, as a name may have both kinds of record.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         Endpoint {
             address: self.address.clone(),
