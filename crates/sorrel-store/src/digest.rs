@@ -1,11 +1,14 @@
 //! Order-independent digests of sets of live cells.
 
+use std::hash::Hasher;
 use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use sorrel_wire::{CellId, MailboxId, define_opaque_bytes};
+
+use crate::Record;
 
 define_opaque_bytes! {
     /// Keys the digests. All nodes of a cluster share it, and no device knows it, so a writer
@@ -21,7 +24,7 @@ pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 /// The size and digest of a set of live cells. Summaries of disjoint sets add.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Summary {
-    /// Number of live cells.
+    /// Number of live cells, or of records.
     pub cell_count: u64,
     /// Digest of their keys.
     pub digest: Digest,
@@ -34,6 +37,19 @@ impl DigestKey {
         Summary {
             cell_count: 1,
             digest: Digest(SipHasher13::new_with_key(&self.0).hash(key_bytes.as_flattened())),
+        }
+    }
+
+    /// Returns the summary of the set that holds only this record.
+    pub fn summarize_record(&self, mailbox_id: &MailboxId, record: &Record) -> Summary {
+        let mut hasher = SipHasher13::new_with_key(&self.0);
+        // The input is longer than any of `summarize_cell`, so the two digests can be added.
+        hasher.write([mailbox_id.0, [0; 16]].as_flattened());
+        hasher.write_u8(record.is_sealed.into());
+        hasher.write(&record.value);
+        Summary {
+            cell_count: 1,
+            digest: Digest(hasher.finish()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::{Prefetch, ShardId};
+use crate::{MAX_RECORD_BYTES, Prefetch, ShardId};
 
 /// Why a store operation failed.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +23,13 @@ pub enum StoreError {
         append_count: usize,
         /// [`sorrel_wire::mailbox::MAX_BATCH_CELLS`].
         max_append_count: usize,
+    },
+
+    /// The update's record is longer than [`MAX_RECORD_BYTES`]. Nothing was applied.
+    #[error("value_bytes={value_bytes} exceeds max_record_bytes={MAX_RECORD_BYTES}")]
+    RecordTooLarge {
+        /// Length of the record's value.
+        value_bytes: usize,
     },
 
     /// The layout has no such shard.
@@ -47,7 +54,7 @@ pub enum StoreError {
     #[error("disk is full")]
     DiskFull,
 
-    /// The index of a shard failed its checksum, so the set of its cells is unknown. Delete the
+    /// An index page or a record failed its checksum, so the shard's contents are unknown. Delete the
     /// shard and copy it from other replicas.
     #[error("index of shard={} is corrupt", shard.0)]
     CorruptShard {

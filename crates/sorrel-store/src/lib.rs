@@ -1,4 +1,4 @@
-//! One relay node's durable set of cells and tombstones.
+//! One relay node's durable set of cells, tombstones and records.
 //!
 //! [`Store`] is the interface. [`TieredStore`] is the implementation for real disks, and
 //! [`MemoryStore`] is the reference model. `docs/storage.md` describes the formats.
@@ -9,6 +9,7 @@ pub mod executor;
 pub mod fs;
 mod memory;
 mod prefetch;
+mod record;
 mod shard;
 mod store;
 mod tiered;
@@ -18,6 +19,7 @@ pub use digest::{Digest, DigestKey, Summary};
 pub use error::StoreError;
 pub use memory::MemoryStore;
 pub use prefetch::{Prefetch, PrefetchClass, PrefetchId, ReadMode};
+pub use record::{MAX_RECORD_BYTES, Record};
 pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};
 pub use store::{
     CellKey, CellPage, EntryState, LogPosition, Notifier, ScrubReport, Store, StoreConfig, Usage,

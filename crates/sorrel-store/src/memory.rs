@@ -9,9 +9,9 @@ use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
 
 use crate::update::UpdatePlan;
 use crate::{
-    Applied, CellKey, CellPage, EntryState, LogPosition, MailboxRange, Prefetch, PrefetchClass,
-    PrefetchId, ReadMode, ScrubReport, ShardId, Store, StoreConfig, StoreError, Summary, Update,
-    Usage,
+    Applied, CellKey, CellPage, Digest, EntryState, LogPosition, MailboxRange, Prefetch,
+    PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport, ShardId, Store, StoreConfig,
+    StoreError, Summary, Update, Usage,
 };
 
 /// A [`Store`] without I/O, threads or randomness.
@@ -37,6 +37,7 @@ struct State {
     mailboxes: BTreeMap<MailboxId, Mailbox>,
     /// Per shard, the current and the previous generation.
     tombstones: BTreeMap<ShardId, [BTreeSet<CellKey>; 2]>,
+    records: BTreeMap<MailboxId, Record>,
     metadata: BTreeMap<Vec<u8>, Vec<u8>>,
     cell_count: u64,
 }
@@ -54,6 +55,7 @@ enum Mutation {
         mailbox_id: MailboxId,
         cells: Vec<Cell>,
         tombstones: Vec<CellId>,
+        record: Option<Record>,
     },
     Discard(CellKey),
     RotateTombstones(ShardId),
@@ -140,6 +142,13 @@ impl MemoryStore {
         self.current.position
     }
 
+    fn iterate_records(&self, range: MailboxRange) -> impl Iterator<Item = (MailboxId, Summary)> {
+        let records = self.current.records.range(range.first..);
+        records
+            .take_while(move |(mailbox_id, _)| **mailbox_id <= range.last)
+            .map(|(id, record)| (*id, self.config.digest_key.summarize_record(id, record)))
+    }
+
     fn find_body(&self, mailbox_id: &MailboxId, cell_id: &CellId) -> Option<&Option<CellBody>> {
         self.current.mailboxes.get(mailbox_id)?.cells.get(cell_id)
     }
@@ -153,7 +162,10 @@ impl State {
                 mailbox_id,
                 cells,
                 tombstones,
+                record,
             } => {
+                self.records
+                    .extend(record.clone().map(|record| (*mailbox_id, record)));
                 self.update_mailbox(config, *mailbox_id, cells, tombstones);
             }
             Mutation::Discard(key) => self.remove_cell(config, key),
@@ -170,6 +182,8 @@ impl State {
                     self.cell_count -= mailbox.summary.cell_count;
                 }
                 self.tombstones.remove(shard);
+                self.records
+                    .retain(|mailbox_id, _| !range.contains(mailbox_id));
             }
             Mutation::SetMetadata(key, Some(value)) => {
                 self.metadata.insert(key.clone(), value.clone());
@@ -224,12 +238,9 @@ impl State {
         range: MailboxRange,
         after: Option<MailboxId>,
     ) -> impl Iterator<Item = (MailboxId, Summary)> {
-        let start = match after {
-            Some(after) if after >= range.first => Bound::Excluded(after),
-            _ => Bound::Included(range.first),
-        };
+        let range = range.skip_through(after);
         self.mailboxes
-            .range((start, Bound::Unbounded))
+            .range(range.first..)
             .take_while(move |(mailbox_id, _)| **mailbox_id <= range.last)
             .map(|(mailbox_id, mailbox)| (*mailbox_id, mailbox.summary))
     }
@@ -249,6 +260,10 @@ impl Store for MemoryStore {
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
         let mailbox_id = update.mailbox_id;
         let cell_count = self.summarize_mailbox(&mailbox_id).cell_count;
+        let record = match update.record {
+            Some(record) => record.plan_replacement(self.current.records.get(&mailbox_id))?,
+            None => None,
+        };
         let mut plan = UpdatePlan::default();
         plan.compute(&update, cell_count, |cell_id| {
             self.get_state(&mailbox_id, cell_id)
@@ -259,11 +274,12 @@ impl Store for MemoryStore {
         {
             return Err(StoreError::DiskFull);
         }
-        if !plan.is_empty() {
+        if !plan.is_empty() || record.is_some() {
             self.append_mutation(Mutation::Update {
                 mailbox_id,
                 cells: plan.select_inserted(update.append).cloned().collect(),
                 tombstones: plan.tombstones.iter().map(|entry| entry.0).collect(),
+                record,
             });
         }
         Ok(plan.to_applied(self.current.position))
@@ -351,6 +367,30 @@ impl Store for MemoryStore {
         })
     }
 
+    fn is_sealed(&mut self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
+        Ok(self
+            .get_record(mailbox_id)?
+            .is_some_and(|record| record.is_sealed))
+    }
+
+    fn get_record(&mut self, mailbox_id: &MailboxId) -> Result<Option<Record>, StoreError> {
+        Ok(self.current.records.get(mailbox_id).cloned())
+    }
+
+    fn summarize_records(&mut self, range: MailboxRange) -> Result<Summary, StoreError> {
+        Ok(self.iterate_records(range).map(|row| row.1).sum())
+    }
+
+    fn list_records(
+        &mut self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+        limit: usize,
+    ) -> Result<Vec<(MailboxId, Digest)>, StoreError> {
+        let rows = self.iterate_records(range.skip_through(after));
+        Ok(rows.take(limit).map(|row| (row.0, row.1.digest)).collect())
+    }
+
     fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary {
         let mailbox = self.current.mailboxes.get(mailbox_id);
         mailbox.map(|mailbox| mailbox.summary).unwrap_or_default()
@@ -435,6 +475,7 @@ impl Store for MemoryStore {
             cell_count: self.current.cell_count,
             mailbox_count: self.current.mailboxes.len() as u64,
             tombstone_count: generations.map(|keys| keys.len() as u64).sum(),
+            record_count: self.current.records.len() as u64,
             disk_bytes,
             available_bytes: self.capacity_bytes.saturating_sub(disk_bytes),
         }

@@ -101,6 +101,15 @@ impl MailboxRange {
         (&self.first..=&self.last).contains(&mailbox_id)
     }
 
+    /// Returns the part of the range above `after`.
+    pub(crate) fn skip_through(self, after: Option<MailboxId>) -> Self {
+        let (first, last) = self.to_integers();
+        match after.map_or(Some(0), |id| u128::from_be_bytes(id.0).checked_add(1)) {
+            Some(next) => Self::from_integers(first.max(next), last),
+            None => Self::from_integers(1, 0),
+        }
+    }
+
     /// Divides the range into at most `2^bit_count` consecutive parts, in ascending order. A range
     /// that is a prefix divides into longer prefixes, whose summaries are the cheapest to compute.
     pub fn split(&self, bit_count: u8) -> impl Iterator<Item = Self> + use<> {

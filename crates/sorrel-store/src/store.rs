@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::{Cell, CellId, MailboxId};
 
 use crate::{
-    Applied, DigestKey, MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode, ShardId,
-    ShardLayout, StoreError, Summary, Update,
+    Applied, Digest, DigestKey, MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode,
+    Record, ShardId, ShardLayout, StoreError, Summary, Update,
 };
 
-/// One node's cells, tombstones and metadata.
+/// One node's cells, tombstones, records and metadata.
 ///
 /// A mutation is visible to reads at once and returns a [`LogPosition`]. It survives a crash once
 /// [`Self::poll_durable_position`] reaches that position. A crash loses a suffix of the mutations,
@@ -29,8 +29,8 @@ pub trait Store: Send {
     /// few updates ahead, it overlaps their cache misses.
     fn prefetch_update(&self, _update: &Update<'_>) {}
 
-    /// Sets the mode of [`Self::apply_update`], [`Self::get_state`], [`Self::list_cell_ids`] and
-    /// [`Self::read_cells`]. A store starts in [`ReadMode::Blocking`].
+    /// Sets the mode of [`Self::apply_update`] and of every read that can fail.
+    /// A store starts in [`ReadMode::Blocking`].
     fn set_read_mode(&mut self, mode: ReadMode);
 
     /// Starts loading what an operation lacked. The caller bounds the number in progress.
@@ -47,7 +47,7 @@ pub trait Store: Send {
     /// a tombstone lasts until the second call after it was written.
     fn rotate_tombstones(&mut self, shard: ShardId) -> Result<LogPosition, StoreError>;
 
-    /// Deletes every cell and tombstone of `shard`. Works on a corrupt shard too.
+    /// Deletes every cell, tombstone and record of `shard`. Works on a corrupt shard too.
     fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError>;
 
     /// Sets a metadata value, or deletes it with `None`. All metadata stays in memory and is
@@ -80,10 +80,28 @@ pub trait Store: Send {
         cell_id: &CellId,
     ) -> Result<EntryState, StoreError>;
 
-    /// Returns the summary of one mailbox, from memory.
+    /// Returns whether the mailbox's record has a seal. If not, it rarely needs a read.
+    fn is_sealed(&mut self, mailbox_id: &MailboxId) -> Result<bool, StoreError>;
+
+    /// Returns the mailbox's record. A small one that was used recently is in memory.
+    fn get_record(&mut self, mailbox_id: &MailboxId) -> Result<Option<Record>, StoreError>;
+
+    /// Returns the summary of the records in `range`. It is from memory, and cannot fail, if `range`
+    /// consists of whole 256ths of shards.
+    fn summarize_records(&mut self, range: MailboxRange) -> Result<Summary, StoreError>;
+
+    /// Returns the first `limit` records in `range` with an ID above `after`, in ID order.
+    fn list_records(
+        &mut self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+        limit: usize,
+    ) -> Result<Vec<(MailboxId, Digest)>, StoreError>;
+
+    /// Returns the summary of one mailbox's cells, from memory.
     fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary;
 
-    /// Returns the summary of all mailboxes in `range`, from memory.
+    /// Returns the summary of all cells in `range`, from memory.
     fn summarize_range(&self, range: MailboxRange) -> Summary;
 
     /// Returns the first `limit` mailboxes in `range` that have live cells and an ID above `after`,
@@ -207,7 +225,7 @@ pub struct CellPage {
 /// The result of [`Store::scrub_cells`].
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ScrubReport {
-    /// Number of cells verified since the previous report.
+    /// Number of cells and records verified since the previous report.
     pub checked_count: u64,
     /// Live cells whose body failed its checksum.
     pub corrupt_cells: Vec<CellKey>,
@@ -224,6 +242,8 @@ pub struct Usage {
     pub mailbox_count: u64,
     /// Tombstones that have not expired.
     pub tombstone_count: u64,
+    /// Records.
+    pub record_count: u64,
     /// Bytes in the store's files.
     pub disk_bytes: u64,
     /// Bytes that the file system can still allocate, less the reserve for the log and merges.

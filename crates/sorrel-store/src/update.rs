@@ -3,9 +3,9 @@
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 use sorrel_wire::{Cell, CellId, MailboxId};
 
-use crate::{EntryState, LogPosition, StoreError};
+use crate::{EntryState, LogPosition, Record, StoreError};
 
-/// Appends and removals in one mailbox, applied entirely or not at all.
+/// Appends, removals and a new record in one mailbox, applied entirely or not at all.
 #[derive(Debug, Clone, Copy)]
 pub struct Update<'a> {
     /// The mailbox.
@@ -18,6 +18,8 @@ pub struct Update<'a> {
     /// The update fails with [`StoreError::LimitExceeded`] if it grows the mailbox and the result
     /// has more live cells than this. `u64::MAX` means no limit.
     pub max_cell_count: u64,
+    /// Replaces the mailbox's record, except that a seal stays.
+    pub record: Option<&'a Record>,
 }
 
 /// The result of a successful [`Update`].
@@ -52,6 +54,15 @@ impl<'a> Update<'a> {
             append: cells,
             remove: &[],
             max_cell_count: u64::MAX,
+            record: None,
+        }
+    }
+
+    /// Returns an update that only replaces the record.
+    pub fn from_record(mailbox_id: MailboxId, record: &'a Record) -> Self {
+        Self {
+            record: Some(record),
+            ..Self::from_appends(mailbox_id, &[])
         }
     }
 
@@ -124,7 +135,7 @@ impl UpdatePlan {
         Ok(())
     }
 
-    /// Returns whether the update changes nothing.
+    /// Returns whether the update changes no cell.
     pub fn is_empty(&self) -> bool {
         self.inserted_mask == 0 && self.tombstones.is_empty()
     }

@@ -106,6 +106,7 @@ fn apply_update(
         append,
         remove,
         max_cell_count: space::get_mailbox_limit(level, quota_cells),
+        record: None,
     };
     match subscriptions.apply_update(context, update) {
         Ok(applied) => Ok(Vote::Stored {

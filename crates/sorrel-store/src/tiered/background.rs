@@ -277,10 +277,10 @@ impl TieredStore {
             .iter()
             .map(|run| run.descriptor.get_disk_bytes())
             .sum();
-        let output_bytes = input_bytes.min(count_live_bytes(
-            cold.cell_count,
-            cold.generations.tombstone_counts,
-        ));
+        let output_bytes = input_bytes.min(
+            count_live_bytes(cold.cell_count, cold.generations.tombstone_counts)
+                + cold.record_totals.byte_count,
+        );
         (output_bytes <= self.space.free_bytes && entry_count <= MAX_RUN_ENTRIES).then(|| Merge {
             inputs,
             includes_oldest: plan.start == 0,

@@ -177,9 +177,11 @@ impl TieredStore {
         let records = shards.map(|(id, shard)| ShardRecord {
             shard: id,
             generations: shard.cold.generations,
+            record_totals: shard.cold.record_totals.clone(),
             runs: shard.cold.runs.iter().map(|run| run.descriptor).collect(),
         });
         let manifest = Manifest {
+            is_outdated: false,
             config: self.state.config,
             checkpoint: self.checkpoint.clone(),
             shards: records

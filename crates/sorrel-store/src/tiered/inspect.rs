@@ -4,7 +4,7 @@ use sorrel_wire::{CellId, MailboxId};
 
 use super::StorageKey;
 
-use super::log::record::{Record, decode_record};
+use super::log::record::{Record, UpdateRecord, decode_record};
 use super::manifest::Manifest;
 
 pub use super::log_follower::LogFollower;
@@ -14,7 +14,7 @@ use super::run::Run;
 
 use super::run::scanner::{VerifiedEntry, visit_run};
 use crate::fs::{Access, FileSystem};
-use crate::{CellKey, MailboxRange, ShardId, StoreError};
+use crate::{MailboxRange, ReadMode, Record as MailboxRecord, ShardId, StoreError};
 
 /// A cell or a removal, as a file holds it.
 #[derive(Debug, Clone, Copy)]
@@ -62,41 +62,71 @@ pub fn visit_entries(
     let Some(manifest) = Manifest::read_file(file_system, storage_key)? else {
         return Ok(());
     };
-    for record in &manifest.shards {
-        let body_key = storage_key.derive_body_key(record.shard);
-        for descriptor in &record.runs {
-            let (run, _) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
-            let file_name = descriptor.id.to_file_name();
-            let source = Source::Run {
-                shard: record.shard,
-                file_name: &file_name,
-            };
-            visit_run(
-                &run,
-                file_system,
-                &body_key,
-                MailboxRange::ALL,
-                |CellKey {
-                     mailbox_id,
-                     cell_id,
-                 },
-                 entry| {
-                    let value = match entry {
-                        VerifiedEntry::Cell(body) => StoredValue::Cell(body),
-                        VerifiedEntry::Marker => StoredValue::Marker,
-                        VerifiedEntry::CorruptCell => return,
-                    };
-                    visit_entry(StoredEntry {
-                        source,
-                        mailbox_id,
-                        cell_id,
-                        value,
-                    });
-                },
-            )?;
+    visit_runs(file_system, storage_key, &manifest, |source, run| {
+        let body_key = storage_key.derive_body_key(run.shard);
+        visit_run(
+            run,
+            file_system,
+            &body_key,
+            MailboxRange::ALL,
+            |key, entry| {
+                let value = match entry {
+                    VerifiedEntry::Cell(body) => StoredValue::Cell(body),
+                    VerifiedEntry::Marker => StoredValue::Marker,
+                    VerifiedEntry::CorruptCell => return,
+                };
+                visit_entry(StoredEntry {
+                    source,
+                    mailbox_id: key.mailbox_id,
+                    cell_id: key.cell_id,
+                    value,
+                });
+            },
+        )
+    })?;
+    visit_log(file_system, storage_key, &manifest, |update| {
+        let cells = update
+            .iterate_cells()
+            .map(|(cell_id, body)| (cell_id, StoredValue::Cell(body)));
+        let markers = update
+            .iterate_tombstones()
+            .map(|(cell_id, _)| (cell_id, StoredValue::Marker));
+        for (cell_id, value) in cells.chain(markers) {
+            visit_entry(StoredEntry {
+                source: Source::Log,
+                mailbox_id: update.mailbox_id,
+                cell_id,
+                value,
+            });
         }
-    }
-    visit_log(file_system, storage_key, &manifest, visit_entry)
+    })
+}
+
+/// Visits every stored version of every record, in the order of [`visit_entries`].
+pub fn visit_records(
+    file_system: &dyn FileSystem,
+    storage_key: &StorageKey,
+    mut visit_record: impl FnMut(Source<'_>, MailboxId, &MailboxRecord),
+) -> Result<(), StoreError> {
+    let Some(manifest) = Manifest::read_file(file_system, storage_key)? else {
+        return Ok(());
+    };
+    visit_runs(file_system, storage_key, &manifest, |source, run| {
+        let mut scanner = run.scan_records(MailboxRange::ALL, ReadMode::Blocking);
+        while let Some(entry) = scanner.read_entry()? {
+            visit_record(
+                source,
+                entry.mailbox_id,
+                &run.read_record(entry, ReadMode::Blocking)?,
+            );
+        }
+        Ok(())
+    })?;
+    visit_log(file_system, storage_key, &manifest, |update| {
+        if let Some(change) = update.record_change {
+            visit_record(Source::Log, update.mailbox_id, &change.record);
+        }
+    })
 }
 
 /// Returns the number of cells and tombstones in the decrypted `records` of a log frame, or `None`
@@ -112,35 +142,37 @@ pub fn count_log_entries(mut records: &[u8]) -> Option<usize> {
     Some(entry_count)
 }
 
+fn visit_runs(
+    file_system: &dyn FileSystem,
+    storage_key: &StorageKey,
+    manifest: &Manifest,
+    mut read_run: impl FnMut(Source<'_>, &Run) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    for record in &manifest.shards {
+        for descriptor in &record.runs {
+            let (run, _) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
+            let source = Source::Run {
+                shard: record.shard,
+                file_name: &descriptor.id.to_file_name(),
+            };
+            read_run(source, &run)?;
+        }
+    }
+    Ok(())
+}
+
 fn visit_log(
     file_system: &dyn FileSystem,
     storage_key: &StorageKey,
     manifest: &Manifest,
-    mut visit_entry: impl FnMut(StoredEntry<'_>),
+    mut visit_update: impl FnMut(UpdateRecord<'_>),
 ) -> Result<(), StoreError> {
     let mut position = manifest.checkpoint.position;
-
     for epoch in manifest.checkpoint.epochs {
         let file = open_log_file(file_system, epoch.file_index, Access::Read)?;
-
         let visit_record = |record: Record<'_>| {
-            let Record::Update(update) = record else {
-                return;
-            };
-            let source = Source::Log;
-            let cells = update
-                .iterate_cells()
-                .map(|(cell_id, body)| (cell_id, StoredValue::Cell(body)));
-            let markers = update
-                .iterate_tombstones()
-                .map(|(cell_id, _)| (cell_id, StoredValue::Marker));
-            for (cell_id, value) in cells.chain(markers) {
-                visit_entry(StoredEntry {
-                    source,
-                    mailbox_id: update.mailbox_id,
-                    cell_id,
-                    value,
-                });
+            if let Record::Update(update) = record {
+                visit_update(update);
             }
         };
         position = replay_epoch(&*file, storage_key, epoch, position, visit_record)?.position;

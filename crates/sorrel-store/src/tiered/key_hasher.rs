@@ -10,13 +10,20 @@ use sorrel_wire::{CellId, MailboxId};
 
 use crate::{DigestKey, Summary};
 
-/// Tables and filters exist only in memory, and an update consults them several times, so they use
-/// a fast hash with seeds that are secret and new at each start. Only digests need SipHash.
+/// Tables and cell filters exist only in memory, and an update consults them several times, so they use
+/// a fast hash with seeds that are secret and new at each start.
 #[derive(Clone)]
 pub(super) struct KeyHasher {
     digest_key: DigestKey,
     seed: u64,
     shared_seed: SharedSeed,
+}
+
+/// What a run's record filter holds for a record, and for its seal.
+#[derive(Clone, Copy)]
+pub(super) struct RecordHashes {
+    pub record: u64,
+    pub seal: u64,
 }
 
 impl KeyHasher {
@@ -38,6 +45,16 @@ impl KeyHasher {
         let mut hasher = self.start_hash(mailbox_id);
         hasher.write_u128(u128::from_le_bytes(cell_id.0));
         hasher.finish()
+    }
+
+    /// Record filters are stored, so these hashes are the same after a restart.
+    pub fn hash_record(&self, mailbox_id: &MailboxId) -> RecordHashes {
+        let hash =
+            siphasher::sip128::SipHasher13::new_with_key(&self.digest_key.0).hash(&mailbox_id.0);
+        RecordHashes {
+            record: hash.h1,
+            seal: hash.h2,
+        }
     }
 
     #[inline]

@@ -12,18 +12,23 @@ use super::StorageKey;
 use super::cipher::{open_envelope, seal_envelope};
 use super::log::LogEpoch;
 use super::marker::Generations;
+use super::records::RecordTotals;
 use super::run::format::RunDescriptor;
+use super::version_1;
 use crate::fs::{Access, FileSystem, sync_or_fail};
 use crate::{LogPosition, ShardId, StoreConfig, StoreError};
 
 pub(super) const FILE_NAME: &str = "manifest";
 const TEMPORARY_FILE_NAME: &str = "manifest.tmp";
 const MAGIC: &[u8; 12] = b"sorrel-store";
-/// Version of every file in the data directory.
-const FORMAT_VERSION: u32 = 1;
+/// Version of the manifest, the log and new runs.
+pub(super) const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
+    /// It was converted from an earlier version, which is still on disk.
+    #[serde(skip)]
+    pub is_outdated: bool,
     pub config: StoreConfig,
     pub checkpoint: Checkpoint,
     /// The shards that are not in their initial state.
@@ -44,6 +49,7 @@ pub(super) struct Checkpoint {
 pub(super) struct ShardRecord {
     pub shard: ShardId,
     pub generations: Generations,
+    pub record_totals: RecordTotals,
     /// Oldest first.
     pub runs: Vec<RunDescriptor>,
 }
@@ -68,17 +74,23 @@ impl Manifest {
             .split_last_chunk_mut::<{ blake3::OUT_LEN }>()
             .filter(|(contents, checksum)| blake3::hash(contents) == **checksum)
             .ok_or_else(create_corruption_error)?;
-        let header = encode_header(storage_key);
+        let is_version_1 = contents.get(MAGIC.len()) == Some(&1);
+        let header = encode_header(storage_key, if is_version_1 { 1 } else { FORMAT_VERSION });
         if !contents.starts_with(&header) {
             let detail = match contents.starts_with(&header[..MAGIC.len() + size_of::<u32>()]) {
                 true => "storage_key differs from the one that wrote the directory".into(),
-                false => format!("format version differs from supported_version={FORMAT_VERSION}"),
+                false => {
+                    format!("format version is not from 1 to supported_version={FORMAT_VERSION}")
+                }
             };
             return Err(StoreError::Incompatible { detail });
         }
         let key = storage_key.derive_key("store manifest", &[]);
         open_envelope(&key, &header, &mut contents[header.len()..])
-            .and_then(|plaintext| postcard::from_bytes(plaintext).ok())
+            .and_then(|plaintext| match is_version_1 {
+                true => version_1::decode_manifest(plaintext),
+                false => postcard::from_bytes(plaintext).ok(),
+            })
             .map(Some)
             .ok_or_else(create_corruption_error)
     }
@@ -90,7 +102,7 @@ impl Manifest {
         storage_key: &StorageKey,
         nonce: Nonce,
     ) -> io::Result<()> {
-        let header = encode_header(storage_key);
+        let header = encode_header(storage_key, FORMAT_VERSION);
         let prefix = [&header[..], &[0; NONCE_BYTES]].concat();
         let mut bytes = postcard::to_extend(self, prefix).expect("the manifest serializes");
         bytes.extend([0; TAG_BYTES]);
@@ -108,10 +120,10 @@ impl Manifest {
     }
 }
 
-fn encode_header(storage_key: &StorageKey) -> Vec<u8> {
+fn encode_header(storage_key: &StorageKey, version: u32) -> Vec<u8> {
     [
         &MAGIC[..],
-        &FORMAT_VERSION.to_le_bytes(),
+        &version.to_le_bytes(),
         &storage_key.derive_fingerprint(),
     ]
     .concat()

@@ -3,13 +3,15 @@
 //! The cost of an update is its cache misses, so the layout is flat: one hash table of cells and one
 //! of mailboxes. Nothing is sorted until a flush or a scan needs it.
 
+use foldhash::HashMap;
 use prefetch_index::prefetch_index;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
 use super::flat_table::FlatTable;
 use super::key_hasher::KeyHasher;
 use super::marker::Marker;
-use crate::{CellKey, Summary};
+use super::records::count_record_bytes;
+use crate::{CellKey, Record, Summary};
 
 pub(super) type Body = Box<[u8; CELL_BYTES]>;
 
@@ -20,6 +22,9 @@ type MailboxTable = FlatTable<MailboxId, MailboxChanges>;
 pub(super) struct Memtable {
     pub entries: EntryTable,
     pub mailboxes: MailboxTable,
+    /// Its order is random, so every scan sorts.
+    pub records: HashMap<MailboxId, Record>,
+    record_bytes: usize,
     /// Every append, including those of cells that have since been removed.
     appends: Vec<AppendLink>,
     body_count: usize,
@@ -83,6 +88,8 @@ impl Memtable {
     #[inline]
     pub fn get_footprint_bytes(&self) -> usize {
         self.body_count * CELL_BYTES
+            + self.record_bytes
+            + self.records.len() * size_of::<(MailboxId, Record)>()
             + self.appends.len() * size_of::<AppendLink>()
             + self.entries.get_entry_count() * EntryTable::ENTRY_FOOTPRINT_BYTES
             + self.mailboxes.get_entry_count() * MailboxTable::ENTRY_FOOTPRINT_BYTES
@@ -141,6 +148,12 @@ impl Memtable {
         }
     }
 
+    pub fn insert_record(&mut self, mailbox_id: MailboxId, record: Record) {
+        self.record_bytes += count_record_bytes(&record) as usize;
+        let previous = self.records.insert(mailbox_id, record);
+        self.record_bytes -= previous.as_ref().map_or(0, count_record_bytes) as usize;
+    }
+
     /// Empties the memtable for reuse and moves its bodies to `spare_bodies`. It keeps the capacity
     /// that it needed, because fresh pages cost more than everything else that an append does.
     pub fn clear_for_reuse(&mut self, spare_bodies: &mut Vec<Body>) {
@@ -149,6 +162,9 @@ impl Memtable {
         self.mailboxes.drain_values(drop);
         self.appends.shrink_to(2 * self.appends.len());
         self.appends.clear();
+        self.records.shrink_to(2 * self.records.len());
+        self.records.clear();
+        self.record_bytes = 0;
         self.body_count = 0;
         self.is_after_deletion = false;
     }

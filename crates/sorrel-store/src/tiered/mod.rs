@@ -19,6 +19,7 @@ mod memtable;
 mod open;
 mod options;
 mod policy;
+mod records;
 mod recovery;
 mod run;
 mod scrub;
@@ -26,6 +27,7 @@ mod shard;
 mod space;
 mod state;
 mod summaries;
+mod version_1;
 mod view;
 
 use std::collections::VecDeque;
@@ -35,7 +37,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use rand::rngs::ChaCha20Rng;
-use sorrel_wire::{CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
 use self::background::Event;
 use self::checkpoint::{ManifestStatus, Phase};
@@ -47,6 +49,7 @@ use self::log::{Log, LogProgress};
 use self::manifest::Checkpoint;
 pub use self::open::Environment;
 pub use self::options::StoreOptions;
+use self::records::RecordChange;
 use self::run::page_cache::PageCache;
 use self::scrub::Scrub;
 use self::space::DiskSpace;
@@ -55,8 +58,9 @@ use self::view::MailboxView;
 use crate::executor::{Executor, Lane};
 use crate::update::UpdatePlan;
 use crate::{
-    Applied, CellKey, CellPage, EntryState, LogPosition, MailboxRange, Prefetch, PrefetchClass,
-    PrefetchId, ReadMode, ScrubReport, ShardId, Store, StoreError, Summary, Update, Usage,
+    Applied, CellKey, CellPage, Digest, EntryState, LogPosition, MailboxRange, Prefetch,
+    PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport, ShardId, Store, StoreError, Summary,
+    Update, Usage,
 };
 
 /// Removals may exceed each buffer limit by this fraction. A sender repeats a refused append, but
@@ -137,10 +141,17 @@ impl TieredStore {
     }
 
     /// Checks that the planned update fits the disk and the buffers. Removals need no disk space,
-    /// because they are what frees it.
-    fn admit_update(&mut self, mailbox_id: &MailboxId) -> Result<(), StoreError> {
+    /// because they are what frees it. A record may use their reserves, and needs space for each
+    /// whole cell's worth of its value.
+    fn admit_update(
+        &mut self,
+        mailbox_id: &MailboxId,
+        record_bytes: usize,
+    ) -> Result<(), StoreError> {
         let append_count = u64::from(self.plan.inserted_mask.count_ones());
-        if append_count > 0 && (self.retry_time.is_some() || self.log_progress.is_disk_full) {
+        let record_cells = (record_bytes / CELL_BYTES) as u64;
+        let needs_space = append_count + record_cells > 0;
+        if needs_space && (self.retry_time.is_some() || self.log_progress.is_disk_full) {
             return Err(StoreError::DiskFull);
         }
         let is_full = |used_bytes: u64, limit_bytes: u64| {
@@ -158,14 +169,29 @@ impl TieredStore {
         {
             return Err(StoreError::Busy);
         }
-        if append_count > 0
-            && !self
-                .space
-                .allocate_cells(append_count, self.plan.removed_count)
+        if needs_space
+            && !self.space.allocate_cells(
+                append_count + record_cells,
+                self.plan.removed_count + record_cells,
+            )
         {
             return Err(StoreError::DiskFull);
         }
         Ok(())
+    }
+
+    fn plan_record_change(
+        &mut self,
+        update: &Update<'_>,
+    ) -> Result<Option<RecordChange>, StoreError> {
+        let Some(record) = update.record else {
+            return Ok(None);
+        };
+        let (mailbox_id, digest_key) = (&update.mailbox_id, self.state.config.digest_key);
+        let previous = self.read_record(mailbox_id)?;
+        let record = record.plan_replacement(previous.as_ref())?;
+        Ok(record
+            .map(|record| RecordChange::new(&digest_key, mailbox_id, previous.as_ref(), record)))
     }
 
     fn wait_for_checkpoint(&mut self) -> Result<(), StoreError> {
@@ -185,14 +211,17 @@ impl TieredStore {
 impl Store for TieredStore {
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
         let mailbox_id = &update.mailbox_id;
-
+        let record_change = self.plan_record_change(&update)?;
         let mut view = MailboxView::new(&self.state, *mailbox_id, &mut self.page_cache);
         self.plan
             .compute(&update, view.get_cell_count(), |cell_id| {
                 view.get_state(cell_id)
             })?;
-        if !self.plan.is_empty() {
-            self.admit_update(mailbox_id)?;
+        if !self.plan.is_empty() || record_change.is_some() {
+            let record_bytes = record_change
+                .as_ref()
+                .map(|change| change.record.value.len());
+            self.admit_update(mailbox_id, record_bytes.unwrap_or(0))?;
             let plan = &self.plan;
             self.log.append_record(|output| {
                 encode_update(
@@ -200,13 +229,18 @@ impl Store for TieredStore {
                     mailbox_id,
                     plan.select_inserted(update.append),
                     &plan.tombstones,
+                    record_change.as_ref(),
                 )
             });
             let cells = plan
                 .select_inserted(update.append)
                 .map(|cell| (cell.id, cell.body.as_ref()));
-            self.state
-                .apply_update(mailbox_id, cells, plan.tombstones.iter().copied());
+            self.state.apply_update(
+                mailbox_id,
+                cells,
+                plan.tombstones.iter().copied(),
+                record_change,
+            );
             if self.is_checkpoint_required() {
                 self.start_checkpoint();
             }
@@ -304,6 +338,36 @@ impl Store for TieredStore {
         self.view_mailbox(mailbox_id).get_state(cell_id)
     }
 
+    fn is_sealed(&mut self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
+        self.read_seal(mailbox_id)
+    }
+
+    fn get_record(&mut self, mailbox_id: &MailboxId) -> Result<Option<Record>, StoreError> {
+        self.read_record(mailbox_id)
+    }
+
+    fn summarize_records(&mut self, range: MailboxRange) -> Result<Summary, StoreError> {
+        self.state
+            .split_by_shard(range)
+            .map(|(shard, part)| self.summarize_shard_records(shard, part))
+            .sum()
+    }
+
+    fn list_records(
+        &mut self,
+        range: MailboxRange,
+        after: Option<MailboxId>,
+        limit: usize,
+    ) -> Result<Vec<(MailboxId, Digest)>, StoreError> {
+        let mut records = Vec::new();
+        for (shard, part) in self.state.split_by_shard(range.skip_through(after)) {
+            if records.len() < limit {
+                records.extend(self.list_shard_records(shard, part, limit - records.len())?);
+            }
+        }
+        Ok(records)
+    }
+
     fn summarize_mailbox(&self, mailbox_id: &MailboxId) -> Summary {
         self.state
             .get_shard(mailbox_id)
@@ -323,12 +387,10 @@ impl Store for TieredStore {
         after: Option<MailboxId>,
         limit: usize,
     ) -> Vec<(MailboxId, Summary)> {
-        let first = after.map_or(range.first, |after| after.max(range.first));
         self.state
-            .split_by_shard(MailboxRange { first, ..range })
+            .split_by_shard(range.skip_through(after))
             .flat_map(|(shard, part)| shard.iterate_mailboxes(part))
             .map(|(key, summary)| (MailboxId(key.to_be_bytes()), summary))
-            .filter(|(mailbox_id, _)| Some(*mailbox_id) != after)
             .take(limit)
             .collect()
     }
@@ -363,6 +425,7 @@ impl Store for TieredStore {
         };
         for shard in &self.state.shards {
             usage.cell_count += shard.totals.summary.cell_count;
+            usage.record_count += shard.record_totals.summaries.summary.cell_count;
             usage.mailbox_count += shard.totals.mailbox_count;
             usage.tombstone_count += shard.generations.tombstone_counts.iter().sum::<u64>();
         }

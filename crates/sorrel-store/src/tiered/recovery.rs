@@ -37,6 +37,10 @@ pub(super) fn load_manifest(
             );
             return Err(StoreError::Incompatible { detail });
         }
+        // The previous release would take a newer log record for damage, and erase the store.
+        if manifest.is_outdated {
+            manifest.write_file(file_system, &context.storage_key, rng.random())?;
+        }
         return Ok(manifest);
     }
     // An interrupted creation leaves at most empty log files and a temporary manifest.
@@ -52,6 +56,7 @@ pub(super) fn load_manifest(
         file_system.create_file(name)?.sync_data()?;
     }
     let manifest = Manifest {
+        is_outdated: false,
         config: context.config,
         checkpoint: Checkpoint {
             position: LogPosition(0),
@@ -127,6 +132,8 @@ fn load_shard(
             .replace_summary(key, Summary::default(), summary);
     }
     shard.cold.refresh_filters();
+    shard.record_totals = record.record_totals.clone();
+    shard.cold.record_totals = record.record_totals.clone();
     shard.generations = record.generations;
     shard.cold.generations = record.generations;
     shard.cold.cell_count = shard.totals.summary.cell_count;

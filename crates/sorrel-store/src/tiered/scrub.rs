@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use sorrel_wire::MailboxId;
+use sorrel_wire::{CELL_BYTES, MailboxId};
 
 use super::TieredStore;
 use super::background::Event;
@@ -12,7 +12,7 @@ use super::context::Context;
 use super::run::Run;
 use super::run::scanner::{VerifiedEntry, visit_run};
 use crate::executor::Lane;
-use crate::{MailboxRange, ScrubReport, ShardId, StoreError};
+use crate::{MailboxRange, ReadMode, ScrubReport, ShardId, StoreError};
 
 /// Entries that one job verifies in the largest run, unless one mailbox has more.
 const SLICE_ENTRIES: u32 = 4096;
@@ -74,7 +74,14 @@ impl TieredStore {
         let runs = self.state.get_shard(&first).get_visible_runs().to_vec();
         let slice_ends = runs
             .iter()
-            .filter_map(|run| run.find_slice_end(&first, SLICE_ENTRIES));
+            .flat_map(|run| {
+                let record_bytes = u64::from(SLICE_ENTRIES) * CELL_BYTES as u64;
+                [
+                    run.find_slice_end(&first, SLICE_ENTRIES),
+                    run.records.find_slice_end(&first, record_bytes),
+                ]
+            })
+            .flatten();
         let last = slice_ends
             .min()
             .unwrap_or(layout.get_range(layout.get_shard(&first)).last);
@@ -132,6 +139,11 @@ fn verify_slice(
                 VerifiedEntry::Marker => {}
             },
         )?;
+        let mut records = run.scan_records(range, ReadMode::Blocking);
+        while let Some(entry) = records.read_entry()? {
+            run.read_record(entry, ReadMode::Blocking)?;
+            report.checked_count += 1;
+        }
     }
     Ok(report)
 }

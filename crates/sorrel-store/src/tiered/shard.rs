@@ -11,6 +11,7 @@ use super::key_hasher::KeyHasher;
 use super::marker::Generations;
 use super::memtable::{Body, Memtable, prefetch_body};
 use super::policy::{MergePlan, MergeSchedule, Pressure, RunSize};
+use super::records::RecordTotals;
 use super::run::Run;
 use super::run::filter::FilterBlocks;
 use super::run::format::{BODY_BYTES, ENTRY_BYTES};
@@ -23,6 +24,7 @@ const MAX_PREFETCH_CELLS: usize = 256;
 
 pub(super) struct Shard {
     pub totals: ShardTotals,
+    pub record_totals: RecordTotals,
     pub generations: Generations,
     pub active: Memtable,
     pub frozen: Option<Frozen>,
@@ -38,6 +40,7 @@ pub(super) struct Frozen {
     pub memtable: Arc<Memtable>,
     pub generations: Generations,
     cell_count: u64,
+    record_totals: RecordTotals,
     /// The summaries that `memtable` changes, or has changed already.
     pub previous_summaries: SummaryTable,
 }
@@ -54,6 +57,7 @@ pub(super) struct ColdTier {
     pub generations: Generations,
     /// Live cells. The other bodies in `runs` are garbage.
     pub cell_count: u64,
+    pub record_totals: RecordTotals,
     /// A background task found a damaged index, so the runs cannot be merged.
     pub is_corrupt: bool,
     pub schedule: MergeSchedule,
@@ -63,6 +67,7 @@ impl Shard {
     pub fn new(context: &Context, id: ShardId, options: &StoreOptions) -> Self {
         Self {
             totals: ShardTotals::new(context.config.layout),
+            record_totals: RecordTotals::new(context.config.layout),
             generations: Generations::INITIAL,
             active: Memtable::default(),
             frozen: None,
@@ -73,6 +78,7 @@ impl Shard {
                 summaries: SummaryTable::default(),
                 generations: Generations::INITIAL,
                 cell_count: 0,
+                record_totals: RecordTotals::new(context.config.layout),
                 is_corrupt: false,
                 schedule: MergeSchedule::new(&context.config, options, id),
             },
@@ -156,6 +162,7 @@ impl Shard {
     /// Hides everything at once. The next checkpoint removes the files.
     pub fn delete_contents(&mut self, layout: ShardLayout) {
         self.totals = ShardTotals::new(layout);
+        self.record_totals = RecordTotals::new(layout);
         self.generations = Generations::INITIAL;
         self.active = Memtable::default();
         self.active.is_after_deletion = true;
@@ -225,6 +232,7 @@ impl Shard {
             memtable: Arc::new(memtable),
             generations: self.generations,
             cell_count: self.totals.summary.cell_count,
+            record_totals: self.record_totals.clone(),
         });
     }
 
@@ -254,6 +262,7 @@ impl Shard {
         self.cold.refresh_filters();
         self.cold.generations = frozen.generations;
         self.cold.cell_count = frozen.cell_count;
+        self.cold.record_totals = frozen.record_totals;
         frozen.memtable
     }
 }
@@ -277,7 +286,7 @@ impl ColdTier {
             .plan_merge(unix_time, &runs, garbage_bytes, pressure)
     }
 
-    /// Returns the bytes of removed cells and expired markers.
+    /// Returns the bytes of removed cells, expired markers and replaced records.
     fn count_garbage_bytes(&self) -> u64 {
         let descriptors = self.runs.iter().map(|run| &run.descriptor);
         let stored_bytes: u64 = descriptors
@@ -286,7 +295,13 @@ impl ColdTier {
                     + u64::from(run.entry_count) * ENTRY_BYTES as u64
             })
             .sum();
+        let record_bytes: u64 = self
+            .runs
+            .iter()
+            .map(|run| run.descriptor.record_bytes)
+            .sum();
         stored_bytes - count_live_bytes(self.cell_count, self.generations.tombstone_counts)
+            + record_bytes.saturating_sub(self.record_totals.byte_count)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {

@@ -49,7 +49,7 @@ impl DiskSpace {
             count_live_bytes(
                 shard.totals.summary.cell_count,
                 shard.generations.tombstone_counts,
-            )
+            ) + shard.record_totals.byte_count
         };
         let largest_shard_bytes = state
             .shards

@@ -9,6 +9,7 @@ use super::key_hasher::KeyHasher;
 use super::log::record::{Control, Record};
 use super::marker::Generations;
 use super::memtable::Body;
+use super::records::{RecordCache, RecordChange};
 use super::shard::Shard;
 use crate::{MailboxRange, ShardId, StoreConfig, StoreOptions, Update};
 
@@ -17,6 +18,7 @@ pub(super) struct State {
     pub hasher: KeyHasher,
     pub shards: Vec<Shard>,
     pub metadata: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub record_cache: RecordCache,
     /// Memory of the active memtables.
     pub active_bytes: usize,
     /// Body buffers for reuse. The last was freed most recently, so it may still be in a cache.
@@ -35,6 +37,7 @@ impl State {
                 .map(|id| Shard::new(context, id, options))
                 .collect(),
             metadata: BTreeMap::new(),
+            record_cache: RecordCache::default(),
             active_bytes: 0,
             spare_bodies: Vec::new(),
         }
@@ -73,6 +76,7 @@ impl State {
                 &update.mailbox_id,
                 update.iterate_cells(),
                 update.iterate_tombstones(),
+                update.record_change.clone(),
             ),
             Record::Control(control) => self.apply_control(control),
         }
@@ -84,11 +88,26 @@ impl State {
         mailbox_id: &MailboxId,
         cells: impl Iterator<Item = (CellId, &'a [u8])>,
         tombstones: impl Iterator<Item = (CellId, bool)>,
+        record_change: Option<RecordChange>,
     ) {
-        let layout = self.config.layout;
+        let StoreConfig { layout, digest_key } = self.config;
+        if let Some(change) = &record_change {
+            self.record_cache
+                .replace_record(mailbox_id, Some(&change.record));
+        }
+        let (mut cells, mut tombstones) = (cells.peekable(), tombstones.peekable());
         self.edit_shard(
             layout.get_shard(mailbox_id),
             |shard, hasher, spare_bodies| {
+                if let Some(change) = record_change {
+                    shard
+                        .record_totals
+                        .apply_change(&digest_key, mailbox_id, &change);
+                    shard.active.insert_record(*mailbox_id, change.record);
+                }
+                if cells.peek().is_none() && tombstones.peek().is_none() {
+                    return;
+                }
                 shard.edit_mailbox(
                     hasher,
                     mailbox_id,
@@ -122,6 +141,7 @@ impl State {
                 self.edit_shard(id, |shard, _, _| shard.generations.rotate())
             }
             Control::DeleteShard(id) => {
+                self.record_cache = RecordCache::default();
                 self.edit_shard(id, |shard, _, _| shard.delete_contents(layout))
             }
             Control::SetMetadata(key, Some(value)) => drop(self.metadata.insert(key, value)),

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use prefetch_index::prefetch_index;
+use serde::{Deserialize, Serialize};
 use sorrel_wire::MailboxId;
 
 use super::memtable::Memtable;
 use crate::{MailboxRange, ShardLayout, Summary};
 
 /// Buckets divide the shard by this many further bits of the mailbox ID.
-const BUCKET_BITS: u32 = 8;
+const BUCKET_BITS: u32 = u8::BITS;
 
 /// A mailbox ID as a big-endian integer, and its summary.
 pub(super) type SummaryRow = (u128, Summary);
@@ -34,13 +35,38 @@ pub(super) struct SummaryTable {
 }
 
 /// The current summaries of a whole shard and of its buckets.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ShardTotals {
     pub summary: Summary,
     pub mailbox_count: u64,
     /// Number of low bits of a mailbox ID that vary within a bucket.
     suffix_bits: u32,
     /// Empty until the first cell, because a node of a large cluster holds few shards.
+    #[serde(with = "sparse_buckets")]
     buckets: Vec<Summary>,
+}
+
+/// Encodes only the nonempty buckets.
+mod sparse_buckets {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Summary;
+
+    pub fn serialize<S: Serializer>(buckets: &[Summary], output: S) -> Result<S::Ok, S::Error> {
+        let rows = (0..=u8::MAX)
+            .zip(buckets)
+            .filter(|row| row.1.cell_count > 0);
+        rows.collect::<Vec<_>>().serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Summary>, D::Error> {
+        let mut buckets = Vec::new();
+        for (index, summary) in Vec::<(u8, Summary)>::deserialize(input)? {
+            buckets.resize(1 << super::BUCKET_BITS, Summary::default());
+            buckets[usize::from(index)] = summary;
+        }
+        Ok(buckets)
+    }
 }
 
 impl SummaryTable {

@@ -2,52 +2,31 @@
 
 use std::io::Write;
 
-use sorrel_store::executor::Lane;
 use sorrel_store::fs::File;
-use sorrel_store::{MemoryStore, PrefetchClass, ReadMode, Store, StoreError, StoreOptions};
+use sorrel_store::{MemoryStore, ReadMode, Store, StoreOptions};
 
 use crate::common::{Operation, assert_same_contents, create_config, create_mailbox_id};
 use crate::node::{Node, create_small_options};
 
-/// Repeats `run_operation` until it does not miss, checks that no attempt waits for the disk, and
-/// returns the result and the number of misses.
-fn repeat_until_cached<T>(
-    node: &mut Node,
-    mut run_operation: impl FnMut(&mut dyn Store) -> Result<T, StoreError>,
-) -> (T, usize) {
-    let mut miss_count = 0;
-    loop {
-        let expected = (
-            node.disk.count_blocking_reads(),
-            node.store.get_applied_position(),
-        );
-        let result = run_operation(&mut node.store);
-        assert_eq!(node.disk.count_blocking_reads(), expected.0);
-        let Err(StoreError::NotCached(prefetch)) = result else {
-            return (result.unwrap(), miss_count);
-        };
-        assert_eq!(node.store.get_applied_position(), expected.1);
-        miss_count += 1;
-        let id = node.store.start_prefetch(prefetch, PrefetchClass::Request);
-        assert!(node.executor.run_task(Lane::RequestRead));
-        node.store.poll_durable_position().unwrap();
-        assert_eq!(node.store.poll_finished_prefetch(), Some(id));
-    }
-}
-
 #[test]
-fn updates_miss_at_most_once_and_match_the_model() {
+fn updates_miss_at_most_once_for_cells_and_match_the_model() {
     let mut node = Node::create(create_small_options());
     let mut model = MemoryStore::new(create_config());
     node.store.set_read_mode(ReadMode::CachedOnly);
     let mut total_miss_count = 0;
     let operations = Operation::generate_sequence(1).take(500);
     for operation in operations.filter(|operation| !matches!(operation, Operation::Discard(_))) {
+        let has_record = matches!(
+            operation,
+            Operation::Update {
+                record: Some(_),
+                ..
+            }
+        );
         node.disk.evict_page_cache();
-        let (result, miss_count) =
-            repeat_until_cached(&mut node, |store| operation.apply_to(store));
+        let (result, miss_count) = node.repeat_until_cached(|store| operation.apply_to(store));
         assert_eq!(result, operation.apply_to(&mut model).unwrap());
-        assert!(miss_count <= 1);
+        assert!(miss_count <= 1 + 2 * usize::from(has_record));
         total_miss_count += miss_count;
         node.run_seconds(1);
     }
@@ -67,7 +46,7 @@ fn mailbox_in_several_runs_takes_one_prefetch_for_the_index_and_one_for_the_bodi
     }
     node.store.set_read_mode(ReadMode::CachedOnly);
     let mailbox_id = create_mailbox_id(0);
-    let (page, miss_count) = repeat_until_cached(&mut node, |store| {
+    let (page, miss_count) = node.repeat_until_cached(|store| {
         let cell_ids = store.list_cell_ids(&mailbox_id, None, usize::MAX)?;
         store.read_cells(&mailbox_id, &cell_ids)
     });

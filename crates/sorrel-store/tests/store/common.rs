@@ -6,13 +6,15 @@ use bytes::Bytes;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use sorrel_store::{
-    CellKey, DigestKey, LogPosition, MailboxRange, ShardId, Store, StoreConfig, StoreError, Update,
+    CellKey, DigestKey, LogPosition, MailboxRange, Record, ShardId, Store, StoreConfig, StoreError,
+    Update,
 };
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 pub const SHARD_COUNT: u16 = 4;
 const MAILBOX_COUNT: u32 = 12;
+const RECORD_COUNT: u32 = 100;
 const CELL_ID_COUNT: u32 = 96;
 
 pub fn create_config() -> StoreConfig {
@@ -34,6 +36,17 @@ pub fn create_cell(index: u32) -> Cell {
     Cell { id, body }
 }
 
+pub fn create_record(is_sealed: bool, byte: u8, value_bytes: usize) -> Record {
+    let value = vec![byte; value_bytes].into();
+    Record { is_sealed, value }
+}
+
+/// Returns records on both sides of the size that a page holds inline.
+fn generate_record(rng: &mut ChaCha8Rng) -> Record {
+    let value_bytes = [0, 17, 17, 256, 257, 3000][rng.random_range(0..6)];
+    create_record(rng.random_bool(0.05), rng.random_range(0..3), value_bytes)
+}
+
 pub fn wait_until_durable(store: &mut dyn Store) {
     let deadline = Instant::now() + Duration::from_secs(120);
     store.request_sync();
@@ -51,6 +64,7 @@ pub enum Operation {
         append: Vec<Cell>,
         remove: Vec<CellId>,
         max_cell_count: u64,
+        record: Option<Record>,
     },
     Discard(CellKey),
     RotateTombstones(ShardId),
@@ -62,6 +76,16 @@ impl Operation {
     pub fn generate_sequence(seed: u64) -> impl Iterator<Item = Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         std::iter::repeat_with(move || Self::generate(&mut rng))
+    }
+
+    pub fn from_record(mailbox_index: u32, record: Record) -> Self {
+        Self::Update {
+            mailbox_id: create_mailbox_id(mailbox_index),
+            append: Vec::new(),
+            remove: Vec::new(),
+            max_cell_count: u64::MAX,
+            record: Some(record),
+        }
     }
 
     fn generate(rng: &mut ChaCha8Rng) -> Self {
@@ -90,11 +114,13 @@ impl Operation {
                     .then(|| vec![rng.random(); rng.random_range(0..300)]);
                 Self::SetMetadata(rng.random_range(0..4), value)
             }
+            32..56 => Self::from_record(rng.random_range(0..RECORD_COUNT), generate_record(rng)),
             _ => Self::Update {
                 mailbox_id,
                 append,
                 remove: removed.iter().map(|cell| cell.id).collect(),
                 max_cell_count: rng.random_range(20..CELL_ID_COUNT.into()),
+                record: rng.random_bool(0.4).then(|| generate_record(rng)),
             },
         }
     }
@@ -107,12 +133,14 @@ impl Operation {
                 append,
                 remove,
                 max_cell_count,
+                record,
             } => {
                 let update = Update {
                     mailbox_id: *mailbox_id,
                     append,
                     remove,
                     max_cell_count: *max_cell_count,
+                    record: record.as_ref(),
                 };
                 return match store.apply_update(update) {
                     Ok(applied) => Ok((applied.position, format!("{applied:?}"))),
@@ -142,7 +170,12 @@ pub fn assert_same_contents(actual: &mut dyn Store, expected: &mut dyn Store) {
     }
     let get_counts = |store: &dyn Store| {
         let usage = store.get_usage();
-        (usage.cell_count, usage.mailbox_count, usage.tombstone_count)
+        (
+            usage.cell_count,
+            usage.mailbox_count,
+            usage.tombstone_count,
+            usage.record_count,
+        )
     };
     assert_eq!(get_counts(actual), get_counts(expected));
     for range in [0, 1, 4]
@@ -157,6 +190,27 @@ pub fn assert_same_contents(actual: &mut dyn Store, expected: &mut dyn Store) {
             actual.list_mailboxes(range, None, 5),
             expected.list_mailboxes(range, None, 5)
         );
+        assert_eq!(
+            actual.summarize_records(range).unwrap(),
+            expected.summarize_records(range).unwrap()
+        );
+    }
+    for (index, mailbox_id) in (0..RECORD_COUNT).map(create_mailbox_id).enumerate() {
+        let inspect_record = |store: &mut dyn Store| {
+            let range = MailboxRange {
+                last: mailbox_id,
+                ..MailboxRange::ALL
+            };
+            (
+                store.is_sealed(&mailbox_id).unwrap(),
+                store.get_record(&mailbox_id).unwrap(),
+                (index % 10 == 0).then(|| {
+                    let page = store.list_records(MailboxRange::ALL, Some(mailbox_id), 9);
+                    (page.unwrap(), store.summarize_records(range).unwrap())
+                }),
+            )
+        };
+        assert_eq!(inspect_record(actual), inspect_record(expected));
     }
     let cell_ids: Vec<_> = (0..CELL_ID_COUNT)
         .map(|index| create_cell(index).id)

@@ -173,6 +173,7 @@ fn limit_applies_to_net_growth(mut fixture: impl Fixture) {
         append: &cells[3..],
         remove: &[cells[0].id],
         max_cell_count: 2,
+        record: None,
     };
     let error = store.apply_update(growth).unwrap_err();
     assert!(matches!(

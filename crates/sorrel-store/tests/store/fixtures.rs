@@ -22,6 +22,7 @@ fn build_update(mailbox_index: u32, append: Range<u32>, remove: Range<u32>) -> O
         append: append.map(create_cell).collect(),
         remove: remove.map(|index| create_cell(index).id).collect(),
         max_cell_count: u64::MAX,
+        record: None,
     }
 }
 

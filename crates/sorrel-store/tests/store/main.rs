@@ -8,5 +8,6 @@ mod crashes;
 mod fixtures;
 mod layout;
 mod node;
+mod records;
 mod simulation;
 mod space;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sorrel_store::executor::{Executor, ManualExecutor};
+use sorrel_store::executor::{Executor, Lane, ManualExecutor};
 use sorrel_store::fs::SimulatedFileSystem;
 use sorrel_store::{
-    Applied, Environment, ScrubReport, StorageKey, Store, StoreError, StoreOptions, TieredStore,
-    Update,
+    Applied, Environment, PrefetchClass, ScrubReport, StorageKey, Store, StoreError, StoreOptions,
+    TieredStore, Update,
 };
 use sorrel_wire::keys::derive_bytes;
 
@@ -95,6 +95,32 @@ impl Node {
             create_mailbox_id(mailbox_index),
             &cell_ids,
         ))
+    }
+
+    /// Repeats `run_operation` until it does not miss, checks that no attempt waits for the disk, and
+    /// returns the result and the number of misses.
+    pub fn repeat_until_cached<T>(
+        &mut self,
+        mut run_operation: impl FnMut(&mut dyn Store) -> Result<T, StoreError>,
+    ) -> (T, usize) {
+        let mut miss_count = 0;
+        loop {
+            let expected = (
+                self.disk.count_blocking_reads(),
+                self.store.get_applied_position(),
+            );
+            let result = run_operation(&mut self.store);
+            assert_eq!(self.disk.count_blocking_reads(), expected.0);
+            let Err(StoreError::NotCached(prefetch)) = result else {
+                return (result.unwrap(), miss_count);
+            };
+            assert_eq!(self.store.get_applied_position(), expected.1);
+            miss_count += 1;
+            let id = self.store.start_prefetch(prefetch, PrefetchClass::Request);
+            assert!(self.executor.run_task(Lane::RequestRead));
+            self.store.poll_durable_position().unwrap();
+            assert_eq!(self.store.poll_finished_prefetch(), Some(id));
+        }
     }
 
     /// Runs the scrub to the end of its pass.

@@ -1,9 +1,10 @@
-//! Bloom filters that spare an append from reading a run's index. They exist only in memory.
+//! Bloom filters that spare an append from reading a run. Those of cells exist only in memory.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use prefetch_index::prefetch_index;
+use serde::{Deserialize, Serialize};
 
 /// With 16 bytes per block this gives about 0.2% false positives.
 const ENTRIES_PER_BLOCK: usize = 8;
@@ -29,7 +30,8 @@ pub(in crate::tiered) struct FilterBuilder {
 }
 
 /// The bits of a [`Filter`]. Clones share them.
-#[derive(Clone)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<[u8; 16]>", into = "Vec<[u8; 16]>")]
 pub(in crate::tiered) struct FilterBlocks(Arc<[u128]>);
 
 /// The part of a lookup that is the same for all filters.
@@ -72,8 +74,7 @@ impl FilterBudget {
 
 impl FilterBuilder {
     pub fn insert_hash(&mut self, hash: u64) {
-        let block_index = get_block_index(&self.blocks, hash);
-        self.blocks[block_index] |= FilterProbe::from_hash(hash).mask;
+        insert_hash(&mut self.blocks, hash);
     }
 
     pub fn finish_filter(self) -> Filter {
@@ -84,7 +85,28 @@ impl FilterBuilder {
     }
 }
 
+impl From<Vec<[u8; 16]>> for FilterBlocks {
+    fn from(blocks: Vec<[u8; 16]>) -> Self {
+        Self(blocks.into_iter().map(u128::from_le_bytes).collect())
+    }
+}
+
+impl From<FilterBlocks> for Vec<[u8; 16]> {
+    fn from(blocks: FilterBlocks) -> Self {
+        blocks.0.iter().map(|block| block.to_le_bytes()).collect()
+    }
+}
+
 impl FilterBlocks {
+    /// Builds a filter outside the budget.
+    pub fn from_hashes(hashes: &[u64]) -> Self {
+        let mut blocks = vec![0; hashes.len().div_ceil(ENTRIES_PER_BLOCK)];
+        hashes
+            .iter()
+            .for_each(|hash| insert_hash(&mut blocks, *hash));
+        Self(blocks.into())
+    }
+
     #[inline]
     pub fn prefetch_block(&self, hash: u64) {
         prefetch_index(&self.0, get_block_index(&self.0, hash));
@@ -111,6 +133,10 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.0.fetch_add(self.byte_count, Ordering::Relaxed);
     }
+}
+
+fn insert_hash(blocks: &mut [u128], hash: u64) {
+    blocks[get_block_index(blocks, hash)] |= FilterProbe::from_hash(hash).mask;
 }
 
 #[inline]

@@ -1,4 +1,4 @@
-//! The layout of a run file: index pages, then cell bodies, then the mailbox directory.
+//! The layout of a run file: index pages, cell bodies, records, and the directory.
 //!
 //! Every part is encrypted and authenticated, and ordered by (mailbox ID, cell ID) alone.
 
@@ -40,9 +40,12 @@ pub struct RunDescriptor {
     /// Where the bodies start. A merge knows only an upper bound of the index size when it starts,
     /// and leaves the unused part as a hole.
     pub body_offset: u64,
+    pub record_bytes: u64,
     pub directory_bytes: u64,
     /// The level of the merge that wrote the run.
     pub level: u8,
+    /// The store format that wrote the run. Version 1 has no records.
+    pub version: u32,
 }
 
 /// One mailbox in the directory. Its entries follow those of the mailbox before it.
@@ -81,14 +84,19 @@ impl RunDescriptor {
         self.body_offset + u64::from(body_index) * BODY_BYTES as u64
     }
 
-    pub fn get_directory_offset(&self) -> u64 {
+    pub fn get_record_offset(&self) -> u64 {
         self.get_body_offset(self.cell_count)
+    }
+
+    pub fn get_directory_offset(&self) -> u64 {
+        self.get_record_offset() + self.record_bytes
     }
 
     /// Returns the allocated size of the file.
     pub fn get_disk_bytes(&self) -> u64 {
         count_index_bytes(self.entry_count)
             + u64::from(self.cell_count) * BODY_BYTES as u64
+            + self.record_bytes
             + self.directory_bytes
     }
 }
@@ -101,6 +109,14 @@ pub fn count_index_bytes(entry_count: u32) -> u64 {
 pub fn create_nonce(page_index: u32) -> Nonce {
     let mut nonce = Nonce::default();
     nonce[..4].copy_from_slice(&page_index.to_le_bytes());
+    nonce
+}
+
+/// Returns the nonce of the ciphertext at `offset` in the record section.
+pub fn create_record_nonce(offset: u64) -> Nonce {
+    let mut nonce = Nonce::default();
+    nonce[..8].copy_from_slice(&offset.to_le_bytes());
+    nonce[8] = 1;
     nonce
 }
 

@@ -8,11 +8,12 @@ use sorrel_wire::MailboxId;
 
 use super::Run;
 use super::format::{DirectoryRecord, Entry, RunId};
+use super::records::read_newest_entry;
 use super::scanner::RunScanner;
 use super::writer::RunWriter;
-use crate::StoreError;
 use crate::tiered::context::Context;
 use crate::tiered::marker::Generations;
+use crate::{MailboxRange, ReadMode, StoreError};
 
 pub(in crate::tiered) struct Merge {
     /// Consecutive runs of one shard, oldest first.
@@ -79,6 +80,15 @@ impl Merge {
             }
             self.merge_mailbox(&newest.mailbox_id, &mut participants, &mut writer)?;
             writer.finish_mailbox(newest.mailbox_id, newest.summary);
+        }
+        let mut scanners: Vec<_> = (self.inputs.iter().rev())
+            .map(|run| run.scan_records(MailboxRange::ALL, ReadMode::Blocking))
+            .collect();
+        while let Some((run, entry)) = read_newest_entry(&mut scanners)? {
+            writer.add_record(
+                entry.mailbox_id,
+                &run.read_record(entry, ReadMode::Blocking)?,
+            )?;
         }
         writer.finish_run()
     }

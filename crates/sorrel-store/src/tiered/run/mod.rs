@@ -5,6 +5,7 @@ pub(super) mod format;
 pub(super) mod merge;
 mod output;
 pub(super) mod page_cache;
+pub(super) mod records;
 pub(super) mod scanner;
 pub(super) mod writer;
 
@@ -20,6 +21,7 @@ use self::format::{
     DIRECTORY_PAGE_INDEX, DirectoryRecord, PAGE_BYTES, PAGE_ENTRIES, RunDescriptor, RunId,
     count_index_bytes, create_nonce,
 };
+use self::records::RecordDirectory;
 use self::scanner::RunScanner;
 use super::StorageKey;
 use super::context::Context;
@@ -33,6 +35,7 @@ pub(super) struct Run {
     pub descriptor: RunDescriptor,
     pub shard: ShardId,
     pub filter: OnceLock<Filter>,
+    pub records: RecordDirectory,
     file: Arc<dyn File>,
     key: AeadKey,
     directory: Box<[DirectorySlot]>,
@@ -78,6 +81,7 @@ impl Run {
             descriptor,
             shard,
             filter: OnceLock::new(),
+            records: RecordDirectory::default(),
             file,
             key: storage_key.derive_run_key(descriptor.id),
             directory: Box::default(),
@@ -87,9 +91,10 @@ impl Run {
         (run.file
             .read_exact_at(&mut buffer, descriptor.get_directory_offset()))
         .map_err(|error| run.classify_read_error(error))?;
-        let records = run.decode_directory(&mut buffer)?;
-        run.directory = index_directory(&records);
-        Ok((run, records))
+        let mailboxes;
+        (mailboxes, run.records) = run.decode_directory(&mut buffer)?;
+        run.directory = index_directory(&mailboxes);
+        Ok((run, mailboxes))
     }
 
     /// Lets the disk read the directories of many runs at once. [`Self::open`] reports any error.
@@ -169,16 +174,25 @@ impl Run {
             self.descriptor.get_directory_offset(),
             ReadMode::Blocking,
         )?;
-        self.decode_directory(&mut buffer)
+        Ok(self.decode_directory(&mut buffer)?.0)
     }
 
-    fn decode_directory(&self, buffer: &mut [u8]) -> Result<Vec<DirectoryRecord>, StoreError> {
+    fn decode_directory(
+        &self,
+        buffer: &mut [u8],
+    ) -> Result<(Vec<DirectoryRecord>, RecordDirectory), StoreError> {
         let plaintext = self
             .key
             .open(create_nonce(DIRECTORY_PAGE_INDEX), &[], buffer);
         plaintext
             .ok()
-            .and_then(|plaintext| postcard::from_bytes(plaintext).ok())
+            .and_then(|plaintext| match self.descriptor.version {
+                1 => Some((
+                    postcard::from_bytes(plaintext).ok()?,
+                    RecordDirectory::default(),
+                )),
+                _ => postcard::from_bytes(plaintext).ok(),
+            })
             .ok_or(self.create_corruption_error())
     }
 

@@ -98,14 +98,24 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Writes the remaining bodies and `directory`, and syncs the file.
-    pub fn finish_file(mut self, directory: &[u8]) -> Result<Arc<dyn File>, StoreError> {
+    /// Writes `bytes` after the bodies and any earlier tail, and empties it. No body may follow.
+    pub fn append_tail(&mut self, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
         if self.buffered_bytes >= MIN_DIRECT_BYTES {
             self.write_whole_blocks()?;
         }
-        let tail = [self.bodies.get_slice(self.buffered_bytes), directory].concat();
+        let bodies = self
+            .bodies
+            .get_slice(std::mem::take(&mut self.buffered_bytes));
+        let tail = [bodies, &bytes[..]].concat();
         self.file.write_all_at(&tail, self.body_offset)?;
+        self.body_offset += tail.len() as u64;
         self.record_write(tail.len());
+        bytes.clear();
+        self.pace_writes()
+    }
+
+    /// Syncs the file.
+    pub fn finish_file(mut self) -> Result<Arc<dyn File>, StoreError> {
         sync_or_fail(self.file.sync_data())?;
         self.is_complete = true;
         Ok(self.file.clone())

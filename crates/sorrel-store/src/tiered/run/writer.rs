@@ -13,12 +13,14 @@ use super::format::{
     create_body_context, create_nonce, encode_entry,
 };
 use super::output::{Output, WRITE_BYTES};
+use super::records::RecordEncoder;
 use super::{Run, index_directory};
 use crate::tiered::cipher::seal_into_envelope;
 use crate::tiered::context::Context;
+use crate::tiered::manifest::FORMAT_VERSION;
 use crate::tiered::marker::{Generations, Marker};
 use crate::tiered::memtable::{Memtable, prefetch_body, to_cell_id, to_sort_key};
-use crate::{ShardId, StoreError, Summary};
+use crate::{Record, ShardId, StoreError, Summary};
 
 /// A run under construction. Dropping it before [`Self::finish_run`] removes the file.
 pub(in crate::tiered) struct RunWriter<'a> {
@@ -30,13 +32,14 @@ pub(in crate::tiered) struct RunWriter<'a> {
     filter: Option<FilterBuilder>,
     /// Sealed pages that are not written yet, and the open page.
     index: Vec<u8>,
-    records: Vec<DirectoryRecord>,
+    mailboxes: Vec<DirectoryRecord>,
+    records: RecordEncoder,
     /// Entry and cell counts at the start of the current mailbox.
     mailbox_start: (u32, u32),
     output: Output<'a>,
 }
 
-/// Writes the surviving cells and the markers of `memtable` as a synced run, unless there are none.
+/// Writes the surviving cells, markers and records of `memtable` as a synced run, unless there are none.
 pub(in crate::tiered) fn flush_memtable(
     context: &Context,
     shard: ShardId,
@@ -44,7 +47,7 @@ pub(in crate::tiered) fn flush_memtable(
     generations: Generations,
     rng: &mut ChaCha20Rng,
 ) -> Result<Option<Run>, StoreError> {
-    if memtable.entries.get_entry_count() == 0 {
+    if memtable.entries.get_entry_count() == 0 && memtable.records.is_empty() {
         return Ok(None);
     }
     let mut entries: Vec<_> = memtable
@@ -96,6 +99,11 @@ pub(in crate::tiered) fn flush_memtable(
             .expect("each entry's mailbox has changes");
         writer.finish_mailbox(mailbox_id, changes.summary);
     }
+    let mut records: Vec<_> = memtable.records.iter().collect();
+    records.sort_unstable_by_key(|(mailbox_id, _)| u128::from_be_bytes(mailbox_id.0));
+    for (mailbox_id, record) in records {
+        writer.add_record(*mailbox_id, record)?;
+    }
     writer.finish_run()
 }
 
@@ -119,14 +127,17 @@ impl<'a> RunWriter<'a> {
                 entry_count: 0,
                 cell_count: 0,
                 body_offset: output.get_body_offset(),
+                record_bytes: 0,
                 directory_bytes: 0,
                 level,
+                version: FORMAT_VERSION,
             },
             generations,
             key: context.storage_key.derive_run_key(id),
             filter: context.filter_budget.allocate_filter(max_entry_count),
             index: Vec::new(),
-            records: Vec::new(),
+            mailboxes: Vec::new(),
+            records: RecordEncoder::default(),
             mailbox_start: (0, 0),
             output,
         })
@@ -169,7 +180,7 @@ impl<'a> RunWriter<'a> {
         // Without entries, the mailbox has the same live cells and summary as in the older runs.
         if end.0 > start.0 {
             let (entry_count, has_cells) = (end.0 - start.0, end.1 > start.1);
-            self.records.push(DirectoryRecord {
+            self.mailboxes.push(DirectoryRecord {
                 mailbox_id,
                 entry_count,
                 has_cells,
@@ -178,9 +189,22 @@ impl<'a> RunWriter<'a> {
         }
     }
 
-    /// Writes the directory and syncs the file. Returns `None` for a run without entries.
+    /// Adds a record. Records follow all mailboxes, in ID order.
+    pub fn add_record(&mut self, mailbox_id: MailboxId, record: &Record) -> Result<(), StoreError> {
+        let summary = (self.context.config.digest_key).summarize_record(&mailbox_id, record);
+        let hashes = self.context.hasher.hash_record(&mailbox_id);
+        (self.records).add_record(&self.key, (mailbox_id, record), summary.digest, hashes);
+        if self.records.output.len() >= WRITE_BYTES {
+            self.output.append_tail(&mut self.records.output)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the directory and syncs the file. Returns `None` for an empty run.
     pub fn finish_run(mut self) -> Result<Option<Run>, StoreError> {
-        if self.records.is_empty() {
+        let records = self.records.finish_section(&self.key);
+        self.descriptor.record_bytes = self.records.byte_count;
+        if self.mailboxes.is_empty() && self.descriptor.record_bytes == 0 {
             return Ok(None);
         }
         if !self.descriptor.entry_count.is_multiple_of(PAGE_ENTRIES) {
@@ -188,20 +212,23 @@ impl<'a> RunWriter<'a> {
         }
         self.output.append_index(&mut self.index)?;
         let mut directory =
-            postcard::to_stdvec(&self.records).expect("directory records serialize");
+            postcard::to_stdvec(&(&self.mailboxes, &records)).expect("the directory serializes");
         directory.extend([0; TAG_BYTES]);
         self.key
             .seal(create_nonce(DIRECTORY_PAGE_INDEX), &[], &mut directory);
         self.descriptor.directory_bytes = directory.len() as u64;
-        let file = self.output.finish_file(&directory)?;
+        self.records.output.extend(directory);
+        self.output.append_tail(&mut self.records.output)?;
+        let file = self.output.finish_file()?;
         let filter = self.filter.map(FilterBuilder::finish_filter);
         Ok(Some(Run {
             descriptor: self.descriptor,
             shard: self.shard,
             filter: filter.map_or_else(OnceLock::new, OnceLock::from),
+            records,
             file,
             key: self.key,
-            directory: index_directory(&self.records),
+            directory: index_directory(&self.mailboxes),
         }))
     }
 

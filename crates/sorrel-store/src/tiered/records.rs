@@ -1,0 +1,212 @@
+//! Reads and totals of records across the tiers. The newest tier that has a record decides.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::MailboxId;
+
+use super::TieredStore;
+use super::run::Run;
+use super::run::records::{MAX_INLINE_BYTES, PageEntry, RECORD_OVERHEAD_BYTES, read_newest_entry};
+use super::shard::Shard;
+use super::summaries::ShardTotals;
+use crate::{
+    Digest, DigestKey, MailboxRange, Prefetch, ReadMode, Record, ShardLayout, StoreError, Summary,
+};
+
+/// The cache is emptied at this size, which is about 12 MiB.
+const MAX_CACHED_RECORDS: usize = 100_000;
+
+/// A new record, and what the totals must forget of the previous one, so that replay reads no run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RecordChange {
+    pub record: Record,
+    previous_summary: Summary,
+    previous_bytes: u64,
+}
+
+/// The records of one shard.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RecordTotals {
+    pub summaries: ShardTotals,
+    /// An upper bound of their size in a run.
+    pub byte_count: u64,
+}
+
+/// The small records that were last used, and absent ones. It spares a subscriber's acks a page read
+/// after each checkpoint.
+#[derive(Default)]
+pub(super) struct RecordCache(HashMap<MailboxId, Option<Record>>);
+
+impl RecordChange {
+    pub fn new(
+        digest_key: &DigestKey,
+        mailbox_id: &MailboxId,
+        previous: Option<&Record>,
+        record: Record,
+    ) -> Self {
+        let summarize_record = |record| digest_key.summarize_record(mailbox_id, record);
+        Self {
+            record,
+            previous_summary: previous.map(summarize_record).unwrap_or_default(),
+            previous_bytes: previous.map_or(0, count_record_bytes),
+        }
+    }
+}
+
+impl RecordTotals {
+    pub fn new(layout: ShardLayout) -> Self {
+        Self {
+            summaries: ShardTotals::new(layout),
+            byte_count: 0,
+        }
+    }
+
+    pub fn apply_change(
+        &mut self,
+        digest_key: &DigestKey,
+        mailbox_id: &MailboxId,
+        change: &RecordChange,
+    ) {
+        self.summaries.replace_summary(
+            u128::from_be_bytes(mailbox_id.0),
+            change.previous_summary,
+            digest_key.summarize_record(mailbox_id, &change.record),
+        );
+        self.byte_count += count_record_bytes(&change.record);
+        self.byte_count -= change.previous_bytes;
+    }
+}
+
+impl RecordCache {
+    pub fn replace_record(&mut self, mailbox_id: &MailboxId, record: Option<&Record>) {
+        if record.is_some_and(|record| record.value.len() > MAX_INLINE_BYTES) {
+            self.0.remove(mailbox_id);
+            return;
+        }
+        if self.0.len() >= MAX_CACHED_RECORDS {
+            self.0.clear();
+        }
+        self.0.insert(*mailbox_id, record.cloned());
+    }
+}
+
+impl TieredStore {
+    pub(super) fn read_record(
+        &mut self,
+        mailbox_id: &MailboxId,
+    ) -> Result<Option<Record>, StoreError> {
+        if let Some(record) = self.state.record_cache.0.get(mailbox_id) {
+            return Ok(record.clone());
+        }
+        let (shard, read_mode) = (self.state.get_shard(mailbox_id), self.page_cache.read_mode);
+        if let Some(record) = find_in_memtables(shard, mailbox_id) {
+            return Ok(Some(record.clone()));
+        }
+        let hashes = self.state.hasher.hash_record(mailbox_id);
+        let runs = shard.get_visible_runs().iter().rev().map(|run| &**run);
+        let candidates = runs.filter(|run| run.records.may_have_record(hashes));
+        let record = find_in_runs(candidates, mailbox_id, read_mode)?
+            .map(|(run, entry)| run.read_record(entry, read_mode))
+            .transpose()?;
+        (self.state.record_cache).replace_record(mailbox_id, record.as_ref());
+        Ok(record)
+    }
+
+    /// Every version after a sealed one is sealed, so runs without the seal need no read.
+    pub(super) fn read_seal(&self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
+        let shard = self.state.get_shard(mailbox_id);
+        if let Some(record) = find_in_memtables(shard, mailbox_id) {
+            return Ok(record.is_sealed);
+        }
+        let hashes = LazyCell::new(|| self.state.hasher.hash_record(mailbox_id));
+        let runs = shard.get_visible_runs().iter().rev().map(|run| &**run);
+        let candidates = runs.filter(|run| run.records.may_have_seal(|| *hashes));
+        let found = find_in_runs(candidates, mailbox_id, self.page_cache.read_mode)?;
+        Ok(found.is_some_and(|(_, entry)| entry.is_sealed))
+    }
+
+    /// Returns the first `limit` records in `range`, which is within `shard`.
+    pub(super) fn list_shard_records(
+        &self,
+        shard: &Shard,
+        range: MailboxRange,
+        limit: usize,
+    ) -> Result<Vec<(MailboxId, Digest)>, StoreError> {
+        let runs = shard.get_visible_runs();
+        let mut scanners: Vec<_> = (runs.iter().rev())
+            .map(|run| run.scan_records(range, self.page_cache.read_mode))
+            .collect();
+        let mut digests = BTreeMap::new();
+        while digests.len() < limit {
+            match read_newest_entry(&mut scanners) {
+                Ok(Some((_, entry))) => digests.insert(entry.mailbox_id, entry.digest),
+                Ok(None) => break,
+                Err(StoreError::NotCached(_)) => {
+                    let mut prefetch = Prefetch::default();
+                    for run in runs {
+                        run.add_record_pages(range, limit, &mut prefetch);
+                    }
+                    return Err(StoreError::NotCached(prefetch));
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        let digest_key = &self.state.config.digest_key;
+        for memtable in shard
+            .get_visible_frozen()
+            .into_iter()
+            .chain([&shard.active])
+        {
+            let records = memtable.records.iter();
+            digests.extend(
+                records
+                    .filter(|(mailbox_id, _)| range.contains(mailbox_id))
+                    .map(|(id, record)| (*id, digest_key.summarize_record(id, record).digest)),
+            );
+        }
+        Ok(digests.into_iter().take(limit).collect())
+    }
+
+    /// `range` is within `shard`.
+    pub(super) fn summarize_shard_records(
+        &self,
+        shard: &Shard,
+        range: MailboxRange,
+    ) -> Result<Summary, StoreError> {
+        if let Some(summary) = shard.record_totals.summaries.summarize_buckets(range) {
+            return Ok(summary);
+        }
+        let records = self.list_shard_records(shard, range, usize::MAX)?;
+        let to_summary = |(_, digest)| Summary {
+            cell_count: 1,
+            digest,
+        };
+        Ok(records.into_iter().map(to_summary).sum())
+    }
+}
+
+pub(super) fn count_record_bytes(record: &Record) -> u64 {
+    RECORD_OVERHEAD_BYTES + record.value.len() as u64
+}
+
+fn find_in_memtables<'a>(shard: &'a Shard, mailbox_id: &MailboxId) -> Option<&'a Record> {
+    (shard.active.records.get(mailbox_id))
+        .or_else(|| shard.get_visible_frozen()?.records.get(mailbox_id))
+}
+
+fn find_in_runs<'a>(
+    runs: impl Iterator<Item = &'a Run>,
+    mailbox_id: &MailboxId,
+    read_mode: ReadMode,
+) -> Result<Option<(&'a Run, PageEntry)>, StoreError> {
+    for run in runs {
+        let mut scanner = run.scan_records(MailboxRange::from_mailbox(*mailbox_id), read_mode);
+        if let Some(entry) = scanner.read_entry()? {
+            return Ok(Some((run, entry)));
+        }
+    }
+    Ok(None)
+}
