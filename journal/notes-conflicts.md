@@ -38,3 +38,22 @@ to the group. The options were compared on paper.
 The same session found two more. A new directory whose file equalled the first version of a deleted note lost
 that file, because equal changes are one; such a file now names the deletions as its parents. And a change left
 the app's queue when it entered the outbox, so a second run exited with 0 while the relay still refused it.
+
+## The file system
+
+Tests with unmounted subdirectories, exFAT and slow editors destroyed notes while every run exited with 0:
+19 of 20 notes were deleted on the peer, a returning file overwrote a newer edit, a rename of `todo.md` to
+`Todo.md` lost the note on both devices, and 10 of 40 syncs sent a partial file. The app trusted each
+observation of the file system. No heuristic can tell an accident from an intention, so the first rule is that
+nothing is unlinked or overwritten, and the heuristics only reduce how often the user needs the trash.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where old versions stay | In the database or the device's history: recovery would need a command, and a save that races with a replacement is in neither. | Plain files. `RENAME_EXCHANGE` swaps the note with a staging file, so even a racing save reaches the trash. Where the flag is missing, the file is copied just before the rename. |
+| What is a mass deletion | A changed `st_dev`: it differs between boots, and misses an emptied directory. | Counts, without renames. Emptied files count too. |
+| What is an old file | Content alone: unticking a checkbox would make a conflict copy, and edits that were never synced are unknown. Time alone: `cp` sets a new one. | An earlier modification time, or earlier content over a received version. |
+| Case and Unicode form | Probing the file system and refusing it: that excludes macOS. Folding names: the rules differ by file system. | A note exists only if the directory listing has its exact name. |
+| Partial files | Leases and `/proc`: Linux only. The file's age: it compares two clocks on a network file system. | Equal metadata and content before and after a delay, which only a run with changes pays. |
+| A new group | Storing a group ID: the API has none, and a restored device loses changes too. | Under another device ID, queue every head and drop those that the inbox has. |
+
+While changes are missing, notes with one head are now updated; before, one missing blob blocked all files.

@@ -1,5 +1,7 @@
 //! What devices exchange: one version of one note.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,12 @@ const FORMAT_VERSION: u8 = 1;
 
 /// The hash of an encoded change, so that equal changes from two devices are one.
 pub type ChangeId = [u8; 32];
+
+pub type ContentHash = [u8; 32];
+
+pub fn hash_content(content: Option<&[u8]>) -> Option<ContentHash> {
+    content.map(|content| blake3::hash(content).into())
+}
 
 /// A version of a note. Versions that no other version names as a parent are the note's heads, and
 /// several heads are a conflict. The heads do not depend on the order of arrival.
@@ -51,6 +59,10 @@ pub struct NotePath(String);
 impl NotePath {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub fn as_path(&self) -> &Path {
+        Path::new(&self.0)
     }
 
     /// Returns where the losing version `id` is kept. Every device computes the same path.

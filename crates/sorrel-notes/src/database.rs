@@ -6,10 +6,11 @@ use anyhow::{Result, ensure};
 use rusqlite::{Connection, OptionalExtension, params};
 use sorrel_client::{Cursor, DeviceId};
 
-use crate::change::{Change, ChangeId, NotePath};
+use crate::change::{Change, ChangeId, ContentHash, NotePath, hash_content};
 
-const SCHEMA_VERSION: u32 = 1;
-const SCHEMA: &str = "
+/// The entry at index `n` upgrades the schema from version `n`.
+const MIGRATIONS: [&str; 2] = [SCHEMA_V1, SCHEMA_V2];
+const SCHEMA_V1: &str = "
     -- Every known change. `encoded` is NULL once another change names it as a parent.
     CREATE TABLE IF NOT EXISTS changes (
         path TEXT NOT NULL, id BLOB NOT NULL, encoded BLOB, UNIQUE (path, id)
@@ -24,20 +25,61 @@ const SCHEMA: &str = "
     -- How many of the device's own blobs `changes` covers.
     CREATE TABLE IF NOT EXISTS own_blobs (device_id TEXT PRIMARY KEY, count INTEGER NOT NULL) STRICT;
 ";
+const SCHEMA_V2: &str = "
+    ALTER TABLE files ADD COLUMN modified_ns INTEGER;
+    ALTER TABLE files ADD COLUMN is_local_edit INTEGER NOT NULL DEFAULT 0;
+    -- Every content that a note is known to have had.
+    CREATE TABLE versions (
+        path TEXT NOT NULL, content_hash BLOB NOT NULL, PRIMARY KEY (path, content_hash)
+    ) STRICT, WITHOUT ROWID;
+    -- The device whose group has, or is being sent, every head.
+    CREATE TABLE device (id INTEGER PRIMARY KEY, device_id TEXT NOT NULL) STRICT;
+";
 
 /// What a file held when it was last read or written.
 #[derive(Default)]
 pub struct FileState {
     /// `None` if the file did not exist.
-    pub content_hash: Option<[u8; 32]>,
+    pub content_hash: Option<ContentHash>,
     /// The parents of the next local change.
     pub head_ids: Vec<ChangeId>,
+    /// The file's modification time.
+    pub modified_ns: Option<i64>,
+    /// Whether the content was written in this directory, and not received.
+    pub is_local_edit: bool,
+}
+
+impl FileState {
+    pub fn from_heads(heads: &[Head], modified_ns: Option<i64>) -> Self {
+        Self {
+            content_hash: hash_content(select_content(heads)),
+            head_ids: heads.iter().map(|head| head.id).collect(),
+            modified_ns,
+            is_local_edit: false,
+        }
+    }
 }
 
 /// A version that no known change has replaced.
 pub struct Head {
     pub id: ChangeId,
     pub content: Option<Vec<u8>>,
+}
+
+impl Head {
+    /// Returns the change that keeps this version of `path` as a note of its own.
+    pub fn build_conflict_copy(&self, path: &NotePath) -> Change {
+        Change {
+            path: path.build_conflict_path(self.id),
+            parents: Vec::new(),
+            content: self.content.clone(),
+        }
+    }
+}
+
+/// An edit wins over a deletion, and the lowest ID among edits, so every device selects the same.
+pub fn select_content(heads: &[Head]) -> Option<&[u8]> {
+    heads.iter().find_map(|head| head.content.as_deref())
 }
 
 pub struct Database(Connection);
@@ -47,22 +89,32 @@ impl Database {
         let connection = Connection::open(path)?;
         let version: u32 = connection.query_row("PRAGMA user_version", [], |row| row.get(0))?;
         ensure!(
-            version <= SCHEMA_VERSION,
+            version as usize <= MIGRATIONS.len(),
             "schema version={version} of {path:?} is not supported"
         );
+        let (migrations, latest_version) =
+            (MIGRATIONS[version as usize..].concat(), MIGRATIONS.len());
         // `EXTRA` equals `FULL` in WAL mode, and is durable too where SQLite silently keeps a rollback
         // journal. On macOS, only `fullfsync` flushes the drive's cache.
         connection.execute_batch(&format!(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
-             BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
+             BEGIN; {migrations} PRAGMA user_version = {latest_version}; COMMIT;"
         ))?;
         Ok(Self(connection))
     }
 
     pub fn list_paths(&self) -> Result<Vec<NotePath>> {
-        let mut statement = self.0.prepare("SELECT DISTINCT path FROM changes")?;
-        let paths = statement.query_map([], |row| row.get::<_, String>(0))?;
-        paths.map(|path| path?.try_into()).collect()
+        self.query_paths("SELECT DISTINCT path FROM changes")
+    }
+
+    /// Returns the notes whose files existed when they were last read or written.
+    pub fn list_present_paths(&self) -> Result<Vec<NotePath>> {
+        self.query_paths("SELECT path FROM files WHERE content_hash NOT NULL")
+    }
+
+    pub fn has_version(&self, path: &NotePath, content_hash: ContentHash) -> Result<bool> {
+        let query = "SELECT 1 FROM versions WHERE path = ? AND content_hash = ?";
+        Ok((self.0.prepare_cached(query)?).exists(params![path.as_str(), content_hash])?)
     }
 
     /// Returns the heads of `path`, ordered by ID.
@@ -81,29 +133,40 @@ impl Database {
     }
 
     pub fn load_file_state(&self, path: &NotePath) -> Result<FileState> {
-        let query = "SELECT content_hash, head_ids FROM files WHERE path = ?";
+        let query =
+            "SELECT content_hash, head_ids, modified_ns, is_local_edit FROM files WHERE path = ?";
         let state = self.0.query_row(query, [path.as_str()], |row| {
             Ok(FileState {
                 content_hash: row.get(0)?,
                 head_ids: row.get::<_, Vec<u8>>(1)?.as_chunks().0.to_vec(),
+                modified_ns: row.get(2)?,
+                is_local_edit: row.get(3)?,
             })
         });
         Ok(state.optional()?.unwrap_or_default())
     }
 
     pub fn save_file_state(&self, path: &NotePath, state: &FileState) -> Result<()> {
-        let values = params![path.as_str(), state.content_hash, state.head_ids.concat()];
+        let values = params![
+            path.as_str(),
+            state.content_hash,
+            state.head_ids.concat(),
+            state.modified_ns,
+            state.is_local_edit
+        ];
         self.0
-            .execute("REPLACE INTO files VALUES (?, ?, ?)", values)?;
+            .execute("REPLACE INTO files VALUES (?, ?, ?, ?, ?)", values)?;
         Ok(())
     }
 
     /// Queues a change that was read from its file.
-    pub fn insert_local_change(&self, change: &Change) -> Result<()> {
+    pub fn insert_local_change(&self, change: &Change, modified_ns: Option<i64>) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
         let state = FileState {
             content_hash: hash_content(change.content.as_deref()),
             head_ids: vec![self.insert_change(change, true)?],
+            modified_ns,
+            is_local_edit: true,
         };
         self.save_file_state(&change.path, &state)?;
         Ok(transaction.commit()?)
@@ -124,12 +187,33 @@ impl Database {
     ) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
         for change in changes {
-            self.insert_change(&change, false)?;
+            let id = self.insert_change(&change, false)?;
+            if cursor.is_some() {
+                // A peer has sent the same change to the group.
+                self.0.execute("DELETE FROM unsent WHERE id = ?", [id])?;
+            }
         }
         if let Some(cursor) = cursor {
             self.0
                 .execute("REPLACE INTO inbox VALUES (0, ?)", [cursor.to_string()])?;
         }
+        Ok(transaction.commit()?)
+    }
+
+    pub fn is_bound_to_device(&self, device_id: DeviceId) -> Result<bool> {
+        let mut statement = self.0.prepare("SELECT 1 FROM device WHERE device_id = ?")?;
+        Ok(statement.exists([device_id.to_string()])?)
+    }
+
+    /// Starts again from the beginning of this device's history, and queues every head, since its
+    /// group may be new. Reading the inbox then removes those that the group has.
+    pub fn bind_to_device(&self, device_id: DeviceId) -> Result<()> {
+        let transaction = self.0.unchecked_transaction()?;
+        self.0.execute_batch(
+            "INSERT OR IGNORE INTO unsent SELECT id, encoded FROM changes WHERE encoded NOT NULL;
+             DELETE FROM inbox; DELETE FROM own_blobs;",
+        )?;
+        (self.0).execute("REPLACE INTO device VALUES (0, ?)", [device_id.to_string()])?;
         Ok(transaction.commit()?)
     }
 
@@ -170,6 +254,12 @@ impl Database {
         Ok(())
     }
 
+    fn query_paths(&self, query: &str) -> Result<Vec<NotePath>> {
+        let mut statement = self.0.prepare(query)?;
+        let paths = statement.query_map([], |row| row.get::<_, String>(0))?;
+        paths.map(|path| path?.try_into()).collect()
+    }
+
     /// Runs inside the caller's transaction.
     fn insert_change(&self, change: &Change, is_local: bool) -> Result<ChangeId> {
         let (path, encoded) = (change.path.as_str(), change.encode()?);
@@ -180,6 +270,10 @@ impl Database {
             self.0
                 .execute("INSERT INTO unsent VALUES (?, ?)", params![id, encoded])?;
         }
+        if let Some(content_hash) = hash_content(change.content.as_deref()) {
+            let insert = "INSERT OR IGNORE INTO versions VALUES (?, ?)";
+            self.0.execute(insert, params![path, content_hash])?;
+        }
         // A parent that has not arrived gets a row too, so that it never becomes a head.
         for parent in &change.parents {
             self.0.execute(
@@ -189,8 +283,4 @@ impl Database {
         }
         Ok(id)
     }
-}
-
-pub fn hash_content(content: Option<&[u8]>) -> Option<[u8; 32]> {
-    content.map(|content| blake3::hash(content).into())
 }

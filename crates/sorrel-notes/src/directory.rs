@@ -1,20 +1,28 @@
 //! Access to the notes. `cap_std` keeps every operation inside the directory.
 
+use std::ffi::OsStr;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cap_std::fs::{Dir, DirBuilder, DirBuilderExt};
+use cap_std::fs::{Dir, DirBuilder, DirBuilderExt, MetadataExt};
+use rustix::fs::{RenameFlags, renameat_with};
+use rustix::io::Errno;
 
 use crate::change::{MAX_NOTE_BYTES, NotePath};
+use crate::listing::{FileStamp, Listing};
+use crate::trash::{Trash, sync_ancestors};
 
 /// It is inside the notes directory, so an unmounted disk does not look like deleted notes.
 pub const STATE_DIRECTORY: &str = ".sorrel-notes";
-const TEMPORARY_FILE: &str = ".sorrel-notes/incoming";
 const LOCK_FILE: &str = ".sorrel-notes/lock";
+
+/// It is created beside its note, which may be on another file system than the state.
+const STAGING_FILE_NAME: &str = ".sorrel-staging";
 
 pub struct NotesDirectory {
     root: Dir,
+    trash: Trash,
     _lock: std::fs::File,
 }
 
@@ -34,32 +42,28 @@ impl NotesDirectory {
         )?;
         let lock = root.create(LOCK_FILE)?.into_std();
         lock.try_lock().context("another process is syncing it")?;
-        Ok(Self { root, _lock: lock })
+        Ok(Self {
+            trash: Trash::new(root.try_clone()?),
+            root,
+            _lock: lock,
+        })
     }
 
-    /// Lists the regular files that are not hidden. Symbolic links are not followed.
-    pub fn list_files(&self) -> Result<Vec<PathBuf>> {
-        let (mut files, mut directories) = (Vec::new(), vec![PathBuf::new()]);
+    /// Lists the regular files that are not hidden. Symbolic links are not followed. Staging files
+    /// of a killed run go to the trash, because they can hold a replaced version.
+    pub fn list_files(&self) -> Result<Listing> {
+        let (mut listing, mut directories) = (Listing::default(), vec![PathBuf::new()]);
         while let Some(directory) = directories.pop() {
-            let entries = self.root.read_dir(Path::new(".").join(&directory));
-            for entry in entries.with_context(|| format!("cannot list {directory:?}"))? {
-                let entry = entry?;
-                let (name, file_type) = (entry.file_name(), entry.file_type()?);
-                if name.as_encoded_bytes().starts_with(b".") {
-                    continue;
-                } else if file_type.is_dir() {
-                    directories.push(directory.join(name));
-                } else if file_type.is_file() {
-                    files.push(directory.join(name));
-                }
-            }
+            self.list_directory(&directory, &mut listing, &mut directories)
+                .with_context(|| format!("cannot list {directory:?}"))?;
         }
-        Ok(files)
+        Ok(listing)
     }
 
-    /// Returns `None` only if the note is certainly absent, because that is sent as a deletion.
+    /// Returns `None` only if the note is certainly absent. The file system may resolve `path` to a
+    /// name in another letter case or Unicode form, which only a [`Listing`] shows.
     pub fn read_note(&self, path: &NotePath) -> Result<Option<Vec<u8>>> {
-        let path = Path::new(path.as_str());
+        let path = path.as_path();
         // A link could lead to a hidden file inside the directory, which `cap_std` allows.
         for ancestor in path.ancestors() {
             ensure!(
@@ -67,6 +71,77 @@ impl NotesDirectory {
                 "{ancestor:?} is a symbolic link"
             );
         }
+        self.read_file(path)
+    }
+
+    pub fn read_modification_time(&self, path: &NotePath) -> Result<i64> {
+        Ok(build_stamp(&self.root.symlink_metadata(path.as_path())?).modified_ns)
+    }
+
+    /// Atomically and durably writes or deletes a note that was read as `expected`. Editors take
+    /// no lock, so whatever the file holds at that moment moves to the trash.
+    pub fn replace_note(
+        &self,
+        path: &NotePath,
+        expected: Option<&[u8]>,
+        content: Option<&[u8]>,
+    ) -> Result<()> {
+        let note = path.as_path();
+        let trash_path = match content {
+            Some(content) => self.write_note(note, content, expected.is_some())?,
+            None => Some(self.trash.move_file(note, note)?),
+        };
+        if content.is_none() {
+            let ancestors = note.ancestors().skip(1);
+            ancestors.for_each(|ancestor| drop(self.root.remove_dir(ancestor)));
+        }
+        // An entry that a power loss reverted would be sent as a local change.
+        sync_ancestors(&self.root, note)?;
+        if let Some(trash_path) = trash_path {
+            ensure!(
+                self.read_file(&trash_path)?.as_deref() == expected,
+                "it was saved during the sync, and that version is now {trash_path:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Keeps a version whose file the user has already replaced or deleted.
+    pub fn write_to_trash(&self, path: &NotePath, content: &[u8]) -> Result<()> {
+        self.trash.write_file(path.as_path(), content).map(drop)
+    }
+
+    fn list_directory(
+        &self,
+        directory: &Path,
+        listing: &mut Listing,
+        subdirectories: &mut Vec<PathBuf>,
+    ) -> Result<()> {
+        let handle = self.root.open_dir(Path::new(".").join(directory))?;
+        for entry in handle.entries()? {
+            let entry = entry?;
+            let (name, path) = (entry.file_name(), directory.join(entry.file_name()));
+            if name == STAGING_FILE_NAME {
+                self.trash.move_file(&path, &path)?;
+            }
+            if name.as_encoded_bytes().starts_with(b".") {
+                continue;
+            }
+            match entry.metadata() {
+                Ok(metadata) if metadata.is_dir() => subdirectories.push(path),
+                Ok(metadata) if metadata.is_file() => {
+                    listing.insert_file(path, build_stamp(&metadata));
+                }
+                Err(error) if !is_absent(&error) => return Err(error.into()),
+                _ => {}
+            }
+        }
+        // Read last, so that it covers every change that the entries above could have missed.
+        listing.insert_directory(directory.into(), build_stamp(&handle.dir_metadata()?));
+        Ok(())
+    }
+
+    fn read_file(&self, path: &Path) -> Result<Option<Vec<u8>>> {
         let metadata = match self.root.symlink_metadata(path) {
             Err(error) if is_absent(&error) => return Ok(None),
             Ok(metadata) if metadata.is_dir() => return Ok(None),
@@ -82,50 +157,36 @@ impl NotesDirectory {
         Ok(Some(content))
     }
 
-    /// Atomically and durably replaces or deletes a note, if it still holds `expected`.
-    pub fn replace_note(
-        &self,
-        path: &NotePath,
-        expected: Option<&[u8]>,
-        content: Option<&[u8]>,
-    ) -> Result<()> {
-        let note = Path::new(path.as_str());
-        if let Some(content) = content {
-            self.write_temporary_file(note, content)?;
+    /// Returns the path in the trash of the file that it replaced.
+    fn write_note(&self, note: &Path, content: &[u8], exists: bool) -> Result<Option<PathBuf>> {
+        let (parent, name) = (note.parent().zip(note.file_name())).context("the path is empty")?;
+        self.root.create_dir_all(parent)?;
+        let directory = self.root.open_dir(Path::new(".").join(parent))?;
+        let staging_path = parent.join(STAGING_FILE_NAME);
+        if self.root.symlink_metadata(&staging_path).is_ok() {
+            self.trash.move_file(&staging_path, &staging_path)?;
         }
-        // Checked after the slow fsync, to leave an editor almost no time before the rename.
-        ensure!(
-            self.read_note(path)?.as_deref() == expected,
-            "it was edited during the sync"
-        );
-        if content.is_some() {
-            self.root
-                .create_dir_all(note.parent().context("the path is empty")?)?;
-            self.root.rename(TEMPORARY_FILE, &self.root, note)?;
-        } else {
-            self.root.remove_file(note)?;
-        }
-        // An entry that a power loss reverted would be sent as a local change.
-        for ancestor in note.ancestors().skip(1) {
-            let is_removed = content.is_none() && self.root.remove_dir(ancestor).is_ok();
-            if !is_removed {
-                self.root.open(Path::new(".").join(ancestor))?.sync_all()?;
+        write_staging_file(&directory, name, content)?;
+        let flags = match exists {
+            true => RenameFlags::EXCHANGE,
+            false => RenameFlags::NOREPLACE,
+        };
+        match renameat_with(&directory, STAGING_FILE_NAME, &directory, name, flags) {
+            Ok(()) if exists => self.trash.move_file(&staging_path, note).map(Some),
+            Ok(()) => Ok(None),
+            // The file system lacks these flags, as NFS and exFAT do.
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+                let old_content = self.read_file(note)?;
+                let trash_path = old_content.map(|content| self.trash.write_file(note, &content));
+                let trash_path = trash_path.transpose()?;
+                directory.rename(STAGING_FILE_NAME, &directory, name)?;
+                Ok(trash_path)
+            }
+            Err(error) => {
+                directory.remove_file(STAGING_FILE_NAME)?;
+                Err(error.into())
             }
         }
-        Ok(())
-    }
-
-    fn write_temporary_file(&self, note: &Path, content: &[u8]) -> io::Result<()> {
-        // A leftover has another note's permissions.
-        self.root
-            .remove_file(TEMPORARY_FILE)
-            .or_else(|error| is_absent(&error).then_some(()).ok_or(error))?;
-        let mut file = self.root.create(TEMPORARY_FILE)?;
-        if let Ok(metadata) = self.root.symlink_metadata(note) {
-            file.set_permissions(metadata.permissions())?;
-        }
-        file.write_all(content)?;
-        file.sync_all()
     }
 
     fn is_symlink(&self, path: &Path) -> bool {
@@ -133,6 +194,47 @@ impl NotesDirectory {
     }
 }
 
+fn write_staging_file(directory: &Dir, note_name: &OsStr, content: &[u8]) -> io::Result<()> {
+    let mut file = directory.create(STAGING_FILE_NAME)?;
+    if let Ok(metadata) = directory.symlink_metadata(note_name) {
+        file.set_permissions(metadata.permissions())?;
+    }
+    file.write_all(content)?;
+    file.sync_all()
+}
+
+fn build_stamp(metadata: &cap_std::fs::Metadata) -> FileStamp {
+    let to_ns = |seconds: i64, ns: i64| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
+    FileStamp {
+        byte_count: metadata.len(),
+        modified_ns: to_ns(metadata.mtime(), metadata.mtime_nsec()),
+        changed_ns: to_ns(metadata.ctime(), metadata.ctime_nsec()),
+    }
+}
+
 fn is_absent(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn keeps_save_that_races_with_replacement() {
+        let path = NotePath::try_from("todo.md".to_owned()).unwrap();
+        let (old, new) = (Some(&b"old"[..]), Some(&b"new"[..]));
+        for (expected, content) in [(old, new), (old, None), (None, new)] {
+            let root = tempfile::tempdir().unwrap();
+            let directory = NotesDirectory::open(root.path()).unwrap();
+            fs::write(root.path().join("todo.md"), "racing save").unwrap();
+
+            assert!(directory.replace_note(&path, expected, content).is_err());
+
+            let files = sorrel_fixtures::read_files(root.path());
+            assert!(files.values().any(|content| content == b"racing save"));
+        }
+    }
 }

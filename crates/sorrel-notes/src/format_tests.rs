@@ -4,11 +4,12 @@ use sorrel_client::{Cursor, DeviceId};
 use sorrel_fixtures::{Fixtures, assert_refusal};
 use tempfile::TempDir;
 
-use crate::change::{Change, ChangeId};
-use crate::database::{Database, hash_content};
+use crate::change::{Change, ChangeId, hash_content};
+use crate::database::Database;
 
 const FILE_NAME: &str = "state.sqlite";
 const DEVICE_ID: DeviceId = DeviceId([1; 16]);
+const MODIFIED_NS: i64 = 5;
 const CURSOR: &str = "00000000000000020000000000000003";
 
 fn build_change(path: &str, parents: &[ChangeId], content: Option<&str>) -> Change {
@@ -34,13 +35,16 @@ fn compute_id(change: &Change) -> ChangeId {
     blake3::hash(&change.encode().unwrap()).into()
 }
 
-fn copy_stored_directory() -> TempDir {
-    Fixtures::new("notes", 1).copy_directory("state", |directory| {
+fn copy_stored_directory(version: u32) -> TempDir {
+    Fixtures::new("notes", version).copy_directory("state", |directory| {
         let database = Database::open(&directory.join(FILE_NAME)).unwrap();
+        database.bind_to_device(DEVICE_ID).unwrap();
         let [received @ .., local] = list_changes();
         let cursor: Cursor = CURSOR.parse().unwrap();
         (database.insert_received_changes(received.into_iter(), Some(cursor))).unwrap();
-        database.insert_local_change(&local).unwrap();
+        database
+            .insert_local_change(&local, Some(MODIFIED_NS))
+            .unwrap();
         database.save_own_blob_count(DEVICE_ID, 4).unwrap();
     })
 }
@@ -64,8 +68,31 @@ fn decodes_version_1_blob_and_refuses_unknown_version() {
 
 #[test]
 fn opens_version_1_database() {
-    let directory = copy_stored_directory();
+    let directory = copy_stored_directory(1);
     let database = Database::open(&directory.path().join(FILE_NAME)).unwrap();
+
+    assert_version_1_contents(&database);
+    assert!(!database.is_bound_to_device(DEVICE_ID).unwrap());
+}
+
+#[test]
+fn opens_version_2_database() {
+    let directory = copy_stored_directory(2);
+    let database = Database::open(&directory.path().join(FILE_NAME)).unwrap();
+    let [received, _, local] = list_changes();
+
+    assert_version_1_contents(&database);
+    assert!(database.is_bound_to_device(DEVICE_ID).unwrap());
+    let received_hash = hash_content(received.content.as_deref()).unwrap();
+    assert!(database.has_version(&received.path, received_hash).unwrap());
+    let state = database.load_file_state(&local.path).unwrap();
+    assert_eq!(
+        (state.modified_ns, state.is_local_edit),
+        (Some(MODIFIED_NS), true)
+    );
+}
+
+fn assert_version_1_contents(database: &Database) {
     let [_, deletion, local] = list_changes();
 
     assert_eq!(database.list_paths().unwrap().len(), 2);
@@ -91,7 +118,7 @@ fn opens_version_1_database() {
 
 #[test]
 fn refuses_database_of_unknown_version() {
-    let directory = copy_stored_directory();
+    let directory = copy_stored_directory(1);
     let path = directory.path().join(FILE_NAME);
     let connection = rusqlite::Connection::open(&path);
     (connection

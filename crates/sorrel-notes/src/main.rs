@@ -7,7 +7,10 @@ mod database;
 mod directory;
 #[cfg(test)]
 mod format_tests;
+mod listing;
+mod local_changes;
 mod notebook;
+mod trash;
 
 use std::fmt::Display;
 use std::io::Write;
@@ -21,6 +24,7 @@ use sorrel_client::{Client, ClientOptions, DeviceError, DeviceId, SyncOutcome, S
 
 use crate::change::Change;
 use crate::database::Database;
+use crate::local_changes::MissingNotePolicy;
 use crate::notebook::Notebook;
 
 const PAGE_BLOB_COUNT: usize = 500;
@@ -43,6 +47,28 @@ struct Arguments {
     /// Time limit of each of the two exchanges with the relay
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+
+    /// How long a changed file must stay the same before it is sent
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    settle_time: Duration,
+
+    /// Delete the missing notes on every device, however many they are
+    #[arg(long, conflicts_with = "restore_missing")]
+    confirm_deletions: bool,
+
+    /// Write the missing and the emptied notes again
+    #[arg(long)]
+    restore_missing: bool,
+}
+
+impl Arguments {
+    fn get_missing_note_policy(&self) -> MissingNotePolicy {
+        match (self.confirm_deletions, self.restore_missing) {
+            (true, _) => MissingNotePolicy::Delete,
+            (_, true) => MissingNotePolicy::Restore,
+            _ => MissingNotePolicy::FailOnMassDeletion,
+        }
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -71,16 +97,25 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         "--device must not be inside --notes"
     );
     let mut notebook = Notebook::open(&arguments.notes)?;
-    notebook.record_edits_and_deletions()?;
+    let differences = notebook.find_differences(arguments.settle_time)?;
+    let differences =
+        notebook.handle_missing_notes(differences, arguments.get_missing_note_policy())?;
+    let (edits, new_files): (Vec<_>, Vec<_>) =
+        (differences.into_iter()).partition(|difference| difference.is_known);
+    // Before receiving: a file that a killed run wrote is recognized only while it equals the heads.
+    notebook.record_differences(&edits);
 
-    // With a gap in the history, an old version and its descendant could look like a conflict.
-    sync_device(client, arguments.timeout).await?;
+    let outcome = sync_device(client, arguments.timeout).await?;
     receive_changes(client, &notebook.database).await?;
     recover_own_changes(client, &notebook.database).await?;
-    notebook.record_new_files()?;
-    notebook.update_files()?;
-    send_changes(client, &notebook.database, arguments.timeout).await?;
+    // After receiving, so that each is compared with the group's version.
+    notebook.record_differences(&new_files);
+    notebook.update_files(matches!(outcome, SyncOutcome::Synced))?;
+    if !matches!(outcome, SyncOutcome::TimedOut { .. }) {
+        send_changes(client, &notebook.database, arguments.timeout).await?;
+    }
 
+    check_outcome(outcome)?;
     let skipped_count = notebook.count_skipped_files();
     ensure!(
         skipped_count == 0,
@@ -89,7 +124,7 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-async fn sync_device(client: &Client, time_limit: Duration) -> Result<()> {
+async fn sync_device(client: &Client, time_limit: Duration) -> Result<SyncOutcome> {
     let explain_delay = async {
         tokio::time::sleep(QUIET_PERIOD).await;
         let progress = client.watch_progress().borrow().clone();
@@ -104,6 +139,13 @@ async fn sync_device(client: &Client, time_limit: Duration) -> Result<()> {
         outcome = client.sync_once(time_limit) => outcome?,
         never = explain_delay => never,
     };
+    if matches!(outcome, SyncOutcome::NotInGroup | SyncOutcome::Removed) {
+        check_outcome(outcome.clone())?;
+    }
+    Ok(outcome)
+}
+
+fn check_outcome(outcome: SyncOutcome) -> Result<()> {
     match outcome {
         SyncOutcome::Synced => Ok(()),
         SyncOutcome::Waiting { missing_count } => {
@@ -120,11 +162,16 @@ async fn sync_device(client: &Client, time_limit: Duration) -> Result<()> {
 
 /// Each page is committed together with its cursor, so a crash neither skips nor repeats a change.
 async fn receive_changes(client: &Client, database: &Database) -> Result<()> {
+    let device_id = client.get_device_id();
+    if !database.is_bound_to_device(device_id)? {
+        database.bind_to_device(device_id)?;
+    }
     let mut cursor = database.load_cursor()?;
     loop {
         let page = match client.read_inbox(cursor, PAGE_BLOB_COUNT).await {
-            // The device was restored or replaced. Known changes are ignored, so start again.
+            // The device was restored. Known changes are ignored, so start again.
             Err(error) if matches!(error.get_device_error(), Some(DeviceError::UnknownCursor)) => {
+                database.bind_to_device(device_id)?;
                 client.read_inbox(None, PAGE_BLOB_COUNT).await?
             }
             result => result?,
@@ -176,8 +223,11 @@ async fn send_changes(client: &Client, database: &Database, time_limit: Duration
         return Ok(());
     };
     database.save_own_blob_count(device_id, own_blob_count)?;
-    sync_device(client, time_limit).await?;
-    let confirmation = tokio::time::timeout(time_limit, client.wait_until_sent(last_seq)).await;
+    let confirmation = tokio::time::timeout(time_limit, async {
+        client.flush().await?;
+        client.wait_until_sent(last_seq).await
+    });
+    let confirmation = confirmation.await;
     confirmation.context("the confirmation exceeded --timeout; the next run continues it")??;
     database.clear_unsent_changes()
 }

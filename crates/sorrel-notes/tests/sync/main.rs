@@ -1,25 +1,22 @@
 //! Runs `sorrel-notes` processes against a real cluster, whose nodes are this executable.
 
-use std::collections::BTreeMap;
+mod file_system;
+mod group;
+
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use bytesize::ByteSize;
 use clap::Parser;
 use libtest_mimic::Trial;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use sorrel::cluster::{ClusterOptions, LocalCluster};
-use sorrel_client::{Client, ClientOptions, DeviceConfig};
-use tempfile::TempDir;
-use tokio::runtime::Runtime;
+use sorrel_client::{Client, ClientOptions};
 
-const MAILBOX_QUOTA_BYTES: usize = 4 << 20;
+use crate::group::{Device, Group, MAILBOX_QUOTA_BYTES};
 
 macro_rules! list_trials {
-    ($($test:ident),* $(,)?) => {
+    ($($test:path),* $(,)?) => {
         vec![$(Trial::test(stringify!($test), || {
             $test(&Group::start());
             Ok(())
@@ -42,6 +39,15 @@ fn main() -> anyhow::Result<()> {
         keeps_deleted_note_that_new_directory_has,
         fails_on_every_run_while_change_is_refused,
         syncs_past_malformed_blob_without_standard_error,
+        applies_changes_while_one_is_missing,
+        sends_existing_notes_to_new_group,
+        file_system::keeps_replaced_and_deleted_versions_in_trash,
+        file_system::stops_at_mass_deletion,
+        file_system::restores_missing_and_emptied_notes,
+        file_system::keeps_newer_edit_when_old_file_returns,
+        file_system::syncs_undo_without_conflict_copy,
+        file_system::syncs_renames_of_case_and_unicode_form,
+        file_system::sends_no_partial_or_temporary_file,
     ];
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit()
 }
@@ -301,118 +307,48 @@ fn syncs_past_malformed_blob_without_standard_error(group: &Group) {
     assert_eq!(laptop.read_notes(), phone.read_notes());
 }
 
+/// The history exceeds the new device's mailbox, so it arrives in several runs.
+fn applies_changes_while_one_is_missing(group: &Group) {
+    let [phone, ..] = &group.devices;
+    for round in 0..3 {
+        for index in 0..10 {
+            let content = "x".repeat(MAILBOX_QUOTA_BYTES / 20);
+            phone.write_note(&format!("{round}-{index}.md"), &content);
+        }
+        group.converge();
+    }
+    let desktop = Device::new(group.directory.path(), "desktop");
+    group.runtime.block_on(group.add_device(&desktop)).unwrap();
+
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while desktop.read_notes().is_empty() {
+        assert!(Instant::now() < deadline, "no note arrived");
+        phone.sync_notes();
+        let output = desktop.build_command().arg("--timeout=1s").output();
+        assert_eq!(output.unwrap().status.code(), Some(1));
+    }
+    assert!(desktop.read_notes().len() < 30);
+}
+
+fn sends_existing_notes_to_new_group(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("own.md", "first");
+    laptop.write_note("received.md", "from the laptop");
+    group.converge();
+    phone.write_note("own.md", "second");
+    group.converge();
+
+    for device in &group.devices {
+        fs::remove_dir_all(&device.device).unwrap();
+    }
+    for device in &group.devices[1..] {
+        fs::remove_dir_all(&device.notes).unwrap();
+    }
+    group.create_devices();
+
+    group.assert_converges_to(&[("own.md", "second"), ("received.md", "from the laptop")]);
+}
+
 fn encode_first_version(path: &str, content: &str) -> Vec<u8> {
     postcard::to_stdvec(&(1u8, path, Vec::<[u8; 32]>::new(), Some(content))).unwrap()
-}
-
-struct Group {
-    devices: [Device; 3],
-    cluster: LocalCluster,
-    runtime: Runtime,
-    directory: TempDir,
-}
-
-impl Group {
-    fn start() -> Self {
-        let (runtime, directory) = (Runtime::new().unwrap(), TempDir::new().unwrap());
-        let devices = ["phone", "laptop", "tablet"].map(|name| Device {
-            device: directory.path().join(name),
-            notes: directory.path().join(format!("{name}-notes")),
-        });
-        let mut options = ClusterOptions::new(std::env::current_exe().unwrap());
-        options.mailbox_quota = Some(ByteSize(MAILBOX_QUOTA_BYTES as u64));
-        let cluster = LocalCluster::start(directory.path().join("cluster"), options);
-        let cluster = runtime.block_on(cluster).unwrap();
-        let group = Self {
-            devices,
-            cluster,
-            runtime,
-            directory,
-        };
-        group.runtime.block_on(group.create_devices()).unwrap();
-        group.converge();
-        group
-    }
-
-    async fn create_devices(&self) -> anyhow::Result<()> {
-        let (url, config, options) = (
-            self.cluster.get_url(),
-            DeviceConfig::default,
-            ClientOptions::default,
-        );
-        let founder = Client::create(&self.devices[0].device, url, config(), options()).await?;
-        for device in &self.devices[1..] {
-            let client = Client::link(&device.device, url, config(), options()).await?;
-            founder.add_device(client.get_link_code()).await?;
-            client.wait_until_added().await?;
-            client.close().await;
-        }
-        founder.close().await;
-        Ok(self
-            .devices
-            .iter()
-            .try_for_each(|device| fs::create_dir(&device.notes))?)
-    }
-
-    /// Syncs every device twice, and returns the notes, which must be the same on all.
-    fn converge(&self) -> BTreeMap<String, String> {
-        (self.devices.iter().chain(&self.devices)).for_each(Device::sync_notes);
-        let [notes, others @ ..] = self.devices.each_ref().map(Device::read_notes);
-        assert_eq!([&notes; 2], others.each_ref());
-        notes
-    }
-
-    fn assert_converges_to(&self, expected: &[(&str, &str)]) {
-        let expected = expected
-            .iter()
-            .map(|&(path, text)| (path.into(), text.into()));
-        assert_eq!(self.converge(), expected.collect());
-    }
-}
-
-struct Device {
-    device: PathBuf,
-    notes: PathBuf,
-}
-
-impl Device {
-    fn build_command(&self) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_sorrel-notes"));
-        command.arg("--device").arg(&self.device);
-        command.arg("--notes").arg(&self.notes);
-        command
-    }
-
-    fn sync_notes(&self) {
-        let Output { status, stderr, .. } = self.build_command().output().unwrap();
-        assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
-    }
-
-    /// Returns standard error.
-    fn sync_with_failure(&self) -> String {
-        let Output { status, stderr, .. } = self.build_command().output().unwrap();
-        assert_eq!(status.code(), Some(1));
-        String::from_utf8(stderr).unwrap()
-    }
-
-    fn write_note(&self, path: &str, content: &str) {
-        let path = self.notes.join(path);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, content).unwrap();
-    }
-
-    fn read_notes(&self) -> BTreeMap<String, String> {
-        let entries = walkdir::WalkDir::new(&self.notes).into_iter();
-        (entries.filter_entry(|entry| !entry.file_name().to_str().unwrap().starts_with('.')))
-            .map(Result::unwrap)
-            .filter(|entry| entry.file_type().is_file())
-            .map(|entry| {
-                let path = entry.path().strip_prefix(&self.notes).unwrap();
-                (
-                    path.to_str().unwrap().into(),
-                    fs::read_to_string(entry.path()).unwrap(),
-                )
-            })
-            .collect()
-    }
 }

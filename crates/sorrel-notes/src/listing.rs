@@ -1,0 +1,74 @@
+//! The names and timestamps in the notes directory at one time.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+/// Names that editors and browsers use during a save, apart from hidden ones.
+const TEMPORARY_PREFIXES: [&str; 1] = ["~$"];
+const TEMPORARY_SUFFIXES: [&str; 10] = [
+    "~",
+    ".bak",
+    ".crdownload",
+    ".crswap",
+    ".part",
+    ".swp",
+    ".temp",
+    ".tmp",
+    "___jb_old___",
+    "___jb_tmp___",
+];
+
+/// The metadata that every write changes.
+#[derive(Clone, Copy, PartialEq)]
+pub struct FileStamp {
+    pub byte_count: u64,
+    pub modified_ns: i64,
+    pub changed_ns: i64,
+}
+
+/// Paths are spelled as the file system stores them. So the listing, unlike `open`, shows that
+/// `todo.md` is absent where only `Todo.md` exists.
+#[derive(Default)]
+pub struct Listing {
+    files: BTreeMap<PathBuf, FileStamp>,
+    directories: BTreeMap<PathBuf, FileStamp>,
+}
+
+impl Listing {
+    pub fn insert_file(&mut self, path: PathBuf, stamp: FileStamp) {
+        self.files.insert(path, stamp);
+    }
+
+    pub fn insert_directory(&mut self, path: PathBuf, stamp: FileStamp) {
+        self.directories.insert(path, stamp);
+    }
+
+    pub fn get_file_stamp(&self, path: &Path) -> Option<FileStamp> {
+        self.files.get(path).copied()
+    }
+
+    /// Returns the files that are not temporary.
+    pub fn iter_notes(&self) -> impl Iterator<Item = &PathBuf> {
+        self.files.keys().filter(|path| !is_temporary(path))
+    }
+
+    /// Returns whether `path` was neither written, created nor deleted before `later` was listed.
+    pub fn is_unchanged(&self, later: &Self, path: &Path) -> bool {
+        let stamp = self.get_file_stamp(path);
+        // A file that is absent twice may have existed in between, which changes its directory.
+        stamp == later.get_file_stamp(path)
+            && (stamp.is_some() || self.get_parent_stamp(path) == later.get_parent_stamp(path))
+    }
+
+    fn get_parent_stamp(&self, path: &Path) -> Option<&FileStamp> {
+        (path.ancestors().skip(1)).find_map(|ancestor| self.directories.get(ancestor))
+    }
+}
+
+fn is_temporary(path: &Path) -> bool {
+    let name = (path.file_name().unwrap_or_default().to_string_lossy()).to_ascii_lowercase();
+    let is_emacs_autosave = name.starts_with('#') && name.ends_with('#');
+    is_emacs_autosave
+        || (TEMPORARY_PREFIXES.iter()).any(|prefix| name.starts_with(prefix))
+        || (TEMPORARY_SUFFIXES.iter()).any(|suffix| name.ends_with(suffix))
+}

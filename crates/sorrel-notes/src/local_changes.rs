@@ -1,0 +1,276 @@
+//! Finds the files that differ from their states, and records them as changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+
+use crate::change::{Change, ContentHash, NotePath, hash_content};
+use crate::database::{FileState, Head, select_content};
+use crate::listing::Listing;
+use crate::notebook::Notebook;
+
+/// This many missing notes are a mass deletion.
+const MASS_DELETION_COUNT: usize = 10;
+/// So are this many, if they are most of one directory.
+const DIRECTORY_DELETION_COUNT: usize = 3;
+
+/// What a run does about notes that are missing or emptied.
+#[derive(Clone, Copy)]
+pub enum MissingNotePolicy {
+    FailOnMassDeletion,
+    Delete,
+    Restore,
+}
+
+/// A file that differs from its state.
+pub struct Difference {
+    path: NotePath,
+    old_hash: Option<ContentHash>,
+    new_hash: Option<ContentHash>,
+    modified_ns: Option<i64>,
+    /// Whether any change with this path is known.
+    pub is_known: bool,
+}
+
+impl Notebook {
+    /// Returns the differences that stayed the same for `settle_time`, and skips the others.
+    pub fn find_differences(&mut self, settle_time: Duration) -> Result<Vec<Difference>> {
+        let listing = self.directory.list_files()?;
+        let mut differences = self.compare_listing(&listing)?;
+        if differences.is_empty() {
+            return Ok(differences);
+        }
+        std::thread::sleep(settle_time);
+        let later_listing = self.directory.list_files()?;
+        let is_changing = |difference: &mut Difference| {
+            !listing.is_unchanged(&later_listing, difference.path.as_path())
+        };
+        for difference in differences.extract_if(.., is_changing) {
+            self.skip_file(difference.path.as_path(), &anyhow!("it is being written"));
+        }
+        Ok(differences)
+    }
+
+    /// Applies `policy`, and returns the differences that remain to be recorded.
+    pub fn handle_missing_notes(
+        &self,
+        mut differences: Vec<Difference>,
+        policy: MissingNotePolicy,
+    ) -> Result<Vec<Difference>> {
+        let new_hashes = BTreeSet::from_iter(differences.iter().filter_map(|file| file.new_hash));
+        let empty_hash = hash_content(Some(&[]));
+        // A note whose content is now at another path was renamed.
+        let is_missing = |file: &Difference| {
+            (file.new_hash.is_none() || file.new_hash == empty_hash)
+                && file
+                    .old_hash
+                    .is_some_and(|hash| !new_hashes.contains(&hash))
+        };
+        match policy {
+            MissingNotePolicy::FailOnMassDeletion => {
+                let missing_files = differences.iter().filter(|file| is_missing(file));
+                let missing_paths = Vec::from_iter(missing_files.map(|file| file.path.clone()));
+                check_deletion_count(&missing_paths, &self.database.list_present_paths()?)?;
+            }
+            MissingNotePolicy::Delete => {}
+            MissingNotePolicy::Restore => {
+                for file in differences.extract_if(.., |file| is_missing(file)) {
+                    // It reflects no head, so `update_files` replaces it.
+                    let state = FileState {
+                        content_hash: file.new_hash,
+                        ..FileState::default()
+                    };
+                    self.database.save_file_state(&file.path, &state)?;
+                }
+            }
+        }
+        Ok(differences)
+    }
+
+    /// Queues a change for each of `differences`.
+    pub fn record_differences(&mut self, differences: &[Difference]) {
+        for difference in differences {
+            if let Err(error) = self.record_difference(difference) {
+                self.skip_file(difference.path.as_path(), &error);
+            }
+        }
+    }
+
+    fn compare_listing(&mut self, listing: &Listing) -> Result<Vec<Difference>> {
+        let known_paths = BTreeSet::from_iter(self.database.list_paths()?);
+        let mut paths = known_paths.clone();
+        for file in listing.iter_notes() {
+            let text = (file.to_str()).ok_or_else(|| anyhow!("the path is not UTF-8"));
+            match text.and_then(|text| NotePath::try_from(text.to_owned())) {
+                Ok(path) => drop(paths.insert(path)),
+                Err(error) => self.skip_file(file, &error),
+            }
+        }
+        let mut differences = Vec::new();
+        for path in paths {
+            match self.compare_file(&path, listing, known_paths.contains(&path)) {
+                Ok(difference) => differences.extend(difference),
+                Err(error) => self.skip_file(path.as_path(), &error),
+            }
+        }
+        Ok(differences)
+    }
+
+    fn compare_file(
+        &self,
+        path: &NotePath,
+        listing: &Listing,
+        is_known: bool,
+    ) -> Result<Option<Difference>> {
+        let modified_ns = (listing.get_file_stamp(path.as_path())).map(|stamp| stamp.modified_ns);
+        // An unlisted path is read too, so that a link or a device file is an error and no deletion.
+        let content = (self.directory.read_note(path)?).filter(|_| modified_ns.is_some());
+        let state = self.database.load_file_state(path)?;
+        let (old_hash, new_hash) = (state.content_hash, hash_content(content.as_deref()));
+        if old_hash == new_hash && state.modified_ns != modified_ns {
+            let state = FileState {
+                modified_ns,
+                ..state
+            };
+            self.database.save_file_state(path, &state)?;
+        }
+        Ok((old_hash != new_hash).then(|| Difference {
+            path: path.clone(),
+            old_hash,
+            new_hash,
+            modified_ns,
+            is_known,
+        }))
+    }
+
+    fn record_difference(&self, difference: &Difference) -> Result<()> {
+        let path = &difference.path;
+        let content = match difference.new_hash {
+            Some(_) => self.directory.read_note(path)?,
+            None => None,
+        };
+        let is_unchanged = hash_content(content.as_deref()) == difference.new_hash;
+        ensure!(is_unchanged, "it is being written");
+        let state = self.database.load_file_state(path)?;
+        let heads = self.database.load_heads(path)?;
+        let current_state = FileState::from_heads(&heads, difference.modified_ns);
+        if content.as_deref() == select_content(&heads) {
+            // The file is a copy from another device, or a crash preceded the saving of its state.
+            return self.database.save_file_state(path, &current_state);
+        }
+        self.preserve_replaced_version(difference, &state, &heads)?;
+        // A file that appears where all heads are deletions replaces them. With no parents it could
+        // equal the deleted note's first version, and would be deleted too.
+        let is_recreated = state.head_ids.is_empty() && select_content(&heads).is_none();
+        let parents = match is_recreated {
+            true => current_state.head_ids,
+            false => state.head_ids,
+        };
+        let change = Change {
+            path: path.clone(),
+            parents,
+            content,
+        };
+        (self.database).insert_local_change(&change, difference.modified_ns)
+    }
+
+    /// The database drops the content of a change's parents, which may be their last copy.
+    fn preserve_replaced_version(
+        &self,
+        difference: &Difference,
+        state: &FileState,
+        heads: &[Head],
+    ) -> Result<()> {
+        let path = &difference.path;
+        for head in heads
+            .iter()
+            .filter(|head| state.head_ids.contains(&head.id))
+        {
+            let Some(content) = &head.content else {
+                continue;
+            };
+            let is_file_version = hash_content(Some(content)) == state.content_hash;
+            if is_file_version && self.is_stale(difference, state)? {
+                let copy = head.build_conflict_copy(path);
+                self.database.insert_conflict_copy(&copy)?;
+                crate::print_diagnostic(format_args!(
+                    "{:?} is an older version; the newer one is kept as {:?}",
+                    path.as_str(),
+                    copy.path.as_str()
+                ));
+            }
+            self.directory.write_to_trash(path, content)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the file predates the version that it replaced, as on a disk that is mounted
+    /// again. Earlier content with a new time, over this directory's own edit, is an undo.
+    fn is_stale(&self, difference: &Difference, state: &FileState) -> Result<bool> {
+        let Some(new_hash) = difference.new_hash else {
+            return Ok(false);
+        };
+        Ok(difference.modified_ns < state.modified_ns
+            || !state.is_local_edit && self.database.has_version(&difference.path, new_hash)?)
+    }
+}
+
+fn check_deletion_count(missing_paths: &[NotePath], present_paths: &[NotePath]) -> Result<()> {
+    let note_counts = count_by_directory(present_paths);
+    // Subdirectories come first, so the message names the most specific one.
+    for (directory, missing_count) in count_by_directory(missing_paths).into_iter().rev() {
+        let note_count = note_counts[directory];
+        if missing_count >= MASS_DELETION_COUNT
+            || missing_count >= DIRECTORY_DELETION_COUNT && 2 * missing_count > note_count
+        {
+            bail!(
+                "{missing_count} of {note_count} notes in {:?} are missing or empty ({} in total), \
+                 so nothing was synced. If a disk is not mounted, mount it. Otherwise pass \
+                 --restore-missing to get them back, or --confirm-deletions to delete them on \
+                 every device",
+                Path::new(".").join(directory),
+                missing_paths.len(),
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Counts each path in all of its ancestors.
+fn count_by_directory(paths: &[NotePath]) -> BTreeMap<&Path, usize> {
+    let mut counts = BTreeMap::new();
+    for directory in (paths.iter()).flat_map(|path| path.as_path().ancestors().skip(1)) {
+        *counts.entry(directory).or_default() += 1;
+    }
+    counts
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// On a file system that ignores case, both names open the file and only one is listed. A hard
+    /// link that is created after the listing behaves the same.
+    #[test]
+    fn records_rename_when_old_name_still_opens() {
+        let root = tempfile::tempdir().unwrap();
+        let [old_path, new_path] = ["todo.md", "Todo.md"].map(|name| root.path().join(name));
+        fs::write(&old_path, "milk").unwrap();
+        let mut notebook = Notebook::open(root.path()).unwrap();
+        let differences = notebook.find_differences(Duration::ZERO).unwrap();
+        notebook.record_differences(&differences);
+
+        fs::rename(&old_path, &new_path).unwrap();
+        let listing = notebook.directory.list_files().unwrap();
+        fs::hard_link(&new_path, &old_path).unwrap();
+        let differences = notebook.compare_listing(&listing).unwrap();
+        notebook.record_differences(&differences);
+
+        let paths = notebook.database.list_present_paths().unwrap();
+        assert!(paths.iter().map(NotePath::as_str).eq(["Todo.md"]));
+    }
+}
