@@ -18,8 +18,7 @@ pub const MAX_MESSAGE_BYTES: usize = 128 * 1024;
 /// Most write requests that a device connection has open at once.
 pub const MAX_OPEN_REQUESTS: usize = 128;
 
-/// Most subscriptions that a device connection has open at once. A device usually has one; during
-/// mailbox moves it has at most two for each other member.
+/// Most subscriptions that a device connection has open at once. A device usually has one.
 pub const MAX_OPEN_SUBSCRIPTIONS: usize = 128;
 
 /// Names an open request or subscription on one connection. The requesting side chooses it and
@@ -52,6 +51,9 @@ pub enum UpstreamBody {
     Ack(Sealed),
     /// Ends a subscription. It has no answer.
     Unsubscribe,
+    /// A write request that a full relay still admits, and that gateways therefore limit to a low
+    /// rate per address. It is answered like `Write`.
+    ReservedWrite(ChannelHeader, Sealed),
 }
 
 /// A frame from a relay node toward a device.

@@ -1,8 +1,12 @@
 //! Self-certifying mailbox keys and the identifiers derived from them.
 //!
-//! `write_key = H(read_key)`, `mailbox_id = H(write_key)` and
+//! `write_key = H(write_secret, reader_key)` or `H(read_key)`, `mailbox_id = H(write_key)` and
 //! `cell_id = H(mailbox_id, release_key)`, so a node authorizes a request by hashing, and stores
 //! no key.
+
+use serde::{Deserialize, Serialize};
+
+use crate::signature::{Signature, VerifyingKey};
 
 /// Defines a fixed-length byte string whose `Debug` output is redacted.
 #[macro_export]
@@ -21,13 +25,13 @@ macro_rules! define_opaque_bytes {
 }
 
 define_opaque_bytes! {
-    /// Authorizes `subscribe` and `ack`. Only the mailbox owner has it.
+    /// Authorizes `subscribe` and `ack` in a mailbox whose owner has chosen its write key.
     #[derive(zeroize::ZeroizeOnDrop)]
     pub struct ReadKey(32);
 }
 
 define_opaque_bytes! {
-    /// Authorizes `append`, `release` and `probe`. The owner's group has it.
+    /// Authorizes every [write operation](crate::mailbox::WriteOperation) on one mailbox or slot.
     #[derive(zeroize::ZeroizeOnDrop)]
     pub struct WriteKey(32);
 }
@@ -50,6 +54,73 @@ define_opaque_bytes! {
     pub struct CellId(16);
 }
 
+define_opaque_bytes! {
+    /// With the owner's public key, determines the write key of a mailbox that others derive.
+    #[derive(zeroize::ZeroizeOnDrop)]
+    pub struct WriteSecret(32);
+}
+
+define_opaque_bytes! {
+    /// Identifies a state of a mailbox's reader. It is pseudorandom, and only that reader can
+    /// interpret it.
+    #[derive(Copy)]
+    pub struct ReaderToken(16);
+}
+
+/// Authorizes `subscribe` and `ack`. Only the mailbox's owner can produce it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadAuthorization {
+    /// The preimage of the write key.
+    Key(ReadKey),
+    /// A signature by the key that the write key commits to.
+    Proof(ReadProof),
+}
+
+/// Proves the ownership of a mailbox that was derived from a [`WriteSecret`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadProof {
+    /// Differs per mailbox.
+    pub write_secret: WriteSecret,
+    /// The owner's public key, blinded so that it differs per mailbox.
+    pub reader_key: VerifyingKey,
+    /// The signature of [`WriteSecret::derive_proof_digest`] by `reader_key`.
+    pub signature: Signature,
+}
+
+impl ReadAuthorization {
+    /// Derives the write key of the mailbox that this names. It does not check the authorization.
+    pub fn derive_write_key(&self) -> WriteKey {
+        match self {
+            Self::Key(read_key) => read_key.derive_write_key(),
+            Self::Proof(proof) => proof.write_secret.derive_write_key(&proof.reader_key),
+        }
+    }
+
+    /// Returns whether this authorizes reading the mailbox of [`Self::derive_write_key`].
+    #[must_use]
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Key(_) => true,
+            Self::Proof(proof) => {
+                let digest = proof.write_secret.derive_proof_digest();
+                proof.reader_key.verify(&digest, &proof.signature)
+            }
+        }
+    }
+}
+
+impl WriteSecret {
+    /// Derives the write key of the mailbox that the owner of `reader_key` reads.
+    pub fn derive_write_key(&self, reader_key: &VerifyingKey) -> WriteKey {
+        WriteKey(derive_bytes("derived write key", &[&self.0, &reader_key.0]))
+    }
+
+    /// Derives the digest that a [`ReadProof`] signs.
+    pub fn derive_proof_digest(&self) -> [u8; 32] {
+        derive_bytes("read proof", &[&self.0])
+    }
+}
+
 impl ReadKey {
     /// Derives the write key of the same mailbox.
     pub fn derive_write_key(&self) -> WriteKey {
@@ -61,6 +132,19 @@ impl WriteKey {
     /// Derives the ID of the mailbox that this key writes to.
     pub fn derive_mailbox_id(&self) -> MailboxId {
         MailboxId(derive_bytes("mailbox id", &[&self.0]))
+    }
+
+    /// Derives the ID of the slot that this key claims and reads. No key names it as a mailbox.
+    pub fn derive_slot_id(&self) -> MailboxId {
+        MailboxId(derive_bytes("slot id", &[&self.0]))
+    }
+
+    /// Returns whether a subscription pushes `cell_id` before the cells for which this is false.
+    ///
+    /// A writer selects the class by its choice of release key. A node never stores the write key,
+    /// so its disk does not show the class.
+    pub fn has_priority(&self, cell_id: &CellId) -> bool {
+        derive_bytes::<1>("cell priority", &[&self.0, &cell_id.0])[0] & 1 == 1
     }
 }
 

@@ -15,9 +15,13 @@ pub mod keys;
 pub mod mailbox;
 pub mod relay_key;
 pub mod signature;
+pub mod slot;
 
 pub use cell::{CELL_BYTES, Cell, CellBody};
-pub use keys::{CellId, MailboxId, ReadKey, ReleaseKey, WriteKey};
+pub use keys::{
+    CellId, MailboxId, ReadAuthorization, ReadKey, ReadProof, ReaderToken, ReleaseKey, WriteKey,
+    WriteSecret,
+};
 
 /// Version of every format in this crate. Connections negotiate it before the first frame.
 pub const PROTOCOL_VERSION: u8 = 2;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, CellId, ReadKey, ReleaseKey, WriteKey};
+use crate::slot::SlotValue;
+use crate::{Cell, CellId, ReadAuthorization, ReaderToken, ReleaseKey, WriteKey};
 
 /// Most cells in one append or push.
 pub const MAX_BATCH_CELLS: usize = 64;
@@ -12,6 +13,13 @@ pub const MAX_BATCH_IDS: usize = 2048;
 
 /// Most credit that a subscription holds, in cells. A node ignores the excess.
 pub const MAX_CREDIT_CELLS: u32 = 2048;
+
+/// Most tokens that one [`TokenUpdate`] replaces, and most that such updates leave in a mailbox.
+pub const MAX_READER_TOKENS: usize = 64;
+
+/// Cells by which a [reserved write](crate::frame::UpstreamBody::ReservedWrite) may exceed the limit
+/// that applies to its mailbox.
+pub const RESERVED_CELLS: u64 = 256;
 
 /// A request that the write key authorizes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +46,30 @@ pub enum WriteOperation {
         /// The cells.
         cell_ids: Vec<CellId>,
     },
+    /// Seals the mailbox permanently, and is answered with `Sealed` once that is durable on a
+    /// majority. Only in a reserved write.
+    ///
+    /// A sealed replica answers `Sealed` to probes, to `AddToken`, and to updates that append,
+    /// duplicates included, and applies nothing of them. Subscriptions, acks and updates that only
+    /// release continue.
+    Seal,
+    /// Changes the mailbox's tokens as an ack does, and is answered with `Confirmed` or `Sealed`.
+    AddToken(TokenUpdate),
+    /// Proposes a value for the write-once slot of the write key, and is answered with the value
+    /// that the slot has from then on. Only in a reserved write.
+    ClaimSlot(SlotValue),
+    /// Asks for the value of the slot of the write key.
+    ReadSlot,
+}
+
+/// Adds a token to a mailbox's set, and removes others.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenUpdate {
+    /// The new token.
+    pub token: ReaderToken,
+    /// At most [`MAX_READER_TOKENS`]. No replica removes them without having `token`, or a token
+    /// that has replaced it.
+    pub replaced: Vec<ReaderToken>,
 }
 
 /// The answer to a [`WriteRequest`].
@@ -53,6 +85,12 @@ pub enum WriteResponse {
     Refused(RefusalReason),
     /// The state of each probed cell, in request order.
     Probed(Vec<CellState>),
+    /// The mailbox is sealed: on a majority in answer to `Seal`, otherwise on at least one replica.
+    /// A replica that lacked the seal may have applied the request.
+    Sealed,
+    /// The slot's value, which every later answer repeats. `None` answers only `ReadSlot`, and means
+    /// that no answer before the request was sent had a value.
+    Slot(Option<SlotValue>),
 }
 
 /// The limit that refused an update. Retry after the mailbox or the relay has freed space.
@@ -84,9 +122,12 @@ pub enum CellState {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubscribeRequest {
     /// Selects the mailbox.
-    pub read_key: ReadKey,
+    pub authorization: ReadAuthorization,
     /// Number of cells that the node may push before it receives more credit.
     pub credit_cells: u32,
+    /// Seals each replica of the majority, durably, before reading it. `is_caught_up` is then final:
+    /// it also covers every cell that is confirmed later.
+    pub should_seal: bool,
 }
 
 /// Cells that a node pushes on a subscription.
@@ -97,6 +138,14 @@ pub struct Push {
     /// Set once per subscription: every cell that was confirmed before it opened, and is not
     /// removed, has now been pushed.
     pub is_caught_up: bool,
+    /// Tokens of the mailbox that this subscription has neither reported nor added by an ack. The
+    /// first push has those of the majority read, even if that leaves it empty. If the subscription
+    /// omits a cell because an ack removed it, it reports that ack's token, or one that has replaced
+    /// it, no later than `is_caught_up`, and at once after that.
+    pub tokens: Vec<ReaderToken>,
+    /// The serving replica has a seal. One that was confirmed before the subscription opened is in
+    /// the first push, and a later one causes a push.
+    pub is_sealed: bool,
 }
 
 /// Removes cells that the owner has committed locally, and grants credit. It has no response: a
@@ -107,6 +156,8 @@ pub struct Ack {
     pub cell_ids: Vec<CellId>,
     /// Added to the subscription's credit.
     pub credit_cells: u32,
+    /// Applied atomically with the removal. `None` only grants credit: `cell_ids` must be empty.
+    pub token_update: Option<TokenUpdate>,
 }
 
 impl WriteOperation {
@@ -117,6 +168,13 @@ impl WriteOperation {
                 append.len() <= MAX_BATCH_CELLS && release.len() <= MAX_BATCH_IDS
             }
             Self::Probe { cell_ids } => cell_ids.len() <= MAX_BATCH_IDS,
+            Self::AddToken(update) => update.replaced.len() <= MAX_READER_TOKENS,
+            Self::Seal | Self::ClaimSlot(_) | Self::ReadSlot => true,
         }
+    }
+
+    /// Returns whether a node accepts this operation only in a reserved write.
+    pub fn needs_reserved_write(&self) -> bool {
+        matches!(self, Self::Seal | Self::ClaimSlot(_))
     }
 }
