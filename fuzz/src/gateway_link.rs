@@ -7,8 +7,8 @@ use serde::ser::SerializeTuple;
 use serde::{Serialize, Serializer};
 use sorrel_wire::channel::{Channel, Context};
 use sorrel_wire::frame::{GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame};
-use sorrel_wire::mailbox::{Ack, SubscribeRequest, WriteOperation, WriteRequest};
-use sorrel_wire::{CELL_BYTES, Cell, ReadKey, ReleaseKey, codec};
+use sorrel_wire::mailbox::{Ack, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest};
+use sorrel_wire::{CELL_BYTES, Cell, ReadAuthorization, ReadKey, ReaderToken, ReleaseKey, codec};
 
 use crate::edits::{edit_bytes, edit_value, load_edits};
 use crate::relay::{Relay, build_map, derive_relay_key};
@@ -44,8 +44,9 @@ pub fn run_input(input: &[u8]) {
     };
     for round in 0..ROUND_COUNT {
         let request = SubscribeRequest {
-            read_key: read_key.clone(),
+            authorization: ReadAuthorization::Key(read_key.clone()),
             credit_cells: round.into(),
+            should_seal: false,
         };
         let sealed = seal(Context::Subscribe, codec::encode(&request));
         let request_nonce = sealed.nonce;
@@ -81,6 +82,7 @@ pub fn run_input(input: &[u8]) {
         let ack = Ack {
             cell_ids,
             credit_cells: 1,
+            token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
         };
         let sealed = seal(Context::Ack { request_nonce }, codec::encode(&ack));
         send_body(round, UpstreamBody::Ack(sealed));

@@ -12,6 +12,7 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 use sorrel_wire::CELL_BYTES;
+use sorrel_wire::slot::SLOT_BYTES;
 
 /// Stands for the type itself, so that a type without an enum gets one value too.
 const ROOT: &str = "root";
@@ -68,8 +69,10 @@ impl<'de> Generator<'de> {
             return None;
         }
         self.value_count += 1;
-        // A cell body rejects every other length.
-        let result = (self.build_value(3)).or_else(|_| self.build_value(CELL_BYTES));
+        // A cell body and a slot value reject every other length.
+        let result = (self.build_value(3))
+            .or_else(|_| self.build_value(CELL_BYTES))
+            .or_else(|_| self.build_value(SLOT_BYTES));
         let (value, builder) =
             result.expect("a struct that validates its fields needs a FixedValue");
         self.declared_variants.extend(builder.declared_variants);

@@ -90,7 +90,9 @@ impl GatewaySession {
                 return None;
             };
             match body {
-                UpstreamBody::Write(header, _) | UpstreamBody::Subscribe(header, _) => Some(header),
+                UpstreamBody::Write(header, _)
+                | UpstreamBody::ReservedWrite(header, _)
+                | UpstreamBody::Subscribe(header, _) => Some(header),
                 UpstreamBody::Ack(_) | UpstreamBody::Unsubscribe => {
                     self.prefetch_subscription(tag);
                     None
@@ -148,12 +150,14 @@ impl GatewaySession {
         };
         let result = match body {
             // A repeated tag is answered once, for its first request.
-            UpstreamBody::Write(..) | UpstreamBody::Subscribe(..)
+            UpstreamBody::Write(..)
+            | UpstreamBody::ReservedWrite(..)
+            | UpstreamBody::Subscribe(..)
                 if self.writes.contains_key(&tag) || self.subscriptions.contains_key(&tag) =>
             {
                 return;
             }
-            UpstreamBody::Write(header, sealed) => {
+            UpstreamBody::Write(header, sealed) | UpstreamBody::ReservedWrite(header, sealed) => {
                 self.open_write(tag, build_request(header, sealed))
             }
             UpstreamBody::Subscribe(header, sealed) => {
@@ -218,6 +222,7 @@ impl GatewaySession {
                 remove: (release.iter().map(|key| key.derive_cell_id(&mailbox_id))).collect(),
             },
             WriteOperation::Probe { cell_ids } => Operation::Probe(cell_ids),
+            _ => return Err(Failure::Malformed),
         };
         let open_write = OpenWrite {
             secret,
@@ -239,6 +244,9 @@ impl GatewaySession {
         let request_nonce = request.sealed.nonce;
         let (secret, request): (_, SubscribeRequest) =
             request.open(&self.cache, Context::Subscribe)?;
+        if !request.authorization.is_valid() || request.should_seal {
+            return Err(Failure::Malformed);
+        }
         let subscription = OpenSubscription {
             secret,
             request_nonce,
@@ -247,7 +255,7 @@ impl GatewaySession {
         self.subscriptions.insert(tag, subscription);
         Ok(GatewayRequest::Subscribe {
             tag,
-            mailbox_id: request.read_key.derive_write_key().derive_mailbox_id(),
+            mailbox_id: request.authorization.derive_write_key().derive_mailbox_id(),
             credit_cells: request.credit_cells,
         })
     }

@@ -157,7 +157,10 @@ impl Session {
         now: Instant,
         rng: &mut impl CryptoRng,
     ) -> Tag {
-        let (tag, write_key) = (self.allocate_tag(), request.read_key.derive_write_key());
+        let (tag, write_key) = (
+            self.allocate_tag(),
+            request.authorization.derive_write_key(),
+        );
         if let Some((channel, connection)) = self.prepare_channel(&write_key, now, rng) {
             connection.subscribe(tag, channel, request, rng);
         }

@@ -131,7 +131,7 @@ pub struct SubscribeRequest {
 }
 
 /// Cells that a node pushes on a subscription.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Push {
     /// Each uses one credit.
     pub cells: Vec<Cell>,
@@ -158,6 +158,14 @@ pub struct Ack {
     pub credit_cells: u32,
     /// Applied atomically with the removal. `None` only grants credit: `cell_ids` must be empty.
     pub token_update: Option<TokenUpdate>,
+}
+
+impl TokenUpdate {
+    /// Returns an update that adds `token` and replaces none.
+    pub fn from_token(token: ReaderToken) -> Self {
+        let replaced = Vec::new();
+        Self { token, replaced }
+    }
 }
 
 impl WriteOperation {

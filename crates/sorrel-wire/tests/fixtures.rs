@@ -10,7 +10,7 @@ use sorrel_wire::frame::{DeviceFrame, GatewayFrame, GatewayLinkFrame, NodeId, No
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteRequest, WriteResponse};
 use sorrel_wire::relay_key::RelayPrivateKey;
 use sorrel_wire::signature::SigningKey;
-use sorrel_wire::{PROTOCOL_VERSION, ReadKey, ReleaseKey, codec};
+use sorrel_wire::{CellId, PROTOCOL_VERSION, ReadKey, ReleaseKey, WriteSecret, codec};
 
 fn open_fixtures() -> Fixtures {
     Fixtures::new("wire", PROTOCOL_VERSION.into())
@@ -83,6 +83,23 @@ fn derives_stored_keys_and_identifiers() {
             ("cell ID", &cell_id.0),
             ("signed relay key", &codec::encode(&signed_key)),
             ("node list query", &codec::encode(&query)),
+        ],
+    );
+}
+
+#[test]
+fn derives_stored_keys_of_proofs_slots_and_priorities() {
+    let write_secret = WriteSecret([1; 32]);
+    let reader_key = SigningKey::from_seed(&[2; 32]).get_verifying_key();
+    let write_key = write_secret.derive_write_key(&reader_key);
+    let priorities = (0..32).map(|byte| u8::from(write_key.has_priority(&CellId([byte; 16]))));
+    open_fixtures().assert_vectors(
+        "derivations.txt",
+        &[
+            ("derived write key", &write_key.0),
+            ("proof digest", &write_secret.derive_proof_digest()),
+            ("slot ID", &write_key.derive_slot_id().0),
+            ("priorities", &Vec::from_iter(priorities)),
         ],
     );
 }

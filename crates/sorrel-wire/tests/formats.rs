@@ -81,6 +81,7 @@ fn opens_pushes_only_once_and_in_order() {
     let push = Push {
         cells: Vec::new(),
         is_caught_up: false,
+        ..Push::default()
     };
     let pushes =
         [(); 3].map(|()| node_chain.seal_push(|context| node_end.seal(context, &push, &mut rng)));

@@ -18,12 +18,12 @@ use sorrel_wire::frame::{
 };
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::{
-    Ack, MAX_BATCH_CELLS, MAX_CREDIT_CELLS, Push, SubscribeRequest, WriteOperation, WriteRequest,
-    WriteResponse,
+    Ack, MAX_BATCH_CELLS, MAX_CREDIT_CELLS, Push, SubscribeRequest, TokenUpdate, WriteOperation,
+    WriteRequest, WriteResponse,
 };
 use sorrel_wire::relay_key::RelayPublicKey;
 use sorrel_wire::signature::VerifyingKey;
-use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadKey, WriteKey};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadAuthorization, ReadKey, ReaderToken, WriteKey};
 
 use crate::workload::{BlobCopy, GROUP_SIZE, MAILBOX_COUNT, get_payload_bytes, group_by_mailbox};
 use crate::{Arguments, Connection, Metrics, exit_on_error};
@@ -188,8 +188,9 @@ impl Reader {
     fn subscribe(&mut self, mailbox: u32) -> Result<()> {
         let channel = self.socket.create_channel()?;
         let request = SubscribeRequest {
-            read_key: derive_read_key(mailbox),
+            authorization: ReadAuthorization::Key(derive_read_key(mailbox)),
             credit_cells: MAX_CREDIT_CELLS,
+            should_seal: false,
         };
         let sealed = channel.seal(Context::Subscribe, &request, &mut rand::rng());
         let request_nonce = sealed.nonce;
@@ -255,6 +256,7 @@ impl Reader {
             let ack = Ack {
                 credit_cells: cell_ids.len() as u32,
                 cell_ids,
+                token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
             };
             let context = Context::Ack { request_nonce };
             let sealed = subscription.channel.seal(context, &ack, &mut rand::rng());

@@ -305,7 +305,10 @@ impl Router {
             // After `Unavailable`, a device would retry for each of its mailboxes separately.
             _ if !self.nodes.has_link() => self.send_failure(origin, OVERLOADED, now),
             (UpstreamBody::Write(channel, sealed), _) => {
-                self.start_write(origin, channel, sealed, now);
+                self.start_write(origin, channel, sealed, false, now);
+            }
+            (UpstreamBody::ReservedWrite(channel, sealed), _) => {
+                self.start_write(origin, channel, sealed, true, now);
             }
             (UpstreamBody::Subscribe(channel, sealed), _) => {
                 self.start_subscription(origin, channel, sealed, now);

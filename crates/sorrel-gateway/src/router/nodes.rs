@@ -203,7 +203,9 @@ impl Node {
     pub fn send_frame(&self, tag: Tag, body: UpstreamBody) -> Result<(), Failure> {
         let (sender, _) = self.link.as_ref().ok_or(Failure::Unavailable)?;
         let max_queued_bytes = match body {
-            UpstreamBody::Write(..) | UpstreamBody::Subscribe(..) => LINK_QUEUE_BYTES / 2,
+            UpstreamBody::Write(..)
+            | UpstreamBody::ReservedWrite(..)
+            | UpstreamBody::Subscribe(..) => LINK_QUEUE_BYTES / 2,
             UpstreamBody::Ack(_) => LINK_QUEUE_BYTES / 4 * 3,
             UpstreamBody::Unsubscribe => usize::MAX,
         };

@@ -23,6 +23,7 @@ impl Router {
         origin: Origin,
         channel: ChannelHeader,
         sealed: Sealed,
+        is_reserved: bool,
         now: Instant,
     ) {
         self.metrics.writes.inc();
@@ -32,6 +33,7 @@ impl Router {
             return self.send_failure(origin, OVERLOADED, now);
         }
         let mut write = Write::new(origin, connection.message_index, channel, sealed, now);
+        write.is_reserved = is_reserved;
         let write_bytes = write.get_bytes();
         write.is_light = connection.request_bytes + write_bytes <= LIGHT_CONNECTION_BYTES;
         let max_bytes = match write.is_light {

@@ -41,6 +41,7 @@ pub(super) struct Write {
     message_index: u64,
     channel: ChannelHeader,
     sealed: Sealed,
+    pub is_reserved: bool,
     pub is_light: bool,
     /// Set while the write waits in the fair queue.
     pub queue_finish: Option<VirtualTime>,
@@ -220,10 +221,11 @@ impl Router {
         {
             write.attempted_nodes.push(node_id);
             let node = self.nodes.get_mut(node_id);
-            match node.send_frame(
-                tag,
-                UpstreamBody::Write(write.channel, write.sealed.clone()),
-            ) {
+            let body = match write.is_reserved {
+                true => UpstreamBody::ReservedWrite(write.channel, write.sealed.clone()),
+                false => UpstreamBody::Write(write.channel, write.sealed.clone()),
+            };
+            match node.send_frame(tag, body) {
                 Ok(()) => {
                     node.write_count += 1;
                     write.pending_nodes.push(node_id);
@@ -303,6 +305,7 @@ impl Write {
             message_index,
             channel,
             sealed,
+            is_reserved: false,
             is_light: false,
             queue_finish: None,
             started_at: now,

@@ -14,9 +14,10 @@ use sorrel_wire::frame::{
     UpstreamFrame, decode_frames,
 };
 use sorrel_wire::mailbox::{
-    Ack, MAX_CREDIT_CELLS, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
+    Ack, MAX_CREDIT_CELLS, Push, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest,
+    WriteResponse,
 };
-use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadKey, WriteKey};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, ReadAuthorization, ReadKey, ReaderToken, WriteKey};
 use tokio::time::{Instant, interval, timeout};
 
 use crate::Arguments;
@@ -133,8 +134,9 @@ impl Generator {
         let write_key = read_key.derive_write_key();
         let subscription = is_online.then(|| {
             let request = SubscribeRequest {
-                read_key,
+                authorization: ReadAuthorization::Key(read_key),
                 credit_cells: MAX_CREDIT_CELLS,
+                should_seal: false,
             };
             let sealed = channel.seal(Context::Subscribe, &request, &mut rand::rng());
             let request_nonce = sealed.nonce;
@@ -219,6 +221,7 @@ impl Generator {
                 let ack = Ack {
                     cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
                     credit_cells: push.cells.len() as u32,
+                    token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
                 };
                 let context = Context::Ack { request_nonce };
                 let sealed = mailbox.channel.seal(context, &ack, &mut rand::rng());

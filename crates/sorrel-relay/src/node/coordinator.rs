@@ -217,7 +217,7 @@ impl PendingWrite {
             *match &response {
                 Some(WriteResponse::Confirmed { .. }) => &mut counters.confirmed_updates,
                 Some(WriteResponse::Refused(_)) => &mut counters.refused_updates,
-                Some(WriteResponse::Probed(_)) => &mut counters.answered_probes,
+                Some(_) => &mut counters.answered_probes,
                 None if is_expired => &mut counters.failed_writes,
                 None => return false,
             } += 1;

@@ -14,8 +14,8 @@ use sorrel_relay::{
 };
 use sorrel_store::{DigestKey, MemoryStore, ShardId, Store, StoreConfig};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
-use sorrel_wire::mailbox::{Ack, MAX_BATCH_CELLS, MAX_CREDIT_CELLS, WriteResponse};
-use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, codec};
+use sorrel_wire::mailbox::{Ack, MAX_BATCH_CELLS, MAX_CREDIT_CELLS, TokenUpdate, WriteResponse};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, ReaderToken, codec};
 
 pub const MAILBOX: MailboxId = MailboxId([0; 16]);
 pub const SHARD: ShardId = ShardId(0);
@@ -325,6 +325,7 @@ impl Cluster {
         let ack = Ack {
             cell_ids,
             credit_cells,
+            token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
         };
         self.send_request(index, GatewayRequest::Ack(tag, ack));
     }

@@ -11,8 +11,9 @@ use sorrel_store::fs::SimulatedFileSystem;
 use sorrel_store::{
     Environment, StorageKey, Store, StoreConfig, StoreOptions, TieredStore, Update,
 };
+use sorrel_wire::ReaderToken;
 use sorrel_wire::frame::Tag;
-use sorrel_wire::mailbox::Ack;
+use sorrel_wire::mailbox::{Ack, TokenUpdate};
 
 use crate::cluster::*;
 
@@ -82,6 +83,7 @@ fn build_ack(credit_cells: u32) -> GatewayRequest {
     let ack = Ack {
         cell_ids: build_ids(0..1),
         credit_cells,
+        token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
     };
     GatewayRequest::Ack(SUBSCRIPTION_TAG, ack)
 }

@@ -10,8 +10,10 @@ use sorrel_wire::frame::{
     DownstreamBody, Failure, GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame,
     decode_frames,
 };
-use sorrel_wire::mailbox::{Ack, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse};
-use sorrel_wire::{Cell, ReadKey};
+use sorrel_wire::mailbox::{
+    Ack, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest, WriteResponse,
+};
+use sorrel_wire::{Cell, ReadAuthorization, ReadKey, ReaderToken};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -110,8 +112,9 @@ impl Gateway {
     /// Subscribes, acks every push, and returns the cells before `caught_up`.
     pub async fn drain_mailbox(&mut self, read_key: &ReadKey) -> Vec<Cell> {
         let request = SubscribeRequest {
-            read_key: read_key.clone(),
+            authorization: ReadAuthorization::Key(read_key.clone()),
             credit_cells: 16,
+            should_seal: false,
         };
         let sealed = self
             .channel
@@ -129,6 +132,7 @@ impl Gateway {
             let ack = Ack {
                 cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
                 credit_cells: push.cells.len() as u32,
+                token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
             };
             let sealed = self
                 .channel

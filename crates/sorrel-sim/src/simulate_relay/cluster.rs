@@ -311,6 +311,7 @@ mod tests {
         let push = Push {
             cells: vec![oracle.build_cell(cell); 2],
             is_caught_up: false,
+            ..Push::default()
         };
 
         let expected = Violation::DuplicatePush(tag, cell);

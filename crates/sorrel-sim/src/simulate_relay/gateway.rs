@@ -8,15 +8,15 @@ use rand::rngs::ChaCha8Rng;
 use serde::Serialize;
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
-use sorrel_wire::codec;
 use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayLinkFrame, NodeId, NodeLinkFrame, Tag,
     UpstreamBody, UpstreamFrame,
 };
 use sorrel_wire::mailbox::{
-    Ack, CellState, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
+    Ack, CellState, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest, WriteResponse,
 };
 use sorrel_wire::relay_key::RelayPrivateKey;
+use sorrel_wire::{ReadAuthorization, ReaderToken, codec};
 
 use super::links::{LinkEvent, Links};
 use super::network::{Address, Packet};
@@ -178,8 +178,11 @@ impl Gateway {
         mode: ReadMode,
     ) -> Tag {
         let request = SubscribeRequest {
-            read_key: self.oracle.mailboxes[mailbox.0].read_key.clone(),
+            authorization: ReadAuthorization::Key(
+                self.oracle.mailboxes[mailbox.0].read_key.clone(),
+            ),
             credit_cells: CREDIT_CELLS,
+            should_seal: false,
         };
         let kind = ExchangeKind::Subscription {
             mode,
@@ -328,6 +331,7 @@ impl Gateway {
                 world.statistics.refused_updates += 1;
                 None
             }
+            WriteResponse::Sealed | WriteResponse::Slot(_) => None,
             WriteResponse::Probed(states) => {
                 assert_eq!(states.len(), cells.len(), "one state for each probed cell");
                 let stored = std::iter::zip(cells, states).filter_map(|(index, state)| {
@@ -370,6 +374,7 @@ impl Gateway {
         let mut ack = Ack {
             cell_ids: Vec::new(),
             credit_cells: cells.len() as u32,
+            token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
         };
         if mode == ReadMode::Consume {
             ack.cell_ids.extend(push.cells.iter().map(|cell| cell.id));

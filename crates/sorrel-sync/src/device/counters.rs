@@ -38,6 +38,7 @@ impl Counters {
                 (&mut self.control_cells_appended, append.len())
             }
             WriteOperation::Probe { cell_ids } => (&mut self.cells_probed, cell_ids.len()),
+            _ => return,
         };
         *counter += cell_count as u64;
     }

@@ -283,7 +283,7 @@ impl<S: Storage> Device<S> {
         let is_under_pressure = match response {
             WriteResponse::Confirmed { is_under_pressure } => *is_under_pressure,
             WriteResponse::Refused(_) => true,
-            WriteResponse::Probed(_) => return,
+            _ => return,
         };
         if is_under_pressure != self.state.peers[&peer_id].outbox.is_under_pressure {
             self.state.get_peer_mut(peer_id).outbox.is_under_pressure = is_under_pressure;

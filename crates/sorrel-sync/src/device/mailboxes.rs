@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sorrel_wire::ReadAuthorization;
 use sorrel_wire::frame::Tag;
 use sorrel_wire::mailbox::SubscribeRequest;
 
@@ -156,8 +157,9 @@ impl<S: Storage> Device<S> {
                 let credit_cells = drain_epoch.map_or(LIMITED_CREDIT_CELLS, |_| CREDIT_CELLS);
                 let read_key = self.identity.derive_read_key(generation);
                 let request = SubscribeRequest {
-                    read_key,
+                    authorization: ReadAuthorization::Key(read_key),
                     credit_cells,
+                    should_seal: false,
                 };
                 let tag = (self.session).subscribe(&request, self.timers.now, &mut self.rng);
                 subscriptions

@@ -82,7 +82,7 @@ impl Connection {
     ) {
         let cell_count = match &request.operation {
             WriteOperation::Update { append, .. } => append.len(),
-            WriteOperation::Probe { .. } => 0,
+            _ => 0,
         };
         let header = channel.get_header();
         let sealed = channel.seal(Context::Write, request, rng);

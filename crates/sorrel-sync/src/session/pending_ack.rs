@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use sorrel_wire::CellId;
-use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS};
+use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS, TokenUpdate};
+use sorrel_wire::{CellId, ReaderToken};
 
 use crate::time::{Instant, Timers};
 
@@ -49,6 +49,7 @@ impl PendingAck {
             .map(|cell_ids| Ack {
                 cell_ids: cell_ids.to_vec(),
                 credit_cells: std::mem::take(&mut pending.credit_cells) as u32,
+                token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
             })
             .collect()
     }

@@ -5,9 +5,12 @@ use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector, Message
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
 use sorrel_wire::frame::*;
+use sorrel_wire::mailbox::TokenUpdate;
 use sorrel_wire::mailbox::*;
 use sorrel_wire::relay_key::RelayPublicKey;
-use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, ReadKey, ReleaseKey, codec};
+use sorrel_wire::{
+    CELL_BYTES, Cell, CellBody, CellId, ReadAuthorization, ReadKey, ReaderToken, ReleaseKey, codec,
+};
 
 /// A mailbox and a channel to it.
 pub struct Mailbox {
@@ -116,8 +119,9 @@ impl Mailbox {
         rng: &mut impl CryptoRng,
     ) -> (UpstreamFrame, Subscription) {
         let request = SubscribeRequest {
-            read_key: self.read_key.clone(),
+            authorization: ReadAuthorization::Key(self.read_key.clone()),
             credit_cells: MAX_CREDIT_CELLS,
+            should_seal: false,
         };
         let sealed = self.channel.seal(Context::Subscribe, &request, rng);
         let subscription = Subscription {
@@ -144,6 +148,7 @@ impl Mailbox {
         let ack = Ack {
             cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
             credit_cells: push.cells.len() as u32,
+            token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
         };
         let body = UpstreamBody::Ack(self.channel.seal(Context::Ack { request_nonce }, &ack, rng));
         (

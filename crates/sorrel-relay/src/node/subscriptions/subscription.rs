@@ -293,6 +293,7 @@ impl Subscription {
             let push = Push {
                 cells,
                 is_caught_up,
+                ..Push::default()
             };
             context.send_event(self.id.0, GatewayEvent::Push(self.id.1, push));
         }

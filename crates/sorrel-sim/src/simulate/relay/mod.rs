@@ -247,7 +247,7 @@ impl ModelRelay {
     ) {
         let key = (connection_id, frame.tag);
         match frame.body {
-            UpstreamBody::Write(header, sealed) => {
+            UpstreamBody::Write(header, sealed) | UpstreamBody::ReservedWrite(header, sealed) => {
                 self.accept_write(now, key, header, sealed, sender_roster.clone())
             }
             UpstreamBody::Subscribe(header, sealed) => self.open_subscription(key, header, sealed),

@@ -38,7 +38,7 @@ impl ModelRelay {
         let request: SubscribeRequest = channel
             .open(Context::Subscribe, sealed)
             .expect("a device sent a subscribe request that does not open");
-        let mailbox_id = request.read_key.derive_write_key().derive_mailbox_id();
+        let mailbox_id = request.authorization.derive_write_key().derive_mailbox_id();
         let subscription = Subscription {
             mailbox_id,
             channel,
@@ -109,6 +109,7 @@ impl ModelRelay {
             let push = Push {
                 cells,
                 is_caught_up,
+                ..Push::default()
             };
             let sealed = (subscription.push_chain)
                 .seal_push(|context| subscription.channel.seal(context, &push, &mut self.rng));

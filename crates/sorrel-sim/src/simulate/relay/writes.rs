@@ -69,6 +69,10 @@ impl ModelRelay {
             return;
         }
         let outcome = match write.request.operation {
+            WriteOperation::Seal
+            | WriteOperation::AddToken(_)
+            | WriteOperation::ClaimSlot(_)
+            | WriteOperation::ReadSlot => Some(Err(Failure::Malformed)),
             WriteOperation::Probe { cell_ids } => {
                 self.probed_cell_count += cell_ids.len() as u64;
                 let get_state = |cell_id: &CellId| self.mailboxes.get_state(mailbox_id, *cell_id);

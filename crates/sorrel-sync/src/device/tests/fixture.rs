@@ -147,6 +147,7 @@ impl Fixture {
         let push = Push {
             cells,
             is_caught_up,
+            ..Push::default()
         };
         (subscription.push_chain)
             .seal_push(|context| subscription.channel.seal(context, &push, &mut self.rng))
