@@ -42,7 +42,7 @@ and the WebSocket adapter had not changed. It added the last two sections, and t
 | Assumption | Source |
 |---|---|
 | A flush may publish its summaries before its run is synced. | They exist only in memory. The order on disk is unchanged: run, manifest, directory, rename, directory, and only then the removal of old runs. |
-| `write_file_atomically` is durable. | `persist` of tempfile 3.27 syncs neither the file nor the directory, so the function syncs both. A kill during it leaves a temporary file, which nothing removes. |
+| `write_file_atomically` is durable. | `persist` of tempfile 3.27 syncs neither the file nor the directory, so the function syncs both. A kill during it leaves a temporary file, which the next write in that directory removes. |
 | `preadv2(RWF_NOWAIT)` returns all bytes or counts as a miss. | `readv(2)`: it may be short, and Linux 5.9 and 5.10 may return 0 before the end of the file. Both count as misses. |
 | A run may be accessed both directly and through the page cache. | `open(2)` advises against it, above all for overlapping ranges. No block is written both ways, and a run is read only after its last sync. |
 | A failed read is as fatal as a failed fsync. | **Wrong** for a synced, immutable run; see [unreadable-blocks.md](unreadable-blocks.md). `read(2)` names `EIO`, and the kernel's block layer also returns `ENODATA` and `EILSEQ`. |

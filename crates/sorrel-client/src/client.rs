@@ -6,6 +6,7 @@ mod waiting;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
@@ -38,6 +39,8 @@ pub struct Client {
     progress: watch::Receiver<Progress>,
     /// Never changes. The worker's thread drops the sender after it has closed the database.
     termination: watch::Receiver<()>,
+    /// Limits each call of this handle that waits.
+    time_limit: Option<Duration>,
 }
 
 impl Client {
@@ -140,10 +143,20 @@ impl Client {
     }
 
     /// Deletes the inbox entries up to `through`, and the records that every member has
-    /// acknowledged. Returns the number of deleted records. A device that is added later does not
-    /// receive them from this one.
+    /// acknowledged, and returns their space to the file system. Returns the number of deleted
+    /// records. A device that is added later does not receive them from this one.
     pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
-        self.call_device(move |device| device.prune(through)).await
+        let record_count = self
+            .call_device(move |device| device.prune(through))
+            .await?;
+        let (reply, receiver) = oneshot::channel::<()>();
+        let release_pages = |worker: &mut Worker| {
+            worker.release_free_pages();
+            drop(reply);
+        };
+        let _ = self.submit_call(Call::Read(Box::new(release_pages))).await;
+        let _ = receiver.await;
+        Ok(record_count)
     }
 
     /// Returns a stream of the events from now on, which holds up to `capacity` unread ones. To

@@ -1,11 +1,13 @@
 //! The error type of [`Client`](crate::Client).
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use sorrel_net::device::ConnectError;
 use sorrel_sync::{DeviceError, DeviceId, StorageError};
 use sorrel_wire::mailbox::RefusalReason;
 
-use crate::OpenError;
+use crate::{ConnectionState, OpenError};
 
 /// Why a call failed. A failed call changed nothing, unless its variant says otherwise. After an I/O
 /// error during the commit, SQLite may still recover that commit, so repeat a send with its key.
@@ -30,6 +32,27 @@ pub enum ClientError {
         recipient: DeviceId,
         /// The limit that was reached.
         reason: RefusalReason,
+    },
+
+    /// The limit of [`Client::with_time_limit`](crate::Client::with_time_limit) passed. What the call
+    /// waited for can still happen.
+    #[error("timeout after time_limit={time_limit:?}: {}", describe_delay(.connection))]
+    TimedOut {
+        /// The limit.
+        time_limit: Duration,
+        /// The connection at that time, with the reason if there was none.
+        connection: ConnectionState,
+    },
+
+    /// The relay has revoked the access token. The device needs a new URL.
+    #[error("{}", ConnectError::Unauthorized)]
+    Unauthorized,
+
+    /// The relay speaks another protocol version. The message names the side that is older.
+    #[error("{}", ConnectError::UnsupportedVersion { gateway_version: *.gateway_version })]
+    UpgradeRequired {
+        /// The relay's version.
+        gateway_version: u8,
     },
 
     /// This device has sent no blob with that sequence number.
@@ -67,8 +90,12 @@ impl ClientError {
                 DeviceError::NotInGroup => true,
                 _ => false,
             },
-            Self::Refused { .. } | Self::Startup(_) => true,
-            Self::UnknownBlob { .. } | Self::RelayKeyMismatch | Self::Closed => false,
+            Self::Refused { .. } | Self::TimedOut { .. } | Self::Startup(_) => true,
+            Self::Unauthorized
+            | Self::UpgradeRequired { .. }
+            | Self::UnknownBlob { .. }
+            | Self::RelayKeyMismatch
+            | Self::Closed => false,
         }
     }
 
@@ -87,6 +114,15 @@ impl ClientError {
             Self::Device(error) => Some(error),
             _ => None,
         }
+    }
+}
+
+fn describe_delay(connection: &ConnectionState) -> String {
+    match (connection, connection.get_error()) {
+        (_, Some(error)) => error.to_string(),
+        (ConnectionState::Offline, _) => "the client is offline".into(),
+        (ConnectionState::Connecting { .. }, _) => "no gateway has answered".into(),
+        (ConnectionState::Connected, _) => "the relay or a member has not answered".into(),
     }
 }
 

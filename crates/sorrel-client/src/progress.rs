@@ -2,7 +2,7 @@
 
 use sorrel_sync::{Counters, Event};
 
-use crate::{ClientError, ConnectionState};
+use crate::{ClientError, ConnectError, ConnectionError, ConnectionState};
 
 /// The latest state of a client, for progress displays. It is replaced after every commit.
 #[derive(Debug, Clone, Default)]
@@ -50,6 +50,23 @@ pub enum SyncPhase {
 }
 
 impl Progress {
+    /// Returns why the relay rejects this device, if retrying cannot help:
+    /// [`ClientError::Unauthorized`] or [`ClientError::UpgradeRequired`].
+    pub fn get_rejection(&self) -> Option<ClientError> {
+        match self.connection.get_error()? {
+            ConnectionError::Connect(ConnectError::Unauthorized) => Some(ClientError::Unauthorized),
+            &ConnectionError::Connect(ConnectError::UnsupportedVersion { gateway_version }) => {
+                Some(ClientError::UpgradeRequired { gateway_version })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the number of cells received since the client was opened.
+    pub fn count_received_cells(&self) -> u64 {
+        self.counters.data_cells_received + self.counters.control_cells_received
+    }
+
     pub(crate) fn apply_event(&mut self, event: &Event) {
         match *event {
             Event::Sent { seq, .. } => self.last_sent_seq = self.last_sent_seq.max(seq),

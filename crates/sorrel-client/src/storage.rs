@@ -1,10 +1,12 @@
 //! A device's durable state: one SQLite database that several processes may share.
 
 mod cipher;
+mod commit_watcher;
 mod files;
+mod maintenance;
+mod options;
 mod write_lock;
 
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -15,7 +17,9 @@ use sorrel_sync::{Storage, StorageError};
 
 pub use self::cipher::StorageKey;
 use self::cipher::ValueCipher;
-use self::write_lock::{WriteLock, is_busy};
+pub(crate) use self::commit_watcher::CommitWatcher;
+pub use self::options::{LockTimeoutError, OpenError, StorageOptions};
+use self::write_lock::{WriteLock, is_busy, retry_for};
 
 /// Stored as `user_version`. Zero means that no device was committed yet.
 const SCHEMA_VERSION: u32 = 1;
@@ -30,77 +34,18 @@ const SCHEMA: &str = "
 ";
 
 /// `synchronous` and `fullfsync` make a commit survive power loss, which an ack promises.
-/// `secure_delete` overwrites erased keys. The page cache is 16 MiB. The write-ahead log is reused
-/// from 32 MiB on, so that the checkpoint of a large blob delays neither its receipt nor its upload.
+/// `secure_delete` overwrites erased keys. The write-ahead log is reused from 32 MiB on, so that
+/// the checkpoint of a large blob delays neither its receipt nor its upload.
 const CONNECTION_PRAGMAS: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = ON;
     PRAGMA temp_store = MEMORY;
-    PRAGMA cache_size = -16384;
     PRAGMA wal_autocheckpoint = 8192;
     PRAGMA journal_size_limit = 33554432;
 ";
 
 const RELAY_URL_ASSOCIATED_DATA: &[u8] = b"settings.relay_url";
-
-/// How to open a [`SqliteStorage`].
-#[derive(Debug, Clone)]
-pub struct StorageOptions {
-    /// Encrypts every value. A database that was created with a key opens only with that key.
-    pub key: Option<StorageKey>,
-    /// Size of the database above which writes fail as on a full disk. Default: no limit.
-    pub max_database_bytes: Option<u64>,
-    /// How long to wait for another process's transaction. Default: 10 s.
-    pub lock_timeout: Duration,
-}
-
-impl Default for StorageOptions {
-    fn default() -> Self {
-        Self {
-            key: None,
-            max_database_bytes: None,
-            lock_timeout: Duration::from_secs(10),
-        }
-    }
-}
-
-/// Why a device directory could not be created or opened. An existing device is unchanged.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum OpenError {
-    #[error("directory={directory:?} already holds a device")]
-    AlreadyExists { directory: PathBuf },
-
-    #[error("directory={directory:?} holds no device")]
-    NotFound { directory: PathBuf },
-
-    #[error("schema_version={schema_version} is not supported, expected {SCHEMA_VERSION}")]
-    UnsupportedSchema { schema_version: u32 },
-
-    #[error("the device is encrypted, and no storage key was given")]
-    KeyMissing,
-
-    #[error("the storage key does not decrypt this device")]
-    KeyMismatch,
-
-    #[error("the device is not encrypted, but a storage key was given")]
-    KeyUnexpected,
-
-    #[error("cannot access directory={directory:?}: {error}")]
-    Io {
-        directory: PathBuf,
-        error: io::Error,
-    },
-
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-}
-
-/// The cause in a [`StorageError::Backend`] after [`StorageOptions::lock_timeout`].
-#[derive(Debug, thiserror::Error)]
-#[error("another process holds the write lock beyond lock_timeout; is it suspended?")]
-pub struct LockTimeoutError;
 
 /// [`Storage`] in the file `device.sqlite` of a directory. Every method blocks.
 pub struct SqliteStorage {
@@ -111,6 +56,10 @@ pub struct SqliteStorage {
     data_version: i64,
     /// `PRAGMA data_version` before the last successful `sync_wal`.
     synced_data_version: Option<i64>,
+    /// A sync of the log failed, and no checkpoint has copied the whole log since.
+    has_wal_sync_failed: bool,
+    /// The connection's count of changed rows when other processes were last notified.
+    announced_change_count: u64,
     file_identity: String,
     wal_path: PathBuf,
 }
@@ -124,6 +73,7 @@ impl SqliteStorage {
         relay_url: &str,
         options: &StorageOptions,
     ) -> Result<Self, OpenError> {
+        has_database(directory)?;
         files::create_database_file(directory).map_err(|error| wrap_io_error(directory, error))?;
         let mut storage = Self::connect(directory, options)?;
         storage.begin()?;
@@ -151,8 +101,7 @@ impl SqliteStorage {
         let not_found = || OpenError::NotFound {
             directory: directory.to_owned(),
         };
-        let exists = directory.join(files::DATABASE_FILE_NAME).try_exists();
-        if !exists.map_err(|error| wrap_io_error(directory, error))? {
+        if !has_database(directory)? {
             return Err(not_found());
         }
         let mut storage = Self::connect(directory, options)?;
@@ -192,6 +141,12 @@ impl SqliteStorage {
         Ok(self.query_value::<i64>("PRAGMA data_version")? != self.data_version)
     }
 
+    /// Returns a watcher of the commits on this directory.
+    pub(crate) fn watch_commits(&self, poll_interval: Duration) -> CommitWatcher {
+        let lock_path = self.wal_path.with_file_name(files::LOCK_FILE_NAME);
+        CommitWatcher::new(lock_path, poll_interval)
+    }
+
     /// Starts a transaction that the next `begin` continues, and that must not write. It sees the
     /// last commit and takes no write lock. Returns [`Self::has_foreign_commit`].
     pub(crate) fn begin_read(&self) -> Result<bool, StorageError> {
@@ -221,21 +176,6 @@ impl SqliteStorage {
         )
     }
 
-    /// Returns whether the write-ahead log is empty. If not, a deleted value can remain in it, or in
-    /// the database page that it replaces.
-    pub fn is_wal_empty(&self) -> bool {
-        std::fs::metadata(&self.wal_path).is_ok_and(|metadata| metadata.len() == 0)
-    }
-
-    /// Moves the write-ahead log into the database and truncates it. Call it between transactions.
-    /// It never waits: while another process is in a transaction, the log stays.
-    pub fn truncate_wal(&self) -> Result<(), StorageError> {
-        // The first checkpoint does the copying without the write lock.
-        self.connection
-            .execute_batch("PRAGMA wal_checkpoint(PASSIVE); PRAGMA wal_checkpoint(TRUNCATE);")
-            .map_err(convert_error)
-    }
-
     /// Returns the stored relay URL.
     pub fn read_relay_url(&self) -> Result<String, StorageError> {
         let stored_value = self.query_value("SELECT relay_url FROM settings")?;
@@ -248,13 +188,12 @@ impl SqliteStorage {
     pub fn write_relay_url(&self, relay_url: &str) -> Result<(), StorageError> {
         let value = Bytes::copy_from_slice(relay_url.as_bytes());
         let stored_value = self.encode_value(RELAY_URL_ASSOCIATED_DATA, value);
-        self.execute("UPDATE settings SET relay_url = ?1", [&*stored_value])
+        self.execute("UPDATE settings SET relay_url = ?1", [&*stored_value])?;
+        self.write_lock.announce_commit();
+        Ok(())
     }
 
     fn connect(directory: &Path, options: &StorageOptions) -> Result<Self, OpenError> {
-        let waiter_file =
-            files::open_waiter_file(directory).map_err(|error| wrap_io_error(directory, error))?;
-        let write_lock = WriteLock::new(waiter_file, options.lock_timeout);
         // An absolute path never starts with `file:`, which SQLite would parse as a URI.
         let database_path = std::path::absolute(directory.join(files::DATABASE_FILE_NAME))
             .map_err(|error| wrap_io_error(directory, error))?;
@@ -267,9 +206,18 @@ impl SqliteStorage {
         connection
             .busy_timeout(Duration::ZERO)
             .map_err(convert_error)?;
-        write_lock
-            .retry_while_busy(|| connection.execute_batch(CONNECTION_PRAGMAS))
-            .map_err(convert_error)?;
+        let configure = || configure_connection(&connection, options);
+        let journal_mode =
+            retry_for(options.lock_timeout, configure, || {}).map_err(convert_error)?;
+        // SQLite keeps the old mode without an error, and in that mode `FULL` is not durable.
+        if journal_mode != "wal" {
+            let cause = format!("SQLite kept journal_mode={journal_mode}, expected wal");
+            return Err(wrap_io_error(directory, io::Error::other(cause)));
+        }
+        // `has_database` relies on this file being created after the database's header.
+        let lock_file =
+            files::open_lock_file(directory).map_err(|error| wrap_io_error(directory, error))?;
+        let write_lock = WriteLock::new(lock_file, options.lock_timeout);
 
         let storage = Self {
             connection,
@@ -277,15 +225,11 @@ impl SqliteStorage {
             cipher: None,
             data_version: 0,
             synced_data_version: None,
+            has_wal_sync_failed: false,
+            announced_change_count: 0,
             file_identity,
             wal_path,
         };
-        // SQLite keeps the old mode without an error, and in that mode `FULL` is not durable.
-        let journal_mode: String = storage.query_value("PRAGMA journal_mode = WAL")?;
-        if journal_mode != "wal" {
-            let cause = format!("SQLite kept journal_mode={journal_mode}, expected wal");
-            return Err(wrap_io_error(directory, io::Error::other(cause)));
-        }
         if let Some(max_database_bytes) = options.max_database_bytes {
             let page_bytes: u32 = storage.query_value("PRAGMA page_size")?;
             let page_count = max_database_bytes.div_ceil(page_bytes.into()).max(1);
@@ -296,26 +240,6 @@ impl SqliteStorage {
             data_version,
             ..storage
         })
-    }
-
-    /// Makes every commit up to `data_version` durable. SQLite recovers a commit whose process was
-    /// killed before the fsync, and does not sync it. A transaction that finds a repeated key writes
-    /// nothing, so its own commit syncs nothing either.
-    fn sync_wal(&mut self, data_version: i64) -> Result<(), StorageError> {
-        if self.synced_data_version == Some(data_version) {
-            return Ok(());
-        }
-        // SQLite holds no POSIX lock on the log, so closing this descriptor releases none.
-        let result = File::open(&self.wal_path).and_then(|file| file.sync_data());
-        result.map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::Full,
-            _ => {
-                let cause = format!("cannot sync wal_path={:?}: {error}", self.wal_path);
-                StorageError::Backend(cause.into())
-            }
-        })?;
-        self.synced_data_version = Some(data_version);
-        Ok(())
     }
 
     /// Runs a statement that returns one value, inside or outside a transaction.
@@ -368,14 +292,21 @@ impl Storage for SqliteStorage {
             .inspect_err(|_| self.rollback())?;
         // A transaction of `begin_read` reports nothing as durable.
         if self.connection.transaction_state(Some("main")) != Ok(TransactionState::Read) {
-            self.sync_wal(data_version)
-                .inspect_err(|_| self.rollback())?;
+            self.sync_wal(data_version).inspect_err(|_| {
+                self.rollback();
+                self.recover_from_failed_sync();
+            })?;
         }
         Ok(std::mem::replace(&mut self.data_version, data_version) != data_version)
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {
-        self.execute("COMMIT", ()).inspect_err(|_| self.rollback())
+        (self.execute("COMMIT", ())).inspect_err(|_| self.rollback())?;
+        let change_count = self.connection.total_changes();
+        if std::mem::replace(&mut self.announced_change_count, change_count) != change_count {
+            self.write_lock.announce_commit();
+        }
+        Ok(())
     }
 
     fn rollback(&mut self) {
@@ -426,6 +357,39 @@ impl Storage for SqliteStorage {
             })
             .collect()
     }
+}
+
+/// Returns whether `directory` has a database with a header. It does not involve SQLite, which
+/// would initialize an empty file and delete the write-ahead log beside it.
+fn has_database(directory: &Path) -> Result<bool, OpenError> {
+    let read_size = |file_name| {
+        files::read_file_size(&directory.join(file_name))
+            .map_err(|error| wrap_io_error(directory, error))
+    };
+    let was_initialized = read_size(files::LOCK_FILE_NAME)?.is_some();
+    match read_size(files::DATABASE_FILE_NAME)? {
+        Some(0) if was_initialized => {
+            let path = directory.join(files::DATABASE_FILE_NAME);
+            Err(StorageError::Corrupt(format!("database_path={path:?} is empty")).into())
+        }
+        None | Some(0) => Ok(false),
+        Some(_) => Ok(true),
+    }
+}
+
+/// Returns the resulting journal mode.
+fn configure_connection(
+    connection: &Connection,
+    options: &StorageOptions,
+) -> rusqlite::Result<String> {
+    connection.execute_batch(CONNECTION_PRAGMAS)?;
+    let cache_kibibytes = (options.cache_bytes >> 10).min(i32::MAX as u64) as i64;
+    connection.pragma_update(None, "cache_size", -cache_kibibytes)?;
+    // It must precede the header. On an existing database it would take the write lock.
+    if connection.query_one("PRAGMA page_count", [], |row| row.get::<_, i64>(0))? == 0 {
+        connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+    }
+    connection.query_one("PRAGMA journal_mode = WAL", [], |row| row.get(0))
 }
 
 fn convert_error(error: rusqlite::Error) -> StorageError {

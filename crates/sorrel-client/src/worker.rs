@@ -20,6 +20,7 @@ use tokio::time::Instant;
 pub(crate) use self::calls::{CALL_QUEUE_CAPACITY, Call, Control, Receivers, Write};
 use self::calls::{Completion, Reply};
 use crate::events::Subscriber;
+use crate::storage::CommitWatcher;
 use crate::{ClientError, ClientEvent, ClientOptions, Driver, Progress, SqliteStorage, SyncPhase};
 
 /// Time from a write to the truncation of the write-ahead log, which is what removes erased keys
@@ -36,7 +37,7 @@ struct UncommittedSend {
 
 pub(crate) struct Worker {
     driver: Driver<SqliteStorage>,
-    foreign_commit_interval: Duration,
+    commit_watcher: CommitWatcher,
     lock_timeout: Duration,
     read_clock: fn() -> SystemTime,
     wal_truncation_deadline: Option<Instant>,
@@ -62,8 +63,8 @@ impl Worker {
         progress_sender: watch::Sender<Progress>,
     ) -> Self {
         Self {
+            commit_watcher: (device.get_storage()).watch_commits(options.foreign_commit_interval),
             driver: Driver::new(device, GatewayConnector::new(relay_url)),
-            foreign_commit_interval: options.foreign_commit_interval,
             lock_timeout: options.storage.lock_timeout,
             read_clock: options.read_clock,
             wal_truncation_deadline: None,
@@ -133,6 +134,12 @@ impl Worker {
         Ok(self.get_storage().write_relay_url(&relay_url.to_string())?)
     }
 
+    /// Returns the space of deleted entries to the file system. After a failure it stays available
+    /// to later writes, and the next call tries again.
+    pub(crate) fn release_free_pages(&self) {
+        let _ = self.get_storage().release_free_pages();
+    }
+
     fn get_storage(&self) -> &SqliteStorage {
         self.driver.get_device().get_storage()
     }
@@ -174,7 +181,7 @@ impl Worker {
     }
 
     fn commit(&mut self) {
-        let should_connect = self.is_online || self.connection_lease_count > 0;
+        let should_connect = self.should_connect();
         self.driver.set_online(should_connect);
         let now = Timestamp::from_system_time((self.read_clock)());
         let result = self.driver.commit_at(now).map_err(ClientError::from);
@@ -227,6 +234,10 @@ impl Worker {
         }
     }
 
+    fn should_connect(&self) -> bool {
+        self.is_online || self.connection_lease_count > 0
+    }
+
     fn update_progress(&mut self) {
         self.progress
             .set_connection(self.driver.get_connection_state());
@@ -255,7 +266,10 @@ impl Worker {
             && let Ok(relay_url) = read_relay_url(self.get_storage())
             && relay_url != *self.driver.get_connector().get_url()
         {
+            // Cancels an attempt with the old URL, and forgets its error.
+            self.driver.set_online(false);
             self.driver.set_connector(GatewayConnector::new(relay_url));
+            self.driver.set_online(self.should_connect());
         }
     }
 

@@ -56,6 +56,32 @@ fn opens_version_1_databases() {
     }
 }
 
+/// The first round rewrites the database, and the second shrinks it in place.
+#[test]
+fn returns_free_pages_of_version_1_database_beside_another_connection() {
+    let options = StorageOptions::default();
+    let directory = copy_stored_directory("plain", &options);
+    let [mut storage, mut other_storage] =
+        [(); 2].map(|()| SqliteStorage::open(directory.path(), &options).unwrap());
+    for _ in 0..2 {
+        storage.begin().unwrap();
+        storage.put(b"large", vec![7; 4 << 20].into()).unwrap();
+        storage.commit().unwrap();
+        storage.begin().unwrap();
+        storage.delete(b"large").unwrap();
+        storage.commit().unwrap();
+
+        storage.release_free_pages().unwrap();
+
+        let get_size = |name| directory.path().join(name).metadata().unwrap().len();
+        assert!(get_size("device.sqlite") + get_size("device.sqlite-wal") < 64 << 10);
+        other_storage.begin().unwrap();
+        let entries = other_storage.scan(&[], &[u8::MAX], 100).unwrap();
+        assert_eq!(entries, list_entries());
+        other_storage.commit().unwrap();
+    }
+}
+
 #[test]
 fn refuses_database_of_unknown_version() {
     let options = StorageOptions::default();

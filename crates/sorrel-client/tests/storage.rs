@@ -445,3 +445,56 @@ fn syncs_wal_once_before_write_transaction_that_follows_foreign_commit() {
     fs::rename(&wal_path, &renamed_path).unwrap();
     assert_eq!(read_value(&mut second, b"k").unwrap(), "v");
 }
+
+/// Syncing a FIFO fails. A reader keeps the checkpoint from copying the whole log.
+#[cfg(target_os = "linux")]
+#[test]
+fn trusts_wal_after_failed_sync_only_once_it_is_checkpointed() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    let [database_path, wal_path, renamed_path] =
+        ["device.sqlite", "device.sqlite-wal", "renamed"].map(|name| directory.path().join(name));
+    let mut first = create_storage(directory.path(), &options);
+    let mut second = SqliteStorage::open(directory.path(), &options).unwrap();
+    let reader = rusqlite::Connection::open(database_path).unwrap();
+    (reader.execute_batch("BEGIN; SELECT * FROM settings")).unwrap();
+    commit_value(&mut first, b"k", b"v");
+
+    fs::rename(&wal_path, &renamed_path).unwrap();
+    let exit_status = std::process::Command::new("mkfifo").arg(&wal_path).status();
+    assert!(exit_status.unwrap().success());
+    let _fifo_writer = fs::File::options().read(true).write(true).open(&wal_path);
+    assert!(second.begin().is_err());
+    fs::rename(&renamed_path, &wal_path).unwrap();
+
+    assert!(second.begin().is_err());
+    drop(reader);
+    assert!(second.begin().is_err());
+    assert!(second.is_wal_empty());
+    assert_eq!(read_value(&mut second, b"k").unwrap(), "v");
+}
+
+#[test]
+fn reports_emptied_database_as_corrupt_and_leaves_it_unchanged() {
+    let directory = tempdir().unwrap();
+    let options = StorageOptions::default();
+    // An empty file by itself is what an interrupted creation leaves.
+    fs::write(directory.path().join("device.sqlite"), b"").unwrap();
+    let result = SqliteStorage::open(directory.path(), &options);
+    assert!(matches!(result, Err(OpenError::NotFound { .. })));
+    create_storage(directory.path(), &options);
+    fs::write(directory.path().join("device.sqlite"), b"").unwrap();
+    fs::write(directory.path().join("device.sqlite-wal"), b"commits").unwrap();
+    let expected_files = read_files(directory.path());
+
+    for result in [
+        SqliteStorage::open(directory.path(), &options),
+        SqliteStorage::create(directory.path(), RELAY_URL, &options),
+    ] {
+        assert!(matches!(
+            result,
+            Err(OpenError::Storage(StorageError::Corrupt(_)))
+        ));
+    }
+    assert_eq!(read_files(directory.path()), expected_files);
+}

@@ -189,26 +189,6 @@ impl Client {
         Ok(run_call(self.0.set_relay_url(relay_url)).await?)
     }
 
-    /// Waits until the mailbox is drained and the relay has confirmed or refused every upload.
-    pub async fn flush(&self) -> Result<(), SorrelError> {
-        Ok(run_call(self.0.flush()).await?)
-    }
-
-    /// Waits until a member has added this device.
-    pub async fn wait_until_added(&self) -> Result<(), SorrelError> {
-        Ok(run_call(self.0.wait_until_added()).await?)
-    }
-
-    /// Waits until blob `seq` is sent. Fails once only refused copies remain.
-    pub async fn wait_until_sent(&self, seq: u64) -> Result<(), SorrelError> {
-        Ok(run_call(self.0.wait_until_sent(seq)).await?)
-    }
-
-    /// Waits until every recipient has acknowledged blob `seq`.
-    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), SorrelError> {
-        Ok(run_call(self.0.wait_until_delivered(seq)).await?)
-    }
-
     /// Ends the current transaction, disconnects, and returns with no lock held that could block
     /// another process. Call it before the operating system suspends this one. Calls that have not
     /// returned wait for `resume`.
@@ -229,12 +209,51 @@ impl Client {
     }
 }
 
-// Only this call uses a timer. The others run on the foreign executor alone.
+// Only these calls use a timer. The others run on the foreign executor alone. A call that exceeds
+// its optional `time_limit` fails with `ErrorKind::TimedOut`.
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Syncs until nothing is left to do or `time_limit` has passed, as in a phone's background
     /// task. An offline client connects for the duration of the call.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, SorrelError> {
         Ok(run_call(self.0.sync_once(time_limit)).await?.into())
+    }
+
+    /// Waits until the mailbox is drained and the relay has confirmed or refused every upload.
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn flush(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
+        Ok(run_call(self.limit_time(time_limit).flush()).await?)
+    }
+
+    /// Waits until a member has added this device.
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn wait_until_added(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
+        Ok(run_call(self.limit_time(time_limit).wait_until_added()).await?)
+    }
+
+    /// Waits until blob `seq` is sent. Fails once only refused copies remain.
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn wait_until_sent(
+        &self,
+        seq: u64,
+        time_limit: Option<Duration>,
+    ) -> Result<(), SorrelError> {
+        Ok(run_call(self.limit_time(time_limit).wait_until_sent(seq)).await?)
+    }
+
+    /// Waits until every recipient has acknowledged blob `seq`.
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn wait_until_delivered(
+        &self,
+        seq: u64,
+        time_limit: Option<Duration>,
+    ) -> Result<(), SorrelError> {
+        Ok(run_call(self.limit_time(time_limit).wait_until_delivered(seq)).await?)
+    }
+}
+
+impl Client {
+    fn limit_time(&self, time_limit: Option<Duration>) -> sorrel_client::Client {
+        time_limit.map_or_else(|| self.0.clone(), |limit| self.0.with_time_limit(limit))
     }
 }

@@ -59,6 +59,12 @@ pub enum ErrorKind {
     Closed,
     /// Any other cause. `detail` describes it.
     Other,
+    /// The call's `time_limit` passed. What it waited for can still happen.
+    TimedOut,
+    /// The relay has revoked the access token. The device needs a new URL.
+    Unauthorized,
+    /// The relay speaks another protocol version. `detail` names the side that is older.
+    UpgradeRequired,
 }
 
 impl SorrelError {
@@ -92,13 +98,16 @@ impl From<EventStreamError> for SorrelError {
     }
 }
 
-fn classify_client_error(error: &ClientError) -> ErrorKind {
+pub fn classify_client_error(error: &ClientError) -> ErrorKind {
     match error {
         ClientError::Open(error) => classify_open_error(error),
         ClientError::Device(error) => classify_device_error(error),
         ClientError::Refused { .. } => ErrorKind::Refused,
         ClientError::UnknownBlob { .. } => ErrorKind::UnknownBlob,
         ClientError::RelayKeyMismatch => ErrorKind::RelayKeyMismatch,
+        ClientError::TimedOut { .. } => ErrorKind::TimedOut,
+        ClientError::Unauthorized => ErrorKind::Unauthorized,
+        ClientError::UpgradeRequired { .. } => ErrorKind::UpgradeRequired,
         ClientError::Closed => ErrorKind::Closed,
         _ => ErrorKind::Other,
     }

@@ -31,7 +31,7 @@ pub struct ClientOptions {
     /// How long to wait for another process's transaction. Default: 10 s.
     #[uniffi(default = None)]
     pub lock_timeout: Option<Duration>,
-    /// How often to look for commits of other processes on the directory. Default: 20 ms.
+    /// How often to look for the last commit of another process that was killed. Default: 10 s.
     #[uniffi(default = None)]
     pub foreign_commit_interval: Option<Duration>,
     /// How long the relay can recognize writes to one mailbox as one writer's. Default: 1 hour.

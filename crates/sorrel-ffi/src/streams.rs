@@ -4,11 +4,12 @@
 //! So no `async` call here returns events: waiting and taking are separate calls.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use sorrel_client::{ClientError, EventStreamError};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
-use crate::error::SorrelError;
+use crate::error::{ErrorKind, SorrelError};
 use crate::types::{Event, Progress};
 use crate::wake_barrier::run_call;
 
@@ -29,24 +30,12 @@ struct EventBatch {
     end: Option<EventStreamError>,
 }
 
-#[uniffi::export]
+#[uniffi::export(async_runtime = "tokio")]
 impl EventStream {
     /// Waits until `take_events` has a result. Cancelling it loses no event.
-    pub async fn wait_for_events(&self) -> Result<(), SorrelError> {
-        let mut source = run_call(self.source.lock()).await;
-        loop {
-            match &*self.lock_batch() {
-                batch if !batch.events.is_empty() => return Ok(()),
-                EventBatch { end: Some(end), .. } => return Err((*end).into()),
-                _ => {}
-            }
-            let first = run_call(source.receive_event()).await;
-            let queued = std::iter::from_fn(|| source.poll_event().transpose());
-            let mut batch = self.lock_batch();
-            batch.end = (std::iter::once(first).chain(queued).take(MAX_BATCH_EVENTS))
-                .try_for_each(|event| event.map(|event| batch.events.push(event.into())))
-                .err();
-        }
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn wait_for_events(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
+        run_wait(time_limit, self.fill_batch()).await
     }
 
     /// Removes and returns the events that `wait_for_events` has received.
@@ -63,6 +52,23 @@ impl EventStream {
         }
     }
 
+    async fn fill_batch(&self) -> Result<(), SorrelError> {
+        let mut source = self.source.lock().await;
+        loop {
+            match &*self.lock_batch() {
+                batch if !batch.events.is_empty() => return Ok(()),
+                EventBatch { end: Some(end), .. } => return Err((*end).into()),
+                _ => {}
+            }
+            let first = source.receive_event().await;
+            let queued = std::iter::from_fn(|| source.poll_event().transpose());
+            let mut batch = self.lock_batch();
+            batch.end = (std::iter::once(first).chain(queued).take(MAX_BATCH_EVENTS))
+                .try_for_each(|event| event.map(|event| batch.events.push(event.into())))
+                .err();
+        }
+    }
+
     fn lock_batch(&self) -> MutexGuard<'_, EventBatch> {
         self.batch.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -72,7 +78,7 @@ impl EventStream {
 #[derive(uniffi::Object)]
 pub struct ProgressWatcher(Mutex<watch::Receiver<sorrel_client::Progress>>);
 
-#[uniffi::export]
+#[uniffi::export(async_runtime = "tokio")]
 impl ProgressWatcher {
     /// Returns the latest progress.
     pub fn get_progress(&self) -> Progress {
@@ -80,11 +86,11 @@ impl ProgressWatcher {
     }
 
     /// Waits until the progress was replaced since the last `get_progress`.
-    pub async fn wait_for_change(&self) -> Result<(), SorrelError> {
+    #[uniffi::method(default(time_limit = None))]
+    pub async fn wait_for_change(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
         let mut receiver = self.lock_receiver().clone();
-        Ok(run_call(receiver.changed())
-            .await
-            .map_err(|_| ClientError::Closed)?)
+        let change = async { Ok(receiver.changed().await.map_err(|_| ClientError::Closed)?) };
+        run_wait(time_limit, change).await
     }
 }
 
@@ -96,4 +102,16 @@ impl ProgressWatcher {
     fn lock_receiver(&self) -> MutexGuard<'_, watch::Receiver<sorrel_client::Progress>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+async fn run_wait(
+    time_limit: Option<Duration>,
+    wait: impl Future<Output = Result<(), SorrelError>>,
+) -> Result<(), SorrelError> {
+    let time_limit = time_limit.unwrap_or(Duration::MAX);
+    let result = run_call(tokio::time::timeout(time_limit, wait)).await;
+    result.map_err(|_| SorrelError::Retryable {
+        kind: ErrorKind::TimedOut,
+        detail: format!("timeout after time_limit={time_limit:?}"),
+    })?
 }

@@ -11,7 +11,7 @@ use sorrel_client::{
     RefusalReason, RelayUrl, SendReceipt, Status,
 };
 
-use crate::error::SorrelError;
+use crate::error::{ErrorKind, SorrelError, classify_client_error};
 
 /// Exports `$type` as its text form, so that apps can store and compare it.
 macro_rules! export_as_string {
@@ -290,11 +290,14 @@ pub struct Progress {
     pub last_sent_seq: u64,
     /// The highest `seq` that became delivered, or zero.
     pub last_delivered_seq: u64,
+    /// `Unauthorized` or `UpgradeRequired`, while the relay rejects this device.
+    pub rejection: Option<ErrorKind>,
 }
 
 impl From<sorrel_client::Progress> for Progress {
     fn from(progress: sorrel_client::Progress) -> Self {
         Self {
+            rejection: progress.get_rejection().as_ref().map(classify_client_error),
             connection: progress.connection.into(),
             phase: progress.phase.into(),
             is_added: progress.is_added,

@@ -62,7 +62,9 @@ private suspend fun Group.deliversBlobsOnceAndInOrder() {
     phone.waitUntilSent(3UL)
     assertEquals(3UL, phone.getStatus().members.single { it.name == "Läptop" }.sentCount)
 
-    assertEquals(SyncOutcome.Synced, laptop.syncOnce(TIMEOUT))
+    assertRetryable(ErrorKind.TIMED_OUT) { phone.waitUntilDelivered(3UL, Duration.ofMillis(50)) }
+
+    assertEquals("Synced", laptop.syncOnce(TIMEOUT).toString())
     val page = laptop.readInbox(limit = 2U)
     val entries = page + laptop.readInbox(page.last().cursor)
     assertEquals(expected.map { it.toList() }, entries.map { it.data.toList() })

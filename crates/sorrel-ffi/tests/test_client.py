@@ -194,6 +194,27 @@ async def test_succeeds_after_retryable_errors(tmp_path):
 
 
 @run_async
+async def test_ends_waits_at_their_time_limit(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        time_limit = timedelta(milliseconds=50)
+        stream, watcher = await laptop.subscribe_events(), laptop.watch_progress()
+        await phone.set_online(False)
+        await phone.send(b"note")
+        await phone.pause()
+        await laptop.pause()
+        watcher.get_progress()
+        for call in [
+            phone.flush(time_limit),
+            phone.wait_until_sent(1, time_limit),
+            phone.wait_until_delivered(1, time_limit),
+            laptop.wait_until_added(time_limit),
+            stream.wait_for_events(time_limit),
+            watcher.wait_for_change(time_limit),
+        ]:
+            await assert_fails(call, SorrelError.Retryable, ErrorKind.TIMED_OUT)
+
+
+@run_async
 async def test_rejects_bad_input_and_sends_nothing(tmp_path):
     async with create_pair(tmp_path) as (phone, laptop):
         config = DeviceConfig(name="")

@@ -19,8 +19,8 @@ pub struct ClientOptions {
     pub storage: StorageOptions,
     /// Connect at once and stay connected. Default: true.
     pub is_online: bool,
-    /// How often to look for commits of other processes on the directory. Default: 20 ms. An app
-    /// that never shares its directory saves wakeups with a long interval.
+    /// How often to look for a commit of another process that was killed before it could announce
+    /// it. Other commits are noticed at once. Default: 10 s.
     pub foreign_commit_interval: Duration,
     /// How long the relay can recognize this device's writes to one mailbox as one writer's. Zero
     /// costs one public-key operation per request. Default: the protocol's, one hour.
@@ -34,7 +34,7 @@ impl Default for ClientOptions {
         Self {
             storage: StorageOptions::default(),
             is_online: true,
-            foreign_commit_interval: Duration::from_millis(20),
+            foreign_commit_interval: Duration::from_secs(10),
             channel_lifetime: None,
             read_clock: SystemTime::now,
         }
@@ -164,6 +164,7 @@ impl Client {
             connection_leases,
             progress,
             termination,
+            time_limit: None,
         })
     }
 }

@@ -9,6 +9,10 @@ use tokio::time::timeout;
 use super::Client;
 use crate::{ClientError, ConnectionState, Progress, SyncPhase};
 
+/// How long [`Client::sync_once`] stays for a peer's answer after the last received cell. A peer that
+/// is online answers within it.
+const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// How far [`Client::sync_once`] got. Whatever it received is committed in every case.
 #[derive(Debug, Clone)]
 pub enum SyncOutcome {
@@ -33,14 +37,21 @@ pub enum SyncOutcome {
 }
 
 impl Client {
+    /// Returns a handle to the same device whose waiting calls each fail with
+    /// [`ClientError::TimedOut`] after `time_limit`. They need a Tokio runtime.
+    #[must_use]
+    pub fn with_time_limit(&self, time_limit: Duration) -> Self {
+        Self {
+            time_limit: Some(time_limit),
+            ..self.clone()
+        }
+    }
+
     /// Syncs until nothing is left to do or `time_limit` has passed, as in a phone's background
     /// task. An offline client connects for the duration of the call.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, ClientError> {
         let _lease = ConnectionLease::acquire(self);
-        let is_complete = |progress: &Progress| {
-            !progress.is_added || matches!(progress.phase, SyncPhase::Synced { .. })
-        };
-        let result = timeout(time_limit, self.flush_when(is_complete)).await;
+        let result = timeout(time_limit, self.flush_while_peers_answer()).await;
         let is_finished = result.is_ok();
         let progress = result.unwrap_or_else(|_| Ok(self.progress.borrow().clone()))?;
         if let Some(error) = progress.storage_error {
@@ -62,21 +73,52 @@ impl Client {
     /// offline client connects for the duration of the call.
     pub async fn flush(&self) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
-        self.flush_when(|_| true).await.map(drop)
+        self.limit_time(self.wait_until_flushed()).await.map(drop)
     }
 
     /// Waits until a member has added this device.
     pub async fn wait_until_added(&self) -> Result<(), ClientError> {
-        let is_added = |progress: &Progress| progress.is_added;
-        wait_for_progress(&mut self.watch_progress(), is_added)
-            .await
-            .map(drop)
+        let mut receiver = self.watch_progress();
+        let addition = wait_for_progress(&mut receiver, |progress| progress.is_added);
+        self.limit_time(addition).await.map(drop)
     }
 
     /// Waits until blob `seq` is sent: every recipient's copy of it, and of all earlier blobs, is
     /// stored on a majority of its replicas. Fails with [`ClientError::Refused`] once only refused
     /// copies remain; the client keeps retrying those.
     pub async fn wait_until_sent(&self, seq: u64) -> Result<(), ClientError> {
+        self.limit_time(self.wait_until_sent_or_refused(seq)).await
+    }
+
+    /// Waits until every recipient has acknowledged blob `seq`, which takes as long as the longest
+    /// of them stays offline.
+    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), ClientError> {
+        self.limit_time(async {
+            if self.get_existing_state(seq).await? < BlobState::Delivered {
+                let is_delivered = |progress: &Progress| progress.last_delivered_seq >= seq;
+                wait_for_progress(&mut self.watch_progress(), is_delivered).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn limit_time<T>(
+        &self,
+        call: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let Some(time_limit) = self.time_limit else {
+            return call.await;
+        };
+        timeout(time_limit, call).await.unwrap_or_else(|_| {
+            Err(ClientError::TimedOut {
+                time_limit,
+                connection: self.progress.borrow().connection.clone(),
+            })
+        })
+    }
+
+    async fn wait_until_sent_or_refused(&self, seq: u64) -> Result<(), ClientError> {
         if self.get_existing_state(seq).await? >= BlobState::Sent {
             return Ok(());
         }
@@ -104,29 +146,37 @@ impl Client {
         }
     }
 
-    /// Waits until every recipient has acknowledged blob `seq`, which takes as long as the longest
-    /// of them stays offline.
-    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), ClientError> {
-        if self.get_existing_state(seq).await? < BlobState::Delivered {
-            let is_delivered = |progress: &Progress| progress.last_delivered_seq >= seq;
-            wait_for_progress(&mut self.watch_progress(), is_delivered).await?;
-        }
-        Ok(())
-    }
-
     async fn get_existing_state(&self, seq: u64) -> Result<BlobState, ClientError> {
         (self.get_blob_state(seq).await?).ok_or(ClientError::UnknownBlob { seq })
     }
 
+    /// Flushes again after each cell that arrives while blobs are missing.
+    async fn flush_while_peers_answer(&self) -> Result<Progress, ClientError> {
+        let mut receiver = self.watch_progress();
+        loop {
+            let flushed = self.wait_until_flushed().await?;
+            let is_complete =
+                matches!(flushed.phase, SyncPhase::Synced { .. } | SyncPhase::Removed);
+            if is_complete || !flushed.is_added {
+                return Ok(flushed);
+            }
+            let answer = receiver.wait_for(|progress| {
+                progress.phase != flushed.phase
+                    || progress.count_received_cells() != flushed.count_received_cells()
+            });
+            if timeout(PEER_ANSWER_TIMEOUT, answer).await.is_err()
+                && flushed.phase != SyncPhase::Pending
+            {
+                return Ok(flushed);
+            }
+        }
+    }
+
     /// Acknowledgments are made due only once the device is idle, so that a backlog costs one
     /// acknowledgment and not one per commit.
-    async fn flush_when(
-        &self,
-        condition: impl Fn(&Progress) -> bool,
-    ) -> Result<Progress, ClientError> {
-        let is_finished = |progress: &Progress| {
-            progress.phase == SyncPhase::Removed || progress.is_idle && condition(progress)
-        };
+    async fn wait_until_flushed(&self) -> Result<Progress, ClientError> {
+        let is_finished =
+            |progress: &Progress| progress.phase == SyncPhase::Removed || progress.is_idle;
         let mut receiver = self.watch_progress();
         loop {
             let is_flushed = self.call_device(|device| {
@@ -141,24 +191,27 @@ impl Client {
             if is_finished(&progress) && (is_flushed || progress.phase == SyncPhase::Removed) {
                 return Ok(progress);
             }
-            let _ = receiver.wait_for(is_finished).await;
+            wait_for_progress(&mut receiver, is_finished).await?;
         }
     }
 }
 
-/// Waits until `condition` holds. Fails if the device is removed first.
+/// Waits until `condition` holds. Fails if the device is removed or the relay rejects it first.
 async fn wait_for_progress(
     receiver: &mut watch::Receiver<Progress>,
     condition: impl Fn(&Progress) -> bool,
 ) -> Result<Progress, ClientError> {
+    let get_failure = |progress: &Progress| match progress.phase {
+        SyncPhase::Removed => Some(DeviceError::Removed.into()),
+        _ => progress.get_rejection(),
+    };
     let progress = receiver
-        .wait_for(|progress| condition(progress) || progress.phase == SyncPhase::Removed)
+        .wait_for(|progress| condition(progress) || get_failure(progress).is_some())
         .await
         .map_err(|_| ClientError::Closed)?;
-    if condition(&progress) {
-        Ok(progress.clone())
-    } else {
-        Err(DeviceError::Removed.into())
+    match get_failure(&progress) {
+        Some(error) if !condition(&progress) => Err(error),
+        _ => Ok(progress.clone()),
     }
 }
 

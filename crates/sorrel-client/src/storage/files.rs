@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
 pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
-const WAITER_FILE_NAME: &str = "device.lock";
+pub(super) const LOCK_FILE_NAME: &str = "device.lock";
 const DIRECTORY_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;
 
@@ -50,8 +50,9 @@ pub(super) fn create_database_file(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns a value that survives a rename and differs for a copy: the inode number, and the birth
-/// time where the file system has one, because inode numbers are reused.
+/// Returns a value that survives a rename and usually differs for a copy: the inode number, and the
+/// birth time where the platform reports one, because inode numbers are reused. A snapshot of the
+/// file system keeps both, so this is only a hint, and the protocol finds the other copies.
 pub(super) fn read_file_identity(path: &Path) -> io::Result<String> {
     let metadata = fs::metadata(path)?;
     let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
@@ -59,12 +60,21 @@ pub(super) fn read_file_identity(path: &Path) -> io::Result<String> {
     Ok(format!("{}/{}", metadata.ino(), birth_time.as_nanos()))
 }
 
-/// Opens the empty file on which processes announce that they wait for the write lock.
-pub(super) fn open_waiter_file(directory: &Path) -> io::Result<File> {
+/// Returns the size of the file, or `None` if it does not exist.
+pub(super) fn read_file_size(path: &Path) -> io::Result<Option<u64>> {
+    match fs::metadata(path) {
+        Ok(metadata) => Ok(Some(metadata.len())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Opens the empty file on which processes announce their commits and their waits for the write lock.
+pub(super) fn open_lock_file(directory: &Path) -> io::Result<File> {
     OpenOptions::new()
         .read(true)
         .append(true)
         .create(true)
         .mode(FILE_MODE)
-        .open(directory.join(WAITER_FILE_NAME))
+        .open(directory.join(LOCK_FILE_NAME))
 }

@@ -8,24 +8,23 @@
 
 use std::fs::File;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rusqlite::{Connection, ErrorCode};
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const YIELD_DURATION: Duration = Duration::from_millis(2);
 
 pub(super) struct WriteLock {
-    waiter_file: File,
+    lock_file: File,
     timeout: Duration,
 }
 
 impl WriteLock {
-    pub(super) fn new(waiter_file: File, timeout: Duration) -> Self {
-        Self {
-            waiter_file,
-            timeout,
-        }
+    pub(super) fn new(lock_file: File, timeout: Duration) -> Self {
+        Self { lock_file, timeout }
     }
 
     /// Starts a write transaction, or fails with `SQLITE_BUSY` after `timeout` or else the default.
@@ -34,47 +33,69 @@ impl WriteLock {
         connection: &Connection,
         timeout: Option<Duration>,
     ) -> rusqlite::Result<()> {
-        // Errors of `waiter_file` are ignored throughout: it affects fairness, never exclusion.
-        if self.waiter_file.try_lock().is_ok() {
-            let _ = self.waiter_file.unlock();
-        } else {
-            thread::sleep(YIELD_DURATION);
+        // Errors of `lock_file` are ignored throughout: it affects fairness, never exclusion. The
+        // standard library's `File::try_lock` is unsupported on Android.
+        match flock(&self.lock_file, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => drop(flock(&self.lock_file, FlockOperation::Unlock)),
+            Err(Errno::WOULDBLOCK) => thread::sleep(YIELD_DURATION),
+            Err(_) => {}
         }
-        self.retry_for(timeout.unwrap_or(self.timeout), || {
+        self.retry_as_waiter(timeout.unwrap_or(self.timeout), || {
             connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
             Ok(())
         })
     }
 
-    /// Repeats `operation` until it returns something other than `SQLITE_BUSY`, or times out.
-    ///
-    /// SQLite's own busy handler is not used: it sleeps for up to 100 ms at a time, and SQLite
-    /// skips it when two processes switch a new database to WAL mode together.
+    /// [`retry_for`] with the default timeout.
     pub(super) fn retry_while_busy<T>(
         &self,
         operation: impl FnMut() -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
-        self.retry_for(self.timeout, operation)
+        self.retry_as_waiter(self.timeout, operation)
     }
 
-    fn retry_for<T>(
+    /// Wakes every [`CommitWatcher`](super::CommitWatcher) of the directory. After a failure they
+    /// find the commit at their next poll.
+    pub(super) fn announce_commit(&self) {
+        let _ = self.lock_file.set_modified(SystemTime::now());
+    }
+
+    fn retry_as_waiter<T>(
         &self,
         timeout: Duration,
-        mut operation: impl FnMut() -> rusqlite::Result<T>,
+        operation: impl FnMut() -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
-        let mut result = operation();
-        if !is_busy(&result) {
-            return result;
+        let mut is_waiter = false;
+        let result = retry_for(timeout, operation, || {
+            is_waiter |= flock(&self.lock_file, FlockOperation::NonBlockingLockShared).is_ok();
+        });
+        if is_waiter {
+            let _ = flock(&self.lock_file, FlockOperation::Unlock);
         }
-        let start = Instant::now();
-        while is_busy(&result) && start.elapsed() < timeout {
-            let _ = self.waiter_file.try_lock_shared();
-            thread::sleep(RETRY_INTERVAL);
-            result = operation();
-        }
-        let _ = self.waiter_file.unlock();
         result
     }
+}
+
+/// Repeats `operation` until it returns something other than `SQLITE_BUSY`, or `timeout` passes.
+///
+/// SQLite's own busy handler is not used: it sleeps for up to 100 ms at a time, and SQLite skips it
+/// when two processes switch a new database to WAL mode together.
+pub(super) fn retry_for<T>(
+    timeout: Duration,
+    mut operation: impl FnMut() -> rusqlite::Result<T>,
+    mut announce_wait: impl FnMut(),
+) -> rusqlite::Result<T> {
+    let mut result = operation();
+    if !is_busy(&result) {
+        return result;
+    }
+    let start = Instant::now();
+    while is_busy(&result) && start.elapsed() < timeout {
+        announce_wait();
+        thread::sleep(RETRY_INTERVAL);
+        result = operation();
+    }
+    result
 }
 
 pub(super) fn is_busy<T>(result: &rusqlite::Result<T>) -> bool {

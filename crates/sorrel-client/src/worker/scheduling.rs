@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sorrel_sync::StorageError;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::Worker;
 use super::calls::{CallBatch, Control, Receivers};
@@ -75,7 +75,7 @@ impl Worker {
                     batch.push_call(call);
                     return None;
                 }
-                () = sleep(self.foreign_commit_interval) => {
+                () = self.commit_watcher.wait_for_commit() => {
                     // After a storage error, the driver's timer paces the retries.
                     if self.has_commit_failed || !self.get_storage().has_foreign_commit().unwrap_or(true) {
                         continue;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use sorrel_client::{
-    Client, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxEntry, Progress, SyncOutcome,
-    SyncPhase,
+    Client, ClientError, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxEntry,
+    SyncOutcome, SyncPhase,
 };
 use tokio::time::{sleep, timeout};
 
@@ -91,7 +91,7 @@ pub async fn prune_inbox(arguments: PruneArguments) -> anyhow::Result<()> {
 async fn sync_inbox(client: &Client, stall_timeout: Duration) -> anyhow::Result<()> {
     client.set_online(true).await?;
     tokio::select! {
-        outcome = client.sync_once(Duration::MAX) => match outcome? {
+        outcome = sync_through_waits(client) => match outcome? {
             SyncOutcome::NotInGroup => Err(DeviceError::NotInGroup.into()),
             SyncOutcome::Removed => Err(DeviceError::Removed.into()),
             _ => Ok(()),
@@ -115,14 +115,20 @@ async fn sync_inbox(client: &Client, stall_timeout: Duration) -> anyhow::Result<
     }
 }
 
+async fn sync_through_waits(client: &Client) -> Result<SyncOutcome, ClientError> {
+    loop {
+        match client.sync_once(Duration::MAX).await? {
+            SyncOutcome::Waiting { .. } => {}
+            outcome => return Ok(outcome),
+        }
+    }
+}
+
 async fn wait_for_stall(client: &Client, stall_timeout: Duration) {
-    let count_cells = |progress: &Progress| {
-        progress.counters.data_cells_received + progress.counters.control_cells_received
-    };
     let mut receiver = client.watch_progress();
     loop {
-        let cell_count = count_cells(&receiver.borrow());
-        let arrival = receiver.wait_for(|progress| count_cells(progress) != cell_count);
+        let cell_count = receiver.borrow().count_received_cells();
+        let arrival = receiver.wait_for(|progress| progress.count_received_cells() != cell_count);
         if !matches!(timeout(stall_timeout, arrival).await, Ok(Ok(_))) {
             return;
         }

@@ -14,6 +14,7 @@ mod lifecycle;
 #[path = "../cluster/mailbox_client.rs"]
 mod mailbox_client;
 mod outage;
+mod phone;
 mod poison;
 mod roster;
 mod run_protocol;
