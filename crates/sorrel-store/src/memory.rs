@@ -381,6 +381,11 @@ impl Store for MemoryStore {
         Ok(self.iterate_records(range).map(|row| row.1).sum())
     }
 
+    fn summarize_shard_records(&self, shard: ShardId) -> Summary {
+        let range = self.config.layout.get_range(shard);
+        self.iterate_records(range).map(|row| row.1).sum()
+    }
+
     fn list_records(
         &mut self,
         range: MailboxRange,

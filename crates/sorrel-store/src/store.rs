@@ -90,6 +90,9 @@ pub trait Store: Send {
     /// consists of whole 256ths of shards.
     fn summarize_records(&mut self, range: MailboxRange) -> Result<Summary, StoreError>;
 
+    /// Returns the summary of the records of `shard`, which must be in the layout, from memory.
+    fn summarize_shard_records(&self, shard: ShardId) -> Summary;
+
     /// Returns the first `limit` records in `range` with an ID above `after`, in ID order.
     fn list_records(
         &mut self,

@@ -349,8 +349,13 @@ impl Store for TieredStore {
     fn summarize_records(&mut self, range: MailboxRange) -> Result<Summary, StoreError> {
         self.state
             .split_by_shard(range)
-            .map(|(shard, part)| self.summarize_shard_records(shard, part))
+            .map(|(shard, part)| self.summarize_record_range(shard, part))
             .sum()
+    }
+
+    fn summarize_shard_records(&self, shard: ShardId) -> Summary {
+        let totals = &self.state.shards[usize::from(shard.0)].record_totals;
+        totals.summaries.summary
     }
 
     fn list_records(

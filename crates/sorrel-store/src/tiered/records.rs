@@ -171,7 +171,7 @@ impl TieredStore {
     }
 
     /// `range` is within `shard`.
-    pub(super) fn summarize_shard_records(
+    pub(super) fn summarize_record_range(
         &self,
         shard: &Shard,
         range: MailboxRange,

@@ -195,6 +195,10 @@ pub fn assert_same_contents(actual: &mut dyn Store, expected: &mut dyn Store) {
             expected.summarize_records(range).unwrap()
         );
     }
+    for shard in create_config().layout.list_shards() {
+        let summary = actual.summarize_shard_records(shard);
+        assert_eq!(summary, expected.summarize_shard_records(shard));
+    }
     for (index, mailbox_id) in (0..RECORD_COUNT).map(create_mailbox_id).enumerate() {
         let inspect_record = |store: &mut dyn Store| {
             let range = MailboxRange {
