@@ -1,7 +1,7 @@
 # The steps of .ci/run and their dependencies. journal/ci-time.md has their durations.
 STEPS := check-format install-tools lint-scripts lint-workspace lint-peer-driver build-tests \
     test-workspace check-promises test-operations build-bindings test-bindings \
-    check-release-features test-benchmarks
+    check-release-features check-phone-dependencies test-benchmarks
 .PHONY: all $(STEPS)
 all: $(STEPS)
 
@@ -21,6 +21,9 @@ check-format:
 
 check-release-features:
 	scripts/build-release --check-features
+
+check-phone-dependencies:
+	.ci/$@
 
 # Nothing runs from its own directory, so there the C libraries and the macros need no optimization.
 UNOPTIMIZED := $(if $(IS_CONCURRENT),--config 'profile.dev.package."*".opt-level=0')

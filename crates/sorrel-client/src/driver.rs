@@ -1,9 +1,12 @@
 //! Connects a sans-IO [`Device`] to a gateway: connecting, backoff, reading, writing and timers.
 
+mod transfer_monitor;
+
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 use sorrel_net::device::{
@@ -12,11 +15,20 @@ use sorrel_net::device::{
 use sorrel_sync::{CloseReason, Device, DeviceError, Event, Storage, Timestamp};
 use tokio::time::{Instant, sleep_until};
 
+use self::transfer_monitor::TransferMonitor;
+
 /// Most received bytes that one commit covers. The rest waits in the socket.
 const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
 
 /// Delay before the commit that follows a failed one, whatever the device's timers say.
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A connected device commits at least once per ping. After a longer gap on the wall clock the
+/// system has slept, and the gateway or a NAT has probably dropped the connection.
+const MAX_COMMIT_GAP: Duration = Duration::from_secs(60);
+
+/// Each attempt that times out doubles the timeout of the next, up to this factor.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 /// Drives one device on the caller's task. It spawns nothing, so one process can run thousands.
 ///
@@ -51,6 +63,10 @@ pub struct Driver<S> {
     socket_error: Option<SocketError>,
     commit_deadline: Option<Instant>,
     last_error: Option<Arc<ConnectionError>>,
+    timeout_factor: u32,
+    transfer_monitor: TransferMonitor,
+    /// The wall clock at the current connection's last commit.
+    last_commit_time: Option<Timestamp>,
 }
 
 /// The state of a device's connection.
@@ -89,7 +105,10 @@ enum Link {
         /// The gateway asked for the delay, so nothing may shorten it.
         is_imposed: bool,
     },
-    Connecting(Pin<Box<dyn Future<Output = Result<MessageSocket, ConnectError>> + Send>>),
+    Connecting {
+        attempt: Pin<Box<dyn Future<Output = Result<MessageSocket, ConnectError>> + Send>>,
+        has_completed_step: Arc<AtomicBool>,
+    },
     Connected(MessageSocket),
 }
 
@@ -137,6 +156,9 @@ impl<S: Storage> Driver<S> {
             socket_error: None,
             commit_deadline: Some(Instant::now()),
             last_error: None,
+            timeout_factor: 1,
+            transfer_monitor: TransferMonitor::default(),
+            last_commit_time: None,
         }
     }
 
@@ -200,7 +222,7 @@ impl<S: Storage> Driver<S> {
         match self.link {
             Link::Offline => ConnectionState::Offline,
             Link::Connected(_) => ConnectionState::Connected,
-            Link::Backoff { .. } | Link::Connecting(_) => ConnectionState::Connecting {
+            Link::Backoff { .. } | Link::Connecting { .. } => ConnectionState::Connecting {
                 last_error: self.last_error.clone(),
             },
         }
@@ -213,22 +235,31 @@ impl<S: Storage> Driver<S> {
             && self.device.is_idle()
     }
 
+    /// Returns a number that rises, at most once a second, while the first attempt to connect or a
+    /// message is under way and making progress. Complete messages do not raise it.
+    pub fn get_transfer_progress_count(&self) -> u64 {
+        self.transfer_monitor.report_count
+    }
+
     /// Connects, writes and reads until [`Self::commit`] is due. Cancel-safe.
     pub async fn wait_for_input(&mut self) {
-        let retry_time = match self.link {
-            Link::Backoff { retry_time, .. } => Some(retry_time),
-            _ => None,
-        };
-        let deadline = self.commit_deadline.into_iter().chain(retry_time).min();
-        let mut timer = pin!(deadline.map(sleep_until));
+        let mut timer = pin!(sleep_until(Instant::now()));
         poll_fn(|context| {
-            // The socket goes first, so that no request times out with its response unread.
-            if self.poll_link(context).is_ready() {
-                return Poll::Ready(());
-            }
-            match timer.as_mut().as_pin_mut() {
-                Some(timer) => timer.poll(context),
-                None => Poll::Pending,
+            loop {
+                // The socket goes first, so that no request times out with its response unread.
+                if self.poll_link(context).is_ready()
+                    || self.check_transfer_progress()
+                    || (self.commit_deadline).is_some_and(|deadline| deadline <= Instant::now())
+                {
+                    return Poll::Ready(());
+                }
+                let Some(deadline) = self.find_next_deadline() else {
+                    return Poll::Pending;
+                };
+                if timer.deadline() != deadline {
+                    timer.as_mut().reset(deadline);
+                }
+                ready!(timer.as_mut().poll(context));
             }
         })
         .await;
@@ -244,6 +275,7 @@ impl<S: Storage> Driver<S> {
     /// [`Self::commit`] with `now` as the wall clock.
     pub fn commit_at(&mut self, now: Timestamp) -> Result<(), DeviceError> {
         let start = Instant::now();
+        self.reconnect_after_sleep(now);
         let result = self.device.commit(now);
         if let Some(error) = self.queue_messages() {
             let backoff = self.disconnect();
@@ -270,20 +302,20 @@ impl<S: Storage> Driver<S> {
         }
         match &mut self.link {
             Link::Offline | Link::Backoff { .. } => Poll::Pending,
-            Link::Connecting(attempt) => {
-                attempt.as_mut().poll(context).map(|result| match result {
-                    Ok(socket) => {
-                        self.link = Link::Connected(socket);
-                        self.device.handle_connected();
-                    }
-                    Err(error) => {
-                        let backoff = self.device.handle_disconnected();
-                        self.start_backoff(backoff, ConnectionError::Connect(error));
-                    }
-                })
+            Link::Connecting {
+                attempt,
+                has_completed_step,
+            } => {
+                let result = attempt.as_mut().poll(context);
+                // The steps of repeated attempts are no progress.
+                if has_completed_step.swap(false, Ordering::Relaxed) && self.last_error.is_none() {
+                    self.transfer_monitor.record_progress();
+                }
+                result.map(|result| self.finish_connecting(result))
             }
             Link::Connected(socket) => {
                 let had_unflushed_bytes = socket.get_unflushed_bytes() > 0;
+                let previous_bytes = socket.get_received_bytes();
                 let mut batch_bytes = 0;
                 while batch_bytes < MAX_BATCH_BYTES && self.socket_error.is_none() {
                     match socket.poll_receive(context) {
@@ -296,6 +328,10 @@ impl<S: Storage> Driver<S> {
                         Poll::Pending => break,
                     }
                 }
+                if batch_bytes == 0 && socket.get_received_bytes() > previous_bytes {
+                    self.device.handle_transfer_progress();
+                    self.transfer_monitor.record_progress();
+                }
                 let has_input = batch_bytes > 0 || self.socket_error.is_some();
                 if has_input || had_unflushed_bytes && self.is_idle() {
                     Poll::Ready(())
@@ -303,6 +339,59 @@ impl<S: Storage> Driver<S> {
                     Poll::Pending
                 }
             }
+        }
+    }
+
+    fn finish_connecting(&mut self, result: Result<MessageSocket, ConnectError>) {
+        match result {
+            Ok(socket) => {
+                self.link = Link::Connected(socket);
+                (self.timeout_factor, self.last_commit_time) = (1, None);
+                self.device.handle_connected();
+            }
+            Err(error) => {
+                if let ConnectError::Timeout(_) = error {
+                    self.timeout_factor = (self.timeout_factor * 2).min(MAX_TIMEOUT_FACTOR);
+                }
+                let backoff = self.device.handle_disconnected();
+                self.start_backoff(backoff, ConnectionError::Connect(error));
+            }
+        }
+    }
+
+    /// Returns whether there is progress, which the next commit passes on.
+    fn check_transfer_progress(&mut self) -> bool {
+        let socket = match &mut self.link {
+            Link::Connected(socket) => Some(socket),
+            _ => None,
+        };
+        let has_progress = self.transfer_monitor.run_due_check(socket);
+        if has_progress {
+            self.device.handle_transfer_progress();
+        }
+        has_progress
+    }
+
+    fn find_next_deadline(&self) -> Option<Instant> {
+        let retry_time = match self.link {
+            Link::Backoff { retry_time, .. } => Some(retry_time),
+            _ => None,
+        };
+        let check_time = self.transfer_monitor.check_time;
+        [self.commit_deadline, retry_time, check_time]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// The monotonic clock, which the timers use, stops while the system sleeps.
+    fn reconnect_after_sleep(&mut self, now: Timestamp) {
+        if let Link::Connected(_) = self.link
+            && let Some(previous) = self.last_commit_time.replace(now)
+            && Duration::from_millis(now.0.saturating_sub(previous.0)) > MAX_COMMIT_GAP
+        {
+            self.set_online(false);
+            self.set_online(true);
         }
     }
 
@@ -318,14 +407,23 @@ impl<S: Storage> Driver<S> {
         // The device bounds what it has in flight, and with it the socket's queue.
         let queue_error = || {
             std::iter::from_fn(|| self.device.poll_transmit())
+                .inspect(|_| self.transfer_monitor.schedule_check())
                 .find_map(|message| socket.queue_message(message).err())
         };
         (self.socket_error.take().or_else(queue_error)).map(ConnectionError::from)
     }
 
     fn start_connecting(&mut self) {
-        let (connector, options) = (self.connector.clone(), self.connect_options);
-        self.link = Link::Connecting(Box::pin(async move { connector.connect(options).await }));
+        let (connector, mut options) = (self.connector.clone(), self.connect_options);
+        options.timeout = options.timeout.saturating_mul(self.timeout_factor);
+        let flag = Arc::new(AtomicBool::new(false));
+        self.link = Link::Connecting {
+            has_completed_step: Arc::clone(&flag),
+            attempt: Box::pin(async move {
+                let report_step = || flag.store(true, Ordering::Relaxed);
+                connector.connect_with_progress(options, &report_step).await
+            }),
+        };
     }
 
     /// Tells the device that the connection has ended, and returns its backoff.

@@ -26,7 +26,7 @@ mod storage;
 mod worker;
 
 pub use sorrel_net::RelayUrl;
-pub use sorrel_net::device::ConnectError;
+pub use sorrel_net::device::{ConnectError, Proxy, ProxyUrlError};
 pub use sorrel_sync::{
     BlobState, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig, DeviceError, DeviceId, Event,
     InboxEntry, LinkCode, MAX_BLOB_BYTES, MAX_GROUP_DEVICES, MemberStatus, OwnBlob, SendReceipt,

@@ -21,6 +21,9 @@ pub struct Progress {
     pub is_idle: bool,
     /// Traffic since the client was opened.
     pub counters: Counters,
+    /// Rises about once a second while a slow link makes progress that `counters` does not show yet:
+    /// within the first handshake, or within a message.
+    pub transfer_progress_count: u64,
     /// Why a commit failed, until the client has caught up again. It retries by itself.
     pub storage_error: Option<ClientError>,
     /// The highest `seq` that became sent since the client was opened, or zero.

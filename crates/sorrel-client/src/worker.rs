@@ -64,7 +64,10 @@ impl Worker {
     ) -> Self {
         Self {
             commit_watcher: (device.get_storage()).watch_commits(options.foreign_commit_interval),
-            driver: Driver::new(device, GatewayConnector::new(relay_url)),
+            driver: Driver::new(
+                device,
+                GatewayConnector::new(relay_url).with_proxy(options.proxy.clone()),
+            ),
             lock_timeout: options.storage.lock_timeout,
             read_clock: options.read_clock,
             wal_truncation_deadline: None,
@@ -242,6 +245,7 @@ impl Worker {
         self.progress
             .set_connection(self.driver.get_connection_state());
         self.progress.is_idle = self.driver.is_idle();
+        self.progress.transfer_progress_count = self.driver.get_transfer_progress_count();
         self.progress.counters = self.driver.get_device().get_counters();
     }
 
@@ -268,7 +272,8 @@ impl Worker {
         {
             // Cancels an attempt with the old URL, and forgets its error.
             self.driver.set_online(false);
-            self.driver.set_connector(GatewayConnector::new(relay_url));
+            self.driver
+                .set_connector(self.driver.get_connector().with_url(relay_url));
             self.driver.set_online(self.should_connect());
         }
     }

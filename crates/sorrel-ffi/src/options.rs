@@ -37,6 +37,9 @@ pub struct ClientOptions {
     /// How long the relay can recognize writes to one mailbox as one writer's. Default: 1 hour.
     #[uniffi(default = None)]
     pub channel_lifetime: Option<Duration>,
+    /// An HTTP proxy, as `http://[USER:PASSWORD@]HOST:PORT`. Default: that of the environment variables.
+    #[uniffi(default = None)]
+    pub proxy: Option<String>,
 }
 
 impl From<DeviceConfig> for sorrel_client::DeviceConfig {
@@ -64,6 +67,10 @@ pub fn convert_options(
     }
     if let Some(interval) = options.foreign_commit_interval {
         result.foreign_commit_interval = interval;
+    }
+    if let Some(url) = options.proxy {
+        let proxy = url.parse();
+        result.proxy = proxy.map_err(|error| SorrelError::from_invalid_argument("proxy", error))?;
     }
     Ok(result)
 }

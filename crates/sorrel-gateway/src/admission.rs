@@ -223,11 +223,11 @@ impl Drop for Permit {
     }
 }
 
-/// Returns what per-address limits apply to. One IPv6 subscriber controls a whole /64.
+/// Returns what per-address limits apply to. One IPv6 site controls up to a /48 (RFC 6177).
 fn get_limited_network(address: IpAddr) -> Option<IpAddr> {
     match address.to_canonical() {
         address if address.is_loopback() => None,
-        IpAddr::V6(address) => Some(Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into()),
+        IpAddr::V6(address) => Some(Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into()),
         address => Some(address),
     }
 }
@@ -307,7 +307,7 @@ mod tests {
         let admission = Admission::new(limits, 1, now);
         let admit = |address| admit_from(&admission, address, now);
         let first_permit = admit("2001:db8::1").unwrap();
-        assert_eq!(admit("2001:db8::2").err(), Some("address_limit"));
+        assert_eq!(admit("2001:db8:0:ffff::2").err(), Some("address_limit"));
         let _second_permit = admit("192.0.2.1").unwrap();
         assert_eq!(admit("::ffff:192.0.2.1").err(), Some("address_limit"));
         let _loopback_permits = [admit("127.0.0.1").unwrap(), admit("127.0.0.1").unwrap()];

@@ -79,7 +79,7 @@ pub struct Limits {
     pub connections: usize,
     /// Most new connections per second and worker thread, while the nodes keep up.
     pub worker_connections_per_s: NonZeroU32,
-    /// Open connections from one IPv4 address or IPv6 /64. Loopback is exempt.
+    /// Open connections from one IPv4 address or IPv6 /48. Loopback is exempt.
     pub address_connections: usize,
     /// New connections per second from one such address.
     pub address_connections_per_s: NonZeroU32,
@@ -137,7 +137,7 @@ pub struct Timeouts {
     /// For the PROXY header, and for the TLS and WebSocket handshakes.
     #[serde(with = "sorrel_net::duration")]
     pub handshake: Duration,
-    /// A device that sends nothing, or reads nothing of its output, for this long is disconnected.
+    /// A device that sends no byte, or takes no byte of its output, for this long is disconnected.
     #[serde(with = "sorrel_net::duration")]
     pub idle: Duration,
 }
@@ -184,7 +184,7 @@ impl Default for Timeouts {
             hedge: Duration::from_millis(250),
             queue: Duration::from_secs(10),
             write: Duration::from_secs(5),
-            handshake: Duration::from_secs(10),
+            handshake: Duration::from_secs(30),
             idle: Duration::from_secs(90),
         }
     }

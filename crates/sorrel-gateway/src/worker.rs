@@ -260,6 +260,7 @@ impl Worker {
     ) -> Poll<Result<CloseReason, SocketError>> {
         let mut router = self.router.borrow_mut();
         let now = Instant::now();
+        router.check_output_progress(id, || socket.sample_send_queue(), now);
         loop {
             // The socket holds one message at a time, so the router accounts for the rest.
             while socket.poll_flush(context)?.is_ready()
@@ -273,11 +274,17 @@ impl Worker {
                 Directive::Pause => return Poll::Pending,
                 Directive::Read => {}
             }
-            match socket.poll_receive(context)? {
-                Poll::Ready(message) => router.handle_device_message(id, &message, now),
-                // Receiving also writes, and may have made room for the next message.
-                Poll::Pending if was_blocked && socket.get_unflushed_bytes() == 0 => {}
-                Poll::Pending => return Poll::Pending,
+            let previous_bytes = socket.get_received_bytes();
+            if let Poll::Ready(message) = socket.poll_receive(context)? {
+                router.handle_device_message(id, &message, now);
+                continue;
+            }
+            if socket.get_received_bytes() > previous_bytes {
+                router.handle_partial_input(id, now);
+            }
+            // Receiving also writes, and may have made room for the next message.
+            if !was_blocked || socket.get_unflushed_bytes() > 0 {
+                return Poll::Pending;
             }
         }
     }

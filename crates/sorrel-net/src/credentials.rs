@@ -7,11 +7,12 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use aws_lc_rs::digest::{SHA256, digest};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use sorrel_wire::frame::NodeId;
+
+pub use crate::tls::TrustAnchor;
 
 const NAME_SUFFIX: &str = ".sorrel.internal";
 
@@ -25,10 +26,6 @@ pub enum Role {
     /// Inspects and changes the cluster.
     Operator,
 }
-
-/// The SHA-256 digest of the CA certificate. Devices pin it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct TrustAnchor(pub [u8; 32]);
 
 /// Issues the certificates of one cluster. Only an operator has it.
 pub struct CertificateAuthority {
@@ -201,13 +198,6 @@ impl Role {
 
     pub(crate) fn to_server_name(self) -> ServerName<'static> {
         ServerName::try_from(format!("{self}{NAME_SUFFIX}")).expect("roles are valid DNS labels")
-    }
-}
-
-impl TrustAnchor {
-    pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Self {
-        let digest = digest(&SHA256, certificate);
-        Self(digest.as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }
 }
 

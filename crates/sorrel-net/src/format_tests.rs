@@ -59,8 +59,7 @@ impl Server {
     }
 
     async fn connect_tls(&self, alpn_protocol: Option<&str>) -> Option<TlsStream<TcpStream>> {
-        let trust_anchor = self.credentials.get_trust_anchor();
-        let mut config = tls::build_client_config(trust_anchor, Some(&self.credentials)).unwrap();
+        let mut config = tls::build_mutual_client_config(&self.credentials).unwrap();
         config.alpn_protocols = Vec::from_iter(alpn_protocol.map(Vec::from));
         let stream = TcpStream::connect(self.listener.local_addr().unwrap()).await;
         let server_name = Role::Node(NODE_ID).to_server_name();

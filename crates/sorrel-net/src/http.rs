@@ -2,7 +2,9 @@
 
 use std::io;
 
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+#[cfg(feature = "server")]
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 pub(crate) const MAX_HEADER_COUNT: usize = 32;
 const MAX_HEAD_BYTES: u64 = 8 << 10;
@@ -34,6 +36,7 @@ pub(crate) fn find_header<'head>(
 }
 
 /// Writes a response and closes the stream. Each line of `headers` ends with CRLF.
+#[cfg(feature = "server")]
 pub(crate) async fn write_response(
     mut stream: impl AsyncWrite + Unpin,
     status: &str,

@@ -1,20 +1,32 @@
 //! The plumbing that Sorrel's processes share: credentials, TLS links, device connections,
 //! metrics, configuration files and process setup.
+//!
+//! Without the default feature `server`, it has only a device's side: relay URLs and connecting.
 
+#[cfg(feature = "server")]
 pub mod config;
+#[cfg(feature = "server")]
 pub mod credentials;
 pub mod device;
+#[cfg(feature = "server")]
 pub mod duration;
 #[cfg(test)]
 mod format_tests;
 mod http;
+#[cfg(feature = "server")]
 pub mod link;
+#[cfg(feature = "server")]
 pub mod listener;
+#[cfg(feature = "server")]
 pub mod metrics;
+#[cfg(feature = "server")]
 pub mod process;
 pub mod relay_url;
+#[cfg(feature = "server")]
 pub mod secrets;
 mod tls;
 
+#[cfg(feature = "server")]
 pub use credentials::{CertificateAuthority, Credentials, Role};
 pub use relay_url::{AccessToken, RelayUrl};
+pub use tls::TrustAnchor;

@@ -60,7 +60,7 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
     }
 }
 
-pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     match address {
         SocketAddr::V4(_) => TcpSocket::new_v4(),
         SocketAddr::V6(_) => TcpSocket::new_v6(),

@@ -11,7 +11,7 @@ use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sorrel_wire::signature::VerifyingKey;
 
-use crate::credentials::TrustAnchor;
+use crate::tls::TrustAnchor;
 
 const SCHEME: &str = "sorrel1://";
 

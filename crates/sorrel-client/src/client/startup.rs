@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use sorrel_net::RelayUrl;
+use sorrel_net::device::Proxy;
 use sorrel_sync::{Device, DeviceConfig, DeviceError, RuntimeConfig, Timestamp};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -25,6 +26,8 @@ pub struct ClientOptions {
     /// How long the relay can recognize this device's writes to one mailbox as one writer's. Zero
     /// costs one public-key operation per request. Default: the protocol's, one hour.
     pub channel_lifetime: Option<Duration>,
+    /// The HTTP proxy. Default: [`Proxy::from_environment`].
+    pub proxy: Proxy,
     /// Returns the wall-clock time, which drives timers only. Default: [`SystemTime::now`].
     pub read_clock: fn() -> SystemTime,
 }
@@ -36,6 +39,7 @@ impl Default for ClientOptions {
             is_online: true,
             foreign_commit_interval: Duration::from_secs(10),
             channel_lifetime: None,
+            proxy: Proxy::from_environment(),
             read_clock: SystemTime::now,
         }
     }

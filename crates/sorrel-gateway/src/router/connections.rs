@@ -57,9 +57,11 @@ pub(super) struct Connection {
     close_reason: Option<CloseReason>,
     output: MessageQueue,
     output_bytes: usize,
-    /// When the socket last took a message, or `output` stopped being empty.
+    /// When the device was last seen to take output, or `output` stopped being empty.
     output_progress_at: Instant,
     input_at: Instant,
+    /// A timeout is near, so the task asks the kernel whether the device is taking bytes.
+    pub is_sample_due: bool,
     frame_bucket: TokenBucket,
     byte_bucket: TokenBucket,
     is_throttled: bool,
@@ -104,6 +106,7 @@ impl ConnectionTable {
             output_bytes: 0,
             output_progress_at: now,
             input_at: now,
+            is_sample_due: false,
             frame_bucket: create_bucket(self.limits.connection_frames_per_s.get().into()),
             byte_bucket: create_bucket(self.limits.connection_bytes_per_s.as_u64() as f64),
             is_throttled: false,
@@ -247,13 +250,23 @@ impl ConnectionTable {
     }
 
     pub fn close_idle(&mut self, now: Instant, idle_timeout: Duration) {
-        let is_expired = |time| now.saturating_duration_since(time) >= idle_timeout;
+        let has_elapsed = |time, duration| now.saturating_duration_since(time) >= duration;
         for id in self.list_ids() {
-            let connection = &self.connections[id.0];
-            if connection.output_bytes > 0 && is_expired(connection.output_progress_at) {
+            let connection = &mut self.connections[id.0];
+            let is_output_stalled = |duration| {
+                connection.output_bytes > 0 && has_elapsed(connection.output_progress_at, duration)
+            };
+            // With the default, it is above the devices' ping interval, so healthy ones cost nothing.
+            let sample_delay = idle_timeout / 3;
+            if is_output_stalled(idle_timeout) {
                 self.close(id, CloseReason::SlowReader);
-            } else if is_expired(connection.input_at) {
+            } else if has_elapsed(connection.input_at, idle_timeout) {
                 self.close(id, CloseReason::Idle);
+            } else if is_output_stalled(sample_delay)
+                || has_elapsed(connection.input_at, sample_delay)
+            {
+                connection.is_sample_due = true;
+                connection.wake();
             }
         }
     }
@@ -266,6 +279,17 @@ impl Connection {
         self.message_index += 1;
         self.frame_bucket.take(frame_count.max(1) as f64, now);
         self.byte_bucket.take(message_bytes as f64, now);
+    }
+
+    /// Records bytes of an incomplete message.
+    pub fn record_partial_input(&mut self, now: Instant) {
+        self.input_at = now;
+    }
+
+    /// Records that the device is taking output. Its own messages may be delayed meanwhile, since
+    /// their TCP acknowledgments wait behind that output.
+    pub fn record_output_progress(&mut self, now: Instant) {
+        (self.output_progress_at, self.input_at) = (now, now);
     }
 
     fn wake(&mut self) {

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::ThreadRng;
 use sorrel_net::AccessToken;
-use sorrel_net::device::CloseReason;
+use sorrel_net::device::{CloseReason, SendQueueSample};
 use sorrel_net::link::LinkSender;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::{
@@ -145,19 +145,46 @@ impl Router {
         self.connections.poll_directive(id, waker, now)
     }
 
+    /// Handles bytes from a device that complete no message.
+    pub fn handle_partial_input(&mut self, id: ConnectionId, now: Instant) {
+        self.connections.get_mut(id).record_partial_input(now);
+    }
+
+    /// Calls `sample_send_queue` if a timeout of the connection is near.
+    pub fn check_output_progress(
+        &mut self,
+        id: ConnectionId,
+        sample_send_queue: impl FnOnce() -> SendQueueSample,
+        now: Instant,
+    ) {
+        let connection = self.connections.get_mut(id);
+        if std::mem::take(&mut connection.is_sample_due)
+            && sample_send_queue() == SendQueueSample::Advancing
+        {
+            connection.record_output_progress(now);
+        }
+    }
+
     /// Handles a message from a device. A protocol violation closes only that connection.
     pub fn handle_device_message(&mut self, id: ConnectionId, message: &[u8], now: Instant) {
-        let mut frame_count = 0;
+        let (mut frame_count, mut has_ack) = (0, false);
         let result = decode_frames(message).try_for_each(|frame| {
             frame_count += 1;
             match frame.map_err(|_| CloseReason::Malformed)? {
                 DeviceFrame::Ping => self.connections.send_frame(id, &GatewayFrame::Pong, now),
-                DeviceFrame::Forward(frame) => self.handle_upstream_frame(id, frame, now)?,
+                DeviceFrame::Forward(frame) => {
+                    has_ack |= matches!(frame.body, UpstreamBody::Ack(_));
+                    self.handle_upstream_frame(id, frame, now)?;
+                }
             }
             Ok(())
         });
         let connection = self.connections.get_mut(id);
         connection.record_input(frame_count, message.len(), now);
+        // An empty message is the heartbeat of a device that is receiving a long message.
+        if message.is_empty() || has_ack {
+            connection.record_output_progress(now);
+        }
         if let Err(reason) = result {
             self.connections.close(id, reason);
         }

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+use sorrel_fixtures::SlowLink;
 use sorrel_gateway::GatewayConfig;
 use sorrel_net::device::CloseReason;
 use sorrel_wire::codec;
@@ -139,4 +140,62 @@ async fn throttles_a_connection_above_its_frame_rate_without_losing_frames() {
         assert_eq!(device.receive_frame().await, GatewayFrame::Pong);
     }
     assert!(started_at.elapsed() >= Duration::from_millis(490));
+}
+
+/// Each transfer of these tests takes over twice this long.
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+async fn connect_over_slow_link(harness: &Harness) -> Device {
+    let link = SlowLink {
+        bytes_per_s: 10_000,
+        round_trip: Duration::ZERO,
+    };
+    let mut url = harness.url.clone();
+    url.gateways = vec![
+        link.start(harness.gateway.get_listen_address())
+            .await
+            .into(),
+    ];
+    let mut device = Device::connect(&url).await.unwrap();
+    assert!(matches!(
+        device.receive_frame().await,
+        GatewayFrame::RelayKey(_)
+    ));
+    device
+}
+
+#[tokio::test]
+async fn keeps_a_device_whose_message_takes_longer_than_the_idle_timeout() {
+    let mut harness = Harness::start(|config| config.timeouts.idle = SHORT_IDLE_TIMEOUT).await;
+    let mut device = connect_over_slow_link(&harness).await;
+    device.send(1, create_write(2, 85_000)).await;
+    assert_eq!(
+        harness.receive_request().await.body,
+        create_write(2, 85_000)
+    );
+}
+
+#[tokio::test]
+async fn keeps_a_device_that_downloads_through_a_buffering_proxy() {
+    let mut harness = Harness::start(|config| config.timeouts.idle = SHORT_IDLE_TIMEOUT).await;
+    let mut device = connect_over_slow_link(&harness).await;
+    device.send(1, create_subscribe(2)).await;
+    harness.receive_request().await.answer(create_push(85_000));
+    assert_eq!(device.receive().await, (1, create_push(85_000)));
+    device.assert_only_pong().await;
+}
+
+#[tokio::test]
+async fn keeps_a_silent_device_while_its_tcp_acknowledges_output() {
+    let mut harness = Harness::start(|config| config.timeouts.idle = SHORT_IDLE_TIMEOUT).await;
+    let mut device = harness.connect().await;
+    device.send(1, create_subscribe(2)).await;
+    let subscription = harness.receive_request().await;
+    // More than the device reads and its kernel buffers.
+    (0..256).for_each(|_| subscription.answer(create_push(64 << 10)));
+    for _ in 0..85 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        device.receive().await;
+    }
+    harness.wait_for_metric("connections", 1).await;
 }

@@ -9,6 +9,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
+use super::metered_stream::MeteredStream;
 use super::{MessageSocket, VERSION_HEADER, compute_accept_key, get_upgrade_path};
 use crate::credentials::{Credentials, CredentialsError};
 use crate::relay_url::AccessToken;
@@ -53,7 +54,7 @@ impl DeviceAcceptor {
         access_tokens: &[AccessToken],
     ) -> Result<(MessageSocket, AccessToken), AcceptError> {
         stream.set_nodelay(true)?;
-        let mut stream = self.0.accept(stream).await?;
+        let mut stream = self.0.accept(MeteredStream::new(stream)).await?;
         let head = http::read_head(&mut stream).await?;
         match check_upgrade_request(&head, access_tokens) {
             Ok((accept_key, access_token)) => {

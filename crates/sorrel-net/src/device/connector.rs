@@ -1,24 +1,26 @@
-//! The device's side of the handshake.
+//! Connects a device to one of its relay's gateways.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use data_encoding::BASE64;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use sorrel_wire::PROTOCOL_VERSION;
-use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
-use super::{MessageSocket, VERSION_HEADER, compute_accept_key, get_upgrade_path};
-use crate::credentials::Role;
-use crate::relay_url::{AccessToken, HostPort, RelayUrl};
-use crate::{http, listener, tls};
+use super::MessageSocket;
+use super::dialer::{Dialer, Resolver, resolve_host};
+use super::handshake::Handshake;
+use super::proxy::{Proxy, Route};
+use crate::relay_url::RelayUrl;
+use crate::tls;
 
-/// A rejection is not authenticated, so the delay that it can impose is limited.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(120);
+/// A handshake counts as slow after this fraction of the timeout plus this many round trips.
+const FALLBACK_DELAY_DIVISOR: u32 = 4;
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 
 /// Bounds the work of one [`GatewayConnector::connect`] call when the whole relay is down.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -28,12 +30,15 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 pub struct GatewayConnector {
     url: Arc<RelayUrl>,
     tls_connector: TlsConnector,
+    proxy: Proxy,
+    pub(super) resolver: Resolver,
 }
 
 /// Options of [`GatewayConnector::connect`].
 #[derive(Debug, Clone, Copy)]
 pub struct ConnectOptions {
-    /// For each gateway that is tried, from name resolution to the WebSocket upgrade.
+    /// For each step: TCP, the proxy's tunnel, TLS and the WebSocket upgrade. Name resolution gets
+    /// twice as long. Default: 20 s.
     pub timeout: Duration,
     /// The source address. By default the operating system chooses.
     pub local_address: Option<IpAddr>,
@@ -83,11 +88,12 @@ pub enum ConnectError {
 impl GatewayConnector {
     /// Creates a connector. It opens no connection.
     pub fn new(url: RelayUrl) -> Self {
-        let config = tls::build_client_config(url.trust_anchor, None)
-            .expect("the default provider supports TLS 1.3");
+        let config = tls::build_device_config(url.trust_anchor);
         Self {
             url: Arc::new(url),
             tls_connector: Arc::new(config).into(),
+            proxy: Proxy::DIRECT,
+            resolver: resolve_host,
         }
     }
 
@@ -96,77 +102,104 @@ impl GatewayConnector {
         &self.url
     }
 
-    /// Tries up to four gateways in rotation. The first message on the socket has the relay key.
+    /// Connects through `proxy`, instead of directly.
+    #[must_use]
+    pub fn with_proxy(self, proxy: Proxy) -> Self {
+        Self { proxy, ..self }
+    }
+
+    /// Returns a connector for `url` with the same proxy.
+    #[must_use]
+    pub fn with_url(&self, url: RelayUrl) -> Self {
+        Self::new(url).with_proxy(self.proxy.clone())
+    }
+
+    /// Races the addresses of up to four of the URL's gateways, and runs up to four handshakes. The
+    /// first message on the socket has the relay key.
     ///
     /// If all fail, an error that a gateway reported takes precedence over a network error.
     pub async fn connect(&self, options: ConnectOptions) -> Result<MessageSocket, ConnectError> {
+        self.connect_with_progress(options, &|| {}).await
+    }
+
+    /// Like [`Self::connect`], and calls `report_step` after each completed step.
+    pub async fn connect_with_progress(
+        &self,
+        options: ConnectOptions,
+        report_step: &(dyn Fn() + Sync),
+    ) -> Result<MessageSocket, ConnectError> {
+        let dialer = Dialer::new(self.list_routes(options)?, self.resolver, options);
+        let handshake = Handshake {
+            tls_connector: &self.tls_connector,
+            access_token: &self.url.access_token,
+            step_timeout: options.timeout,
+            report_step,
+        };
+        // Boxed, so that the caller's task does not keep the handshakes' state for life.
+        Box::pin(run_handshakes(dialer, &handshake)).await
+    }
+
+    fn list_routes(&self, options: ConnectOptions) -> Result<Vec<Route>, ConnectError> {
         let gateways = &self.url.gateways;
         let first_index = options
             .first_gateway_index
             .unwrap_or_else(|| rand::random::<u32>() as usize);
         let rotation = gateways.iter().cycle();
         let rotation = rotation.skip(first_index % gateways.len().max(1));
-        let mut reported_error = ConnectError::Io(io::Error::other("the URL lists no gateway"));
-        for gateway in rotation.take(gateways.len().min(MAX_ATTEMPT_COUNT)) {
-            // Boxed, so that the caller's task does not keep the handshake's state for life.
-            let attempt = Box::pin(self.connect_to_gateway(gateway, options.local_address));
-            let error = match timeout(options.timeout, attempt).await {
-                Ok(Ok(socket)) => return Ok(socket),
-                Ok(Err(error)) => error,
-                Err(_) => ConnectError::Timeout(options.timeout),
-            };
-            if matches!(
-                reported_error,
-                ConnectError::Io(_) | ConnectError::Timeout(_)
-            ) {
-                reported_error = error;
-            }
-        }
-        Err(reported_error)
+        (rotation.take(gateways.len().min(MAX_ATTEMPT_COUNT)))
+            .map(|gateway| self.proxy.find_route(gateway))
+            .collect::<Result<_, _>>()
+            .map_err(|error| ConnectError::Io(io::Error::other(error)))
     }
+}
 
-    async fn connect_to_gateway(
-        &self,
-        gateway: &HostPort,
-        local_address: Option<IpAddr>,
-    ) -> Result<MessageSocket, ConnectError> {
-        let stream = connect_tcp(gateway, local_address).await?;
-        let mut stream = self.run_tls_handshake(stream).await?;
-        let key = BASE64.encode(&rand::random::<[u8; 16]>());
-        let request = format_upgrade_request(&key, &self.url.access_token);
-        stream.write_all(request.as_bytes()).await?;
-        stream.flush().await?;
-        let head = http::read_head(&mut stream).await?;
-        check_upgrade_response(&head, &key)?;
-        Ok(MessageSocket::new(stream.into()))
-    }
-
-    async fn run_tls_handshake(
-        &self,
-        stream: TcpStream,
-    ) -> Result<tokio_rustls::client::TlsStream<TcpStream>, ConnectError> {
-        let server_name = Role::Gateway.to_server_name();
-        // The ClientHello is sent here, to inspect the answer before the TLS library consumes it.
-        let mut client_hello = Vec::new();
-        let mut handshake = self
-            .tls_connector
-            .connect_with(server_name, stream, |session| {
-                session
-                    .write_tls(&mut client_hello)
-                    .expect("writing to a Vec succeeds");
-            });
-        if let Some(stream) = handshake.get_mut() {
-            stream.write_all(&client_hello).await?;
-            let mut first_byte = [0];
-            stream.peek(&mut first_byte).await?;
-            if first_byte == *b"H" {
-                return Err(parse_rejection(
-                    &http::read_head(BufReader::new(stream)).await?,
-                ));
+/// Runs one handshake at a time, since each costs a gateway a key exchange and the link 4 kB. The
+/// next starts when the previous has failed or is slow, and a slow one continues.
+async fn run_handshakes(
+    mut dialer: Dialer,
+    handshake: &Handshake<'_>,
+) -> Result<MessageSocket, ConnectError> {
+    let mut handshakes = FuturesUnordered::new();
+    let mut remaining_count = MAX_ATTEMPT_COUNT;
+    let mut fallback_delay = Duration::ZERO;
+    let mut last_event_time = Instant::now();
+    let mut reported_error: Option<ConnectError> = None;
+    while remaining_count > 0 || !handshakes.is_empty() {
+        let is_dial_delayed = !handshakes.is_empty();
+        let fallback_time = last_event_time + fallback_delay;
+        let dial = async {
+            if is_dial_delayed {
+                sleep_until(fallback_time).await;
             }
+            dialer.dial_next().await
+        };
+        // A gateway's answer is not withheld until the dead addresses have timed out.
+        let has_answer = (reported_error.as_ref()).is_some_and(|error| error.get_precedence() > 0);
+        tokio::select! {
+            biased;
+            Some(result) = handshakes.next() => {
+                let error: ConnectError = match result {
+                    Ok(socket) => return Ok(socket),
+                    Err(error) => error,
+                };
+                let errors = [reported_error, Some(error)].into_iter().flatten();
+                reported_error = errors.max_by_key(ConnectError::get_precedence);
+            }
+            dialed = dial, if remaining_count > 0 => match dialed {
+                Some(dialed) => {
+                    remaining_count -= 1;
+                    fallback_delay = handshake.step_timeout / FALLBACK_DELAY_DIVISOR
+                        + dialed.round_trip * HANDSHAKE_ROUND_TRIP_COUNT;
+                    handshakes.push(handshake.run(dialed));
+                }
+                None => remaining_count = 0,
+            },
+            () = sleep_until(fallback_time), if has_answer && !is_dial_delayed => break,
         }
-        Ok(handshake.await?)
+        last_event_time = Instant::now();
     }
+    let error = reported_error.or_else(|| dialer.into_error());
+    Err(error.unwrap_or_else(|| io::Error::other("the URL lists no gateway").into()))
 }
 
 impl ConnectError {
@@ -174,12 +207,23 @@ impl ConnectError {
     pub fn is_permanent(&self) -> bool {
         matches!(self, Self::Unauthorized | Self::UnsupportedVersion { .. })
     }
+
+    /// Selects among the errors of several gateways. An overloaded one may accept a later attempt,
+    /// so that error hides a permanent one.
+    fn get_precedence(&self) -> u8 {
+        match self {
+            Self::Io(_) | Self::Timeout(_) => 0,
+            Self::Untrusted => 1,
+            Self::Unauthorized | Self::UnsupportedVersion { .. } => 2,
+            Self::Overloaded { .. } => 3,
+        }
+    }
 }
 
 impl Default for ConnectOptions {
     fn default() -> Self {
         Self {
-            timeout: Duration::from_secs(5),
+            timeout: Duration::from_secs(20),
             local_address: None,
             first_gateway_index: None,
         }
@@ -193,71 +237,4 @@ impl From<io::Error> for ConnectError {
             _ => Self::Io(error),
         }
     }
-}
-
-async fn connect_tcp(gateway: &HostPort, local_address: Option<IpAddr>) -> io::Result<TcpStream> {
-    let target = (gateway.host.as_str(), gateway.port);
-    let stream = match local_address {
-        None => TcpStream::connect(target).await?,
-        Some(local_address) => {
-            let address = tokio::net::lookup_host(target)
-                .await?
-                .find(|address| address.is_ipv4() == local_address.is_ipv4())
-                .ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = listener::create_socket(address)?;
-            socket.bind(SocketAddr::new(local_address, 0))?;
-            socket.connect(address).await?
-        }
-    };
-    stream.set_nodelay(true)?;
-    Ok(stream)
-}
-
-pub(crate) fn format_upgrade_request(key: &str, access_token: &AccessToken) -> String {
-    format!(
-        "GET {} HTTP/1.1\r\nHost: {}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
-         Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\n\
-         Authorization: Bearer {access_token}\r\n\r\n",
-        get_upgrade_path(),
-        Role::Gateway.to_server_name().to_str(),
-    )
-}
-
-pub(crate) fn check_upgrade_response(head: &[u8], key: &str) -> Result<(), ConnectError> {
-    let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
-    let mut response = httparse::Response::new(&mut headers);
-    response.parse(head).map_err(io::Error::other)?;
-    let accept_key = http::find_header(response.headers, "Sec-WebSocket-Accept");
-    match response.code.unwrap_or_default() {
-        101 if accept_key == Some(&compute_accept_key(key)) => Ok(()),
-        401 => Err(ConnectError::Unauthorized),
-        404 => {
-            let version = http::find_header(response.headers, VERSION_HEADER);
-            // Version 1 sends no such header.
-            let gateway_version = version.and_then(|text| text.parse().ok()).unwrap_or(1);
-            Err(ConnectError::UnsupportedVersion { gateway_version })
-        }
-        code => Err(io::Error::other(format!("invalid upgrade response, status={code}")).into()),
-    }
-}
-
-/// Interprets a plaintext answer to the ClientHello. It is unauthenticated, so no permanent error
-/// may come from it.
-pub fn parse_rejection(head: &[u8]) -> ConnectError {
-    let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
-    let mut response = httparse::Response::new(&mut headers);
-    let retry_after_s = response
-        .parse(head)
-        .ok()
-        .filter(|_| response.code == Some(503))
-        .and_then(|_| {
-            http::find_header(response.headers, "Retry-After")?
-                .parse()
-                .ok()
-        });
-    retry_after_s.map_or(ConnectError::Untrusted, |seconds| {
-        ConnectError::Overloaded {
-            retry_after: Duration::from_secs(seconds).min(MAX_RETRY_AFTER),
-        }
-    })
 }

@@ -4,23 +4,34 @@
 //! admits no connection answers the TLS ClientHello with a plaintext HTTP 503 and `Retry-After`
 //! instead, which costs it no public-key operation.
 
+#[cfg(feature = "server")]
 mod acceptor;
 mod connector;
+mod dialer;
+mod handshake;
+mod metered_stream;
+#[cfg(test)]
+mod network_tests;
+mod proxy;
 mod socket;
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use data_encoding::BASE64;
 use sorrel_wire::PROTOCOL_VERSION;
 
+#[cfg(feature = "server")]
 pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
 pub use connector::{ConnectError, ConnectOptions, GatewayConnector};
 #[cfg(test)]
-pub(crate) use connector::{check_upgrade_response, format_upgrade_request};
+pub(crate) use handshake::{check_upgrade_response, format_upgrade_request};
+pub use metered_stream::SendQueueSample;
+pub use proxy::{Proxy, ProxyUrlError};
 pub use socket::{CloseReason, MessageSocket, SocketError};
 
 // For the fuzz targets.
+#[cfg(feature = "server")]
 #[doc(hidden)]
-pub use {acceptor::check_upgrade_request, connector::parse_rejection};
+pub use {acceptor::check_upgrade_request, handshake::parse_rejection};
 
 /// In the 404 response to another version's path, it holds the gateway's protocol version.
 const VERSION_HEADER: &str = "Sorrel-Protocol-Version";

@@ -9,14 +9,22 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use sorrel_wire::frame::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_rustls::TlsStream;
 use tokio_websockets::{ClientBuilder, CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
+
+use super::metered_stream::{MeteredStream, SendQueueSample};
+
+/// While one message takes longer than this to arrive, the receiver sends an unsolicited WebSocket
+/// pong (RFC 6455, section 5.5.3) at this interval. A sender behind a buffering proxy has no other
+/// evidence that its bytes are moving.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Carries binary messages of at most [`MAX_MESSAGE_BYTES`].
 ///
@@ -29,6 +37,8 @@ pub struct MessageSocket {
     unflushed_bytes: usize,
     /// Reading stops while the answer to a WebSocket ping is unsent, which bounds those answers.
     is_pong_unflushed: bool,
+    /// Is set while a message is incomplete.
+    heartbeat_time: Option<Instant>,
 }
 
 /// Why a gateway closes a connection, sent as the WebSocket close code.
@@ -79,7 +89,7 @@ pub enum SocketError {
 }
 
 enum State {
-    Idle(Box<TlsStream<TcpStream>>),
+    Idle(Box<TlsStream<MeteredStream>>),
     Active(Box<WebSocket>),
 }
 
@@ -95,7 +105,7 @@ thread_local! {
 #[derive(Default)]
 struct CountingStream {
     /// `None` in a spare state.
-    stream: Option<Box<TlsStream<TcpStream>>>,
+    stream: Option<Box<TlsStream<MeteredStream>>>,
     /// Bytes read, less the shortest encoding of each message returned. So it is never too low. A
     /// peer that fragments messages keeps it above zero, and the connection stays active.
     unparsed_bytes: usize,
@@ -115,12 +125,13 @@ const CLOSE_CODES: [(CloseReason, u16); 6] = [
 ];
 
 impl MessageSocket {
-    pub(super) fn new(stream: TlsStream<TcpStream>) -> Self {
+    pub(super) fn new(stream: TlsStream<MeteredStream>) -> Self {
         Self {
             is_server: matches!(stream, TlsStream::Server(_)),
             state: Some(State::Idle(Box::new(stream))),
             unflushed_bytes: 0,
             is_pong_unflushed: false,
+            heartbeat_time: None,
         }
     }
 
@@ -153,6 +164,16 @@ impl MessageSocket {
         self.unflushed_bytes
     }
 
+    /// Returns the number of bytes read from the network, those of an incomplete message included.
+    pub fn get_received_bytes(&mut self) -> u64 {
+        self.get_metered_stream().received_bytes
+    }
+
+    /// Asks the kernel what the peer's TCP has acknowledged. It costs a system call.
+    pub fn sample_send_queue(&mut self) -> SendQueueSample {
+        self.get_metered_stream().sample_send_queue()
+    }
+
     /// The polling form of [`Self::flush`].
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), SocketError>> {
         if self.unflushed_bytes > 0 || self.is_pong_unflushed {
@@ -165,6 +186,30 @@ impl MessageSocket {
 
     /// The polling form of [`Self::receive_message`].
     pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, SocketError>> {
+        let previous_bytes = self.get_received_bytes();
+        let result = self.poll_message(context);
+        if result.is_ready() {
+            self.heartbeat_time = None;
+        } else if self.get_received_bytes() > previous_bytes {
+            self.send_due_heartbeat(context)?;
+        }
+        result
+    }
+
+    fn send_due_heartbeat(&mut self, context: &mut Context<'_>) -> Result<(), SocketError> {
+        let now = Instant::now();
+        let heartbeat_time = self.heartbeat_time.get_or_insert(now + HEARTBEAT_INTERVAL);
+        // With unflushed output it would only wait in the queue.
+        if *heartbeat_time <= now && self.unflushed_bytes == 0 {
+            *heartbeat_time = now + HEARTBEAT_INTERVAL;
+            self.unflushed_bytes = 1;
+            self.activate().start_send_unpin(Message::pong(""))?;
+            let _ = self.poll_flush(context)?;
+        }
+        Ok(())
+    }
+
+    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, SocketError>> {
         if self.poll_flush(context)?.is_pending() && self.is_pong_unflushed {
             return Poll::Pending;
         }
@@ -214,6 +259,13 @@ impl MessageSocket {
         stream.shutdown().await?;
         tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await?;
         Ok(())
+    }
+
+    fn get_metered_stream(&mut self) -> &mut MeteredStream {
+        match self.state.as_mut().expect("transitions do not panic") {
+            State::Idle(stream) => stream.get_mut().0,
+            State::Active(websocket) => websocket.get_mut().get_stream().get_mut().get_mut().0,
+        }
     }
 
     fn activate(&mut self) -> &mut WebSocket {
@@ -287,7 +339,7 @@ fn get_least_frame_bytes(message: &Message, is_masked: bool) -> usize {
 }
 
 impl CountingStream {
-    fn get_stream(&mut self) -> Pin<&mut TlsStream<TcpStream>> {
+    fn get_stream(&mut self) -> Pin<&mut TlsStream<MeteredStream>> {
         Pin::new(self.stream.as_mut().expect("an active state has a stream"))
     }
 }
@@ -366,7 +418,7 @@ mod tests {
             access_token: tokens[0].clone(),
         });
         let options = ConnectOptions {
-            timeout: std::time::Duration::from_secs(60),
+            timeout: Duration::from_secs(60),
             ..ConnectOptions::default()
         };
         let acceptor = DeviceAcceptor::new(&credentials).unwrap();
@@ -410,7 +462,7 @@ mod tests {
         for part in [&first_fragment[..], &header[..3], &header[3..]] {
             write_bytes(&mut client, part).await;
             other_client.send_message("other".into()).await.unwrap();
-            let delay = std::time::Duration::from_millis(20);
+            let delay = Duration::from_millis(20);
             assert!(
                 tokio::time::timeout(delay, server.receive_message())
                     .await

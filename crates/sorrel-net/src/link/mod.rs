@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use rustls::AlertDescription;
+use socket2::{SockRef, TcpKeepalive};
 use sorrel_wire::PROTOCOL_VERSION;
 use sorrel_wire::frame::NodeId;
 use tokio::io::{AsyncReadExt, BufReader, ReadHalf};
@@ -31,6 +32,10 @@ use crate::tls;
 pub const MAX_LINK_MESSAGE_BYTES: usize = 16 << 20;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Frees the subscriptions and buffers of a peer whose machine has vanished.
+const PEER_TIMEOUT: Duration = Duration::from_secs(30);
+
 const PREFIX_BYTES: usize = size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -95,8 +100,7 @@ pub struct LinkReader {
 impl LinkConnector {
     /// Creates a connector that presents `credentials` and trusts their CA.
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
-        let mut config =
-            tls::build_client_config(credentials.get_trust_anchor(), Some(credentials))?;
+        let mut config = tls::build_mutual_client_config(credentials)?;
         let mut control_config = config.clone();
         config.alpn_protocols = vec![get_alpn_protocol()];
         control_config.alpn_protocols = vec![get_control_alpn_protocol()];
@@ -270,7 +274,22 @@ impl From<io::Error> for LinkError {
 
 fn prepare_stream(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
     stream.set_nodelay(true)?;
+    set_peer_timeout(&stream, PEER_TIMEOUT)?;
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+}
+
+/// Makes the kernel end the connection once the peer has acknowledged nothing for `peer_timeout`:
+/// neither data nor, on an idle connection, keepalive probes.
+fn set_peer_timeout(stream: &TcpStream, peer_timeout: Duration) -> io::Result<()> {
+    const PROBE_COUNT: u32 = 3;
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(peer_timeout))?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(peer_timeout / 2)
+        .with_interval(peer_timeout / 2 / PROBE_COUNT)
+        .with_retries(PROBE_COUNT);
+    socket.set_tcp_keepalive(&keepalive)
 }
 
 fn get_alpn_protocol() -> Vec<u8> {
@@ -279,4 +298,21 @@ fn get_alpn_protocol() -> Vec<u8> {
 
 fn get_control_alpn_protocol() -> Vec<u8> {
     format!("sorrel-control/{PROTOCOL_VERSION}").into_bytes()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// A peer cannot vanish on loopback, where the kernel answers for it.
+    #[tokio::test]
+    async fn link_socket_has_keepalive_and_user_timeout() {
+        let listener = crate::listener::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let stream = prepare_stream(stream.unwrap()).unwrap();
+        let socket = SockRef::from(stream.get_ref());
+        assert!(socket.keepalive().unwrap());
+        assert!(socket.tcp_keepalive_time().unwrap() < PEER_TIMEOUT);
+        assert_eq!(socket.tcp_user_timeout().unwrap(), Some(PEER_TIMEOUT));
+    }
 }

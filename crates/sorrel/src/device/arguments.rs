@@ -64,6 +64,10 @@ pub struct DirectoryArguments {
     /// A file with 64 hexadecimal digits: the key that encrypts the device's storage.
     #[arg(long, value_name = "FILE")]
     pub storage_key_file: Option<PathBuf>,
+    /// An HTTP proxy, as `http://USER:PASSWORD@HOST:PORT`. Default: HTTPS_PROXY or ALL_PROXY, except
+    /// for the hosts in NO_PROXY and for loopback.
+    #[arg(long, value_name = "URL")]
+    pub proxy: Option<String>,
 }
 
 #[derive(Debug, Args)]
@@ -88,7 +92,7 @@ pub struct AddArguments {
     /// The output of `sorrel device link`. Spaces and line breaks are ignored.
     #[arg(required = true)]
     pub code: Vec<String>,
-    /// How long to wait for the relay.
+    /// How long to wait for the relay without any progress.
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
     pub timeout: Duration,
 }
@@ -99,7 +103,7 @@ pub struct RemoveArguments {
     pub device: DirectoryArguments,
     /// The device to remove, as `sorrel device status` lists it.
     pub device_id: DeviceId,
-    /// How long to wait for the relay.
+    /// How long to wait for the relay without any progress.
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
     pub timeout: Duration,
 }
@@ -113,7 +117,7 @@ pub struct SendArguments {
     /// An idempotency key: repeating the command with it sends nothing new.
     #[arg(long)]
     pub key: Option<String>,
-    /// How long to wait for the relay. Default: 20s, plus 20s for each MiB.
+    /// How long to wait for the relay without any progress. Default: 20s, plus 20s for each MiB.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub timeout: Option<Duration>,
 }
@@ -186,6 +190,10 @@ impl DirectoryArguments {
             is_online: false,
             ..ClientOptions::default()
         };
+        if let Some(url) = &self.proxy {
+            // Parsed here, because the argument parser's error would repeat the password.
+            options.proxy = url.parse().context("invalid --proxy")?;
+        }
         if let Some(path) = &self.storage_key_file {
             let key = read_storage_key(path).with_context(|| format!("cannot use {path:?}"))?;
             options.storage.key = Some(key);

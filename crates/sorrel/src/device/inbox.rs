@@ -9,13 +9,13 @@ use sorrel_client::{
     Client, ClientError, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxEntry,
     SyncOutcome, SyncPhase,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::arguments::{PruneArguments, RecvArguments};
 use super::formatting::{escape_text, write_blob_event};
 use super::syncing::{
-    EXIT_FLUSH_TIMEOUT, ProgressDisplay, explain_timeout, flush_device, is_unreachable,
-    report_faults, wait_for_connect_error,
+    ProgressDisplay, explain_timeout, flush_before_exit, is_unreachable, report_faults,
+    wait_for_connect_error, wait_for_stall,
 };
 use crate::output::{OUTPUT_ERROR, print_line};
 
@@ -87,7 +87,7 @@ pub async fn prune_inbox(arguments: PruneArguments) -> anyhow::Result<()> {
     arguments.device.run_with_client(command).await
 }
 
-/// Syncs until the inbox is complete, or no cell has arrived for `stall_timeout`.
+/// Syncs until the inbox is complete, or there is no progress for `stall_timeout`.
 async fn sync_inbox(client: &Client, stall_timeout: Duration) -> anyhow::Result<()> {
     client.set_online(true).await?;
     tokio::select! {
@@ -103,7 +103,7 @@ async fn sync_inbox(client: &Client, stall_timeout: Duration) -> anyhow::Result<
                 // Only the outbox is unfinished.
                 SyncPhase::Synced { .. } => Ok(()),
                 SyncPhase::Waiting { missing_count } => {
-                    let _ = flush_device(client, EXIT_FLUSH_TIMEOUT).await;
+                    flush_before_exit(client).await;
                     bail!(
                         "waiting for {missing_count} missing blobs, which arrive after another \
                          device of the group has been online"
@@ -120,17 +120,6 @@ async fn sync_through_waits(client: &Client) -> Result<SyncOutcome, ClientError>
         match client.sync_once(Duration::MAX).await? {
             SyncOutcome::Waiting { .. } => {}
             outcome => return Ok(outcome),
-        }
-    }
-}
-
-async fn wait_for_stall(client: &Client, stall_timeout: Duration) {
-    let mut receiver = client.watch_progress();
-    loop {
-        let cell_count = receiver.borrow().count_received_cells();
-        let arrival = receiver.wait_for(|progress| progress.count_received_cells() != cell_count);
-        if !matches!(timeout(stall_timeout, arrival).await, Ok(Ok(_))) {
-            return;
         }
     }
 }

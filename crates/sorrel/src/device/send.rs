@@ -12,7 +12,7 @@ use sorrel_client::{Client, ConnectError, MAX_BLOB_BYTES};
 use super::arguments::SendArguments;
 use super::membership::call_with_current_roster;
 use super::syncing::{
-    EXIT_FLUSH_TIMEOUT, ProgressDisplay, explain_timeout, flush_device, wait_for_connect_error,
+    ProgressDisplay, explain_timeout, flush_before_exit, wait_for_connect_error, wait_for_stall,
 };
 use crate::output::print_line;
 
@@ -39,7 +39,7 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
             )
         })?;
         // The blob is sent either way, and unsent acknowledgments stay due.
-        let _ = flush_device(client, EXIT_FLUSH_TIMEOUT).await;
+        flush_before_exit(client).await;
         drop(display);
         print_line(format_args!("sent seq={seq}"))
     };
@@ -53,7 +53,7 @@ async fn wait_until_sent(client: &Client, seq: u64, timeout: Duration) -> anyhow
         error = wait_for_connect_error(client, ConnectError::is_permanent) => Err(error),
         // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
         Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-        () = tokio::time::sleep(timeout) => Err(anyhow!(explain_timeout(client, timeout))),
+        () = wait_for_stall(client, timeout) => Err(anyhow!(explain_timeout(client, timeout))),
     }
 }
 

@@ -10,18 +10,44 @@ use tokio::task::JoinHandle;
 use crate::output::print_note;
 
 /// How long a finished command waits to upload its acknowledgments.
-pub const EXIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+const EXIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Drains the mailbox and uploads everything pending, acknowledgments included. Fails with the
-/// cause at `timeout`, or at once if the relay is unreachable.
+/// cause after `timeout` without progress, or at once if the relay is unreachable.
 pub async fn flush_device(client: &Client, timeout: Duration) -> anyhow::Result<()> {
     client.set_online(true).await?;
     tokio::select! {
         result = client.flush() => Ok(result?),
         error = wait_for_connect_error(client, is_unreachable) => Err(error),
-        () = tokio::time::sleep(timeout) => bail!(explain_timeout(client, timeout)),
+        () = wait_for_stall(client, timeout) => bail!(explain_timeout(client, timeout)),
+    }
+}
+
+/// Briefly tries to upload the acknowledgments. Those that are left stay due.
+pub async fn flush_before_exit(client: &Client) {
+    let flush = flush_device(client, EXIT_FLUSH_TIMEOUT);
+    let _ = tokio::time::timeout(EXIT_FLUSH_TIMEOUT, flush).await;
+}
+
+/// Completes when `client` has made no progress for `timeout`. Pings, reconnections and failing
+/// retries move bytes too, but do not count.
+pub async fn wait_for_stall(client: &Client, timeout: Duration) {
+    let measure_progress = |progress: &Progress| {
+        [
+            progress.count_received_cells(),
+            progress.last_sent_seq,
+            progress.transfer_progress_count,
+        ]
+    };
+    let mut receiver = client.watch_progress();
+    loop {
+        let previous = measure_progress(&receiver.borrow());
+        let change = receiver.wait_for(|progress| measure_progress(progress) != previous);
+        if !matches!(tokio::time::timeout(timeout, change).await, Ok(Ok(_))) {
+            return;
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-use crate::device::syncing::{EXIT_FLUSH_TIMEOUT, flush_device};
+use crate::device::syncing::flush_before_exit;
 
 /// Leaves room for the base64 of a blob that is somewhat too large, whose error then has its key.
 const MAX_LINE_BYTES: usize = 2 * MAX_BLOB_BYTES;
@@ -118,7 +118,7 @@ async fn submit_sends(
         () = async {
             let _ = input_end.await;
             if !sends.is_empty() {
-                let _ = flush_device(&client, EXIT_FLUSH_TIMEOUT).await;
+                flush_before_exit(&client).await;
             }
         } => {}
     }

@@ -16,7 +16,7 @@ use self::input::LineOutcome;
 use super::arguments::RunArguments;
 use super::formatting::{write_blob_event, write_json_line};
 use super::inbox::InboxReader;
-use super::syncing::{EXIT_FLUSH_TIMEOUT, flush_device, report_faults};
+use super::syncing::{flush_before_exit, report_faults};
 use crate::output::OUTPUT_ERROR;
 
 const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
@@ -38,8 +38,8 @@ pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
         }
 
         // What does not finish in time stays in the outbox.
-        let flush = flush_device(client, EXIT_FLUSH_TIMEOUT);
-        let _ = reporter.report_until(flush).await?;
+        let flush = flush_before_exit(client);
+        reporter.report_until(flush).await?;
         client.set_online(false).await?;
         reporter.report_remainder().await
     };

@@ -3,79 +3,69 @@
 //! None allows session resumption: a ticket would let a gateway link a device's connections across
 //! addresses, and links between servers are long-lived.
 
+#[cfg(feature = "server")]
+mod server;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use ::aws_lc_rs::digest::{SHA256, digest};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::client::{
+    Resumption, WantsClientCert, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::ParsedCertificate;
 use rustls::time_provider::TimeProvider;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, Error, RootCertStore,
     SignatureScheme,
 };
 
-use crate::credentials::{Credentials, TrustAnchor};
+#[cfg(feature = "server")]
+pub(crate) use self::server::{
+    build_mutual_client_config, build_mutual_server_config, build_public_server_config,
+};
 
-/// Returns the configuration of a server that does not authenticate clients.
-pub(crate) fn build_public_server_config(credentials: &Credentials) -> Result<ServerConfig, Error> {
-    build_server_config(credentials, WebPkiClientVerifier::no_client_auth())
+/// The DNS name in every gateway's certificate.
+pub(crate) const GATEWAY_NAME: &str = "gateway.sorrel.internal";
+
+/// The SHA-256 digest of the CA certificate. Devices pin it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TrustAnchor(pub [u8; 32]);
+
+impl TrustAnchor {
+    pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Self {
+        let digest = digest(&SHA256, certificate);
+        Self(digest.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
 }
 
-/// Returns the configuration of a server that requires a certificate from the cluster's CA.
-pub(crate) fn build_mutual_server_config(credentials: &Credentials) -> Result<ServerConfig, Error> {
-    let roots = build_root_store(&credentials.ca_certificate)?;
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), build_provider())
-        .build()
-        .expect("the root store is not empty and there are no revocation lists");
-    build_server_config(credentials, verifier)
+/// Returns the configuration of a device. It sends a connection's server name as SNI, and requires
+/// [`GATEWAY_NAME`] in the certificate whatever that name is.
+pub(crate) fn build_device_config(trust_anchor: TrustAnchor) -> ClientConfig {
+    let required_name = ServerName::try_from(GATEWAY_NAME).expect("it is a valid DNS name");
+    let mut config = start_client_config(trust_anchor, Some(required_name)).with_no_client_auth();
+    config.resumption = Resumption::disabled();
+    config
 }
 
-/// Returns the configuration of a client that trusts `trust_anchor` and presents `credentials`.
-pub(crate) fn build_client_config(
+fn start_client_config(
     trust_anchor: TrustAnchor,
-    credentials: Option<&Credentials>,
-) -> Result<ClientConfig, Error> {
+    required_name: Option<ServerName<'static>>,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = build_provider();
     let verifier = PinnedVerifier {
         trust_anchor,
+        required_name,
         algorithms: provider.signature_verification_algorithms,
     };
-    let builder = ClientConfig::builder_with_details(provider, Arc::new(FixedTime))
-        .with_protocol_versions(&[&rustls::version::TLS13])?
+    ClientConfig::builder_with_details(provider, Arc::new(FixedTime))
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the default provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(verifier));
-    let mut config = match credentials {
-        Some(credentials) => builder.with_client_auth_cert(
-            vec![credentials.certificate.clone()],
-            credentials.private_key.clone_key(),
-        )?,
-        None => builder.with_no_client_auth(),
-    };
-    config.resumption = Resumption::disabled();
-    config.enable_sni = false;
-    Ok(config)
-}
-
-fn build_server_config(
-    credentials: &Credentials,
-    verifier: Arc<dyn ClientCertVerifier>,
-) -> Result<ServerConfig, Error> {
-    // Clients have only the digest of the CA certificate, so the chain includes it.
-    let chain = vec![
-        credentials.certificate.clone(),
-        credentials.ca_certificate.clone(),
-    ];
-    let mut config = ServerConfig::builder_with_details(build_provider(), Arc::new(FixedTime))
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(chain, credentials.private_key.clone_key())?;
-    config.session_storage = Arc::new(NoServerSessionStorage {});
-    config.send_tls13_tickets = 0;
-    Ok(config)
+        .with_custom_certificate_verifier(Arc::new(verifier))
 }
 
 fn build_provider() -> Arc<CryptoProvider> {
@@ -103,6 +93,8 @@ impl TimeProvider for FixedTime {
 #[derive(Debug)]
 struct PinnedVerifier {
     trust_anchor: TrustAnchor,
+    /// By default the connection's server name.
+    required_name: Option<ServerName<'static>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -122,7 +114,7 @@ impl ServerCertVerifier for PinnedVerifier {
         let roots = build_root_store(ca_certificate)?;
         let parsed = ParsedCertificate::try_from(end_entity)?;
         verify_server_cert_signed_by_trust_anchor(&parsed, &roots, &[], now, self.algorithms.all)?;
-        verify_server_name(&parsed, server_name)?;
+        verify_server_name(&parsed, self.required_name.as_ref().unwrap_or(server_name))?;
         Ok(ServerCertVerified::assertion())
     }
 

@@ -1,0 +1,153 @@
+//! The driver on slow and dead connections, in virtual time.
+
+use std::time::Duration;
+
+use sorrel_client::{ConnectionError, DeviceConfig, Driver, RelayUrl};
+use sorrel_fixtures::{SlowLink, start_fast_clock};
+use sorrel_net::device::{ConnectOptions, DeviceAcceptor, GatewayConnector, MessageSocket};
+use sorrel_net::listener::{accept_connection, bind_listener};
+use sorrel_net::{AccessToken, CertificateAuthority, Role};
+use sorrel_sync::{CloseReason, Device, MemoryStorage, RuntimeConfig, Timestamp};
+use sorrel_wire::codec;
+use sorrel_wire::frame::GatewayFrame;
+use sorrel_wire::signature::VerifyingKey;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+const START_TIME_MS: u64 = 1_800_000_000_000;
+
+const FAST_LINK: SlowLink = SlowLink {
+    bytes_per_s: u32::MAX,
+    round_trip: Duration::ZERO,
+};
+
+/// A device whose gateway sends nothing by itself, not even the relay key that the device awaits.
+struct Harness {
+    driver: Driver<MemoryStorage>,
+    gateway_sockets: mpsc::UnboundedReceiver<MessageSocket>,
+    start_time: Instant,
+    /// How far the wall clock is ahead of the monotonic one.
+    sleep_duration: Duration,
+}
+
+impl Harness {
+    async fn start(link: SlowLink) -> Self {
+        start_fast_clock();
+        let authority = CertificateAuthority::generate().unwrap();
+        let credentials = authority.issue_credentials(Role::Gateway).unwrap();
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = RelayUrl {
+            gateways: vec![link.start(listener.local_addr().unwrap()).await.into()],
+            trust_anchor: credentials.get_trust_anchor(),
+            verifying_key: VerifyingKey([3; 32]),
+            access_token: AccessToken::generate(),
+        };
+        let acceptor = DeviceAcceptor::new(&credentials).unwrap();
+        let tokens = [url.access_token.clone()];
+        let (sender, gateway_sockets) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            loop {
+                let stream = accept_connection(&listener).await.0;
+                if let Ok((socket, _)) = acceptor.accept(stream, &tokens).await {
+                    let _ = sender.send(socket);
+                }
+            }
+        });
+        let runtime = RuntimeConfig::new(url.verifying_key, [1; 32]);
+        let (storage, config) = (MemoryStorage::default(), DeviceConfig::default());
+        let device = Device::create(storage, config, runtime, Timestamp(START_TIME_MS));
+        let mut driver = Driver::new(device.unwrap(), GatewayConnector::new(url));
+        driver.set_online(true);
+        Self {
+            driver,
+            gateway_sockets,
+            start_time: Instant::now(),
+            sleep_duration: Duration::ZERO,
+        }
+    }
+
+    fn commit(&mut self) {
+        let elapsed = self.start_time.elapsed() + self.sleep_duration;
+        let now = Timestamp(START_TIME_MS + elapsed.as_millis() as u64);
+        self.driver.commit_at(now).unwrap();
+    }
+
+    async fn run_until(&mut self, is_done: impl Fn(&Driver<MemoryStorage>) -> bool) {
+        while !is_done(&self.driver) {
+            assert!(self.start_time.elapsed() < Duration::from_secs(200));
+            self.driver.wait_for_input().await;
+            self.commit();
+        }
+    }
+
+    async fn connect(&mut self) -> MessageSocket {
+        self.run_until(is_connected).await;
+        self.gateway_sockets.recv().await.unwrap()
+    }
+}
+
+fn is_connected(driver: &Driver<MemoryStorage>) -> bool {
+    driver.get_connection_state().is_connected()
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_connection_while_a_message_trickles_in_and_drops_it_when_it_is_silent() {
+    let link = SlowLink {
+        bytes_per_s: 1_000,
+        round_trip: Duration::from_secs(5),
+    };
+    let mut harness = Harness::start(link).await;
+    let mut socket = harness.connect().await;
+    let handshake_count = harness.driver.get_transfer_progress_count();
+    assert!(handshake_count > 0);
+
+    // It takes over twice the device's connection timeout.
+    let message = codec::encode(&GatewayFrame::Pong).repeat(45_000);
+    let expected_bytes = message.len() as u64;
+    tokio::spawn(async move {
+        socket.send_message(message.into()).await.unwrap();
+        std::future::pending::<()>().await;
+    });
+    harness.run_until(|driver| !is_connected(driver)).await;
+    let counters = harness.driver.get_device().get_counters();
+    assert_eq!(counters.downloaded_bytes, expected_bytes);
+    assert!(harness.driver.get_transfer_progress_count() > handshake_count + 15);
+    assert!(matches!(
+        harness.driver.get_connection_state().get_error(),
+        Some(ConnectionError::Device(CloseReason::Timeout))
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn raises_the_connect_timeout_until_the_handshake_fits() {
+    let link = SlowLink {
+        round_trip: Duration::from_secs(3),
+        ..FAST_LINK
+    };
+    let mut harness = Harness::start(link).await;
+    harness.driver.set_online(false);
+    harness.driver.set_connect_options(ConnectOptions {
+        timeout: Duration::from_secs(2),
+        ..ConnectOptions::default()
+    });
+    harness.driver.set_online(true);
+    harness
+        .run_until(|driver| driver.get_connection_state().get_error().is_some())
+        .await;
+    harness.connect().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reconnects_without_backoff_when_the_wall_clock_shows_a_sleep() {
+    let mut harness = Harness::start(FAST_LINK).await;
+    let _old_socket = harness.connect().await;
+    harness.sleep_duration = Duration::from_secs(10);
+    harness.commit();
+    assert!(is_connected(&harness.driver));
+
+    harness.sleep_duration = Duration::from_secs(600);
+    harness.commit();
+    let state = harness.driver.get_connection_state();
+    assert!(!state.is_connected() && state.get_error().is_none());
+    harness.connect().await;
+}

@@ -1,0 +1,204 @@
+//! HTTP proxies: which one applies, and the `CONNECT` exchange (RFC 9110, section 9.3.6).
+
+use std::net::IpAddr;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::http;
+use crate::relay_url::HostPort;
+
+/// curl's default is 1080, but that of the scheme is what other HTTP clients use.
+const DEFAULT_PORT: u16 = 80;
+
+/// Selects the HTTP proxy for a gateway. `Debug` omits the password.
+///
+/// It parses from `http://[USER:PASSWORD@]HOST[:PORT]`, which applies to every gateway.
+#[derive(Clone, Default)]
+pub struct Proxy {
+    /// `None` for direct connections.
+    matcher: Option<Arc<Matcher>>,
+    bypasses_loopback: bool,
+}
+
+/// A malformed or unsupported proxy URL. It never contains the input.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("expected a proxy URL of the form http://[USER:PASSWORD@]HOST[:PORT]")]
+pub struct ProxyUrlError;
+
+/// The way to one gateway.
+pub(super) struct Route {
+    pub gateway: HostPort,
+    proxy: Option<(HostPort, Intercept)>,
+}
+
+impl Proxy {
+    /// Connects directly. It is the default.
+    pub const DIRECT: Self = Self {
+        matcher: None,
+        bypasses_loopback: false,
+    };
+
+    /// Reads `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`, also in lower case. A gateway on loopback is
+    /// always reached directly.
+    pub fn from_environment() -> Self {
+        Self {
+            matcher: Some(Arc::new(Matcher::from_env())),
+            bypasses_loopback: true,
+        }
+    }
+
+    /// Fails if the proxy is of an unsupported kind: bypassing it would reveal the device's address.
+    pub(super) fn find_route(&self, gateway: &HostPort) -> Result<Route, ProxyUrlError> {
+        let intercept = (self.matcher.as_ref())
+            .filter(|_| !(self.bypasses_loopback && is_loopback(&gateway.host)))
+            .and_then(|matcher| {
+                let uri = format!("https://{}", format_authority(gateway)).parse();
+                matcher.intercept(&uri.ok()?)
+            });
+        let proxy = match intercept {
+            Some(intercept) => Some((find_proxy_address(&intercept)?, intercept)),
+            None => None,
+        };
+        let gateway = gateway.clone();
+        Ok(Route { gateway, proxy })
+    }
+}
+
+impl FromStr for Proxy {
+    type Err = ProxyUrlError;
+
+    fn from_str(text: &str) -> Result<Self, ProxyUrlError> {
+        let matcher = Matcher::builder().all(text.trim()).build_lossy();
+        let any_uri = "https://host".parse().expect("the URI is valid");
+        find_proxy_address(&matcher.intercept(&any_uri).ok_or(ProxyUrlError)?)?;
+        Ok(Self {
+            matcher: Some(Arc::new(matcher)),
+            bypasses_loopback: false,
+        })
+    }
+}
+
+impl fmt::Debug for Proxy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Proxy").field(&self.matcher).finish()
+    }
+}
+
+impl Route {
+    /// Returns where the TCP connection goes.
+    pub fn get_first_hop(&self) -> &HostPort {
+        self.proxy.as_ref().map_or(&self.gateway, |proxy| &proxy.0)
+    }
+
+    /// Names the proxy in `error`, if there is one.
+    pub fn add_error_context(&self, error: io::Error) -> io::Error {
+        match &self.proxy {
+            Some((address, _)) => io::Error::new(error.kind(), format!("proxy={address}: {error}")),
+            None => error,
+        }
+    }
+
+    /// Has the proxy, if there is one, connect `stream` to the gateway.
+    pub async fn open_tunnel(&self, stream: &mut TcpStream) -> io::Result<()> {
+        let Some((_, intercept)) = &self.proxy else {
+            return Ok(());
+        };
+        let authority = format_authority(&self.gateway);
+        let mut request = format!("CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n");
+        if let Some(value) = intercept.basic_auth().and_then(|value| value.to_str().ok()) {
+            request += &format!("Proxy-Authorization: {value}\r\n");
+        }
+        request += "\r\n";
+        let exchange = async {
+            stream.write_all(request.as_bytes()).await?;
+            // Unbuffered, because an overloaded gateway's rejection may follow at once.
+            let head = http::read_head(BufReader::with_capacity(1, stream)).await?;
+            let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
+            let mut response = httparse::Response::new(&mut headers);
+            response.parse(&head).map_err(io::Error::other)?;
+            match response.code.unwrap_or_default() {
+                200..300 => Ok(()),
+                code => Err(io::Error::other(format!("CONNECT failed, status={code}"))),
+            }
+        };
+        (exchange.await).map_err(|error| self.add_error_context(error))
+    }
+}
+
+fn find_proxy_address(intercept: &Intercept) -> Result<HostPort, ProxyUrlError> {
+    let uri = intercept.uri();
+    let host = uri.host().filter(|_| uri.scheme_str() == Some("http"));
+    let port = uri.port_u16().unwrap_or(DEFAULT_PORT);
+    let address = format!("{}:{port}", host.ok_or(ProxyUrlError)?).parse();
+    address.map_err(|_| ProxyUrlError)
+}
+
+fn format_authority(HostPort { host, port }: &HostPort) -> String {
+    match host.contains(':') {
+        true => format!("[{host}]:{port}"),
+        false => format!("{host}:{port}"),
+    }
+}
+
+fn is_loopback(host: &str) -> bool {
+    host.eq_ignore_ascii_case("localhost")
+        || (host.parse()).is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_first_hop(proxy: &Proxy, gateway: &str) -> Result<String, ProxyUrlError> {
+        let route = proxy.find_route(&gateway.parse().unwrap())?;
+        Ok(route.get_first_hop().to_string())
+    }
+
+    fn create_environment_proxy(url: &str) -> Proxy {
+        let builder = Matcher::builder().https(url).no(".internal,10.0.0.0/8");
+        Proxy {
+            matcher: Some(Arc::new(builder.build_lossy())),
+            ..Proxy::from_environment()
+        }
+    }
+
+    #[test]
+    fn environment_proxy_skips_loopback_and_no_proxy_entries() {
+        let proxy = create_environment_proxy("proxy.example:3128");
+        for gateway in [
+            "localhost:1",
+            "127.0.0.9:1",
+            "::1:1",
+            "a.internal:1",
+            "10.1.2.3:1",
+        ] {
+            assert_eq!(find_first_hop(&proxy, gateway).unwrap(), gateway);
+        }
+        for gateway in ["relay.example:443", "2001:db8::1:443"] {
+            assert_eq!(
+                find_first_hop(&proxy, gateway).unwrap(),
+                "proxy.example:3128"
+            );
+        }
+    }
+
+    #[test]
+    fn refuses_unsupported_proxies_and_hides_the_password() {
+        let proxy = create_environment_proxy("socks5://proxy.example:1080");
+        assert_eq!(
+            find_first_hop(&proxy, "relay.example:1"),
+            Err(ProxyUrlError)
+        );
+        for text in ["", "socks5://proxy.example", "https://proxy.example", "a b"] {
+            assert_eq!(text.parse::<Proxy>().err(), Some(ProxyUrlError), "{text}");
+        }
+        let proxy: Proxy = " http://user:secret@[::1]\n".parse().unwrap();
+        assert_eq!(find_first_hop(&proxy, "127.0.0.1:1").unwrap(), "::1:80");
+        assert!(!format!("{proxy:?}").contains("secret"));
+    }
+}
