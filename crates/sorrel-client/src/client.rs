@@ -1,6 +1,8 @@
 //! The API that an app uses.
 
+mod membership;
 mod startup;
+mod syncing;
 mod waiting;
 
 use std::pin::Pin;
@@ -11,16 +13,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_sync::{
-    BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
+    BlobId, BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
     OwnBlob, SendReceipt, Status,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 pub use self::startup::ClientOptions;
-pub use self::waiting::SyncOutcome;
+pub use self::syncing::SyncOutcome;
 use crate::events::Subscriber;
 use crate::worker::{Call, Control, Worker, Write};
 use crate::{ClientError, EventStream, Progress, SqliteStorage};
+
+pub(crate) type SqliteDevice = Device<SqliteStorage>;
 
 /// Most blob bytes that wait for their commit. Further senders wait.
 const MAX_QUEUED_BYTES: usize = MAX_BLOB_BYTES;
@@ -28,10 +32,10 @@ const MAX_QUEUED_BYTES: usize = MAX_BLOB_BYTES;
 /// A handle to one open device. Clones share it, and it closes when the last one is dropped.
 ///
 /// A result is returned only after it is durable. Concurrent calls share one commit. Every call
-/// works offline except those that wait. A call whose future is dropped may still take effect.
+/// works offline except those that wait or change the group, which need a Tokio runtime. A call whose future is dropped may still take effect.
 #[derive(Clone)]
 pub struct Client {
-    link_code: Arc<LinkCode>,
+    link_code: Option<Arc<LinkCode>>,
     calls: mpsc::Sender<Call>,
     controls: mpsc::Sender<Control>,
     queued_bytes: Arc<Semaphore>,
@@ -44,25 +48,23 @@ pub struct Client {
 }
 
 impl Client {
-    /// Returns this device's ID.
+    /// Returns this device's ID. It changes with [`Event::Restored`](crate::Event::Restored).
     pub fn get_device_id(&self) -> DeviceId {
-        self.link_code.get_device_id()
+        self.progress.borrow().device_id
     }
 
-    /// Returns the code with which a member adds this device. It is a secret.
-    pub fn get_link_code(&self) -> LinkCode {
-        (*self.link_code).clone()
+    /// Returns the code with which a member adds this device, until it is in a group. It is a secret.
+    pub fn get_link_code(&self) -> Option<LinkCode> {
+        let is_added = self.progress.borrow().is_added;
+        self.link_code.as_deref().filter(|_| !is_added).cloned()
     }
 
-    /// Adds the device that shows `code` to this group. Adding a member again changes nothing.
-    pub async fn add_device(&self, code: LinkCode) -> Result<DeviceId, ClientError> {
-        self.call_device(move |device| device.add_device(&code))
-            .await
-    }
-
-    /// Removes a device from this group.
-    pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
-        self.call_device(move |device| device.remove_device(device_id))
+    /// Returns the name of a current or former member.
+    pub async fn get_device_name(
+        &self,
+        device_id: DeviceId,
+    ) -> Result<Option<String>, ClientError> {
+        self.read_device(move |device| Ok(device.get_device_name(device_id)?))
             .await
     }
 
@@ -105,8 +107,11 @@ impl Client {
 
     /// Returns the state of this device's blob `seq`, if it exists.
     pub async fn get_blob_state(&self, seq: u64) -> Result<Option<BlobState>, ClientError> {
-        self.read_device(move |device| device.get_blob_state(seq))
-            .await
+        self.read_device(move |device| match device.find_own_blob(seq)? {
+            Some(id) => Ok(device.get_blob_state(id)?),
+            None => Ok(None),
+        })
+        .await
     }
 
     /// Returns up to `limit` inbox entries after `after`, fewer once they total about 4 MiB. An
@@ -119,32 +124,29 @@ impl Client {
         after: Option<Cursor>,
         limit: usize,
     ) -> Result<Vec<InboxEntry>, ClientError> {
-        self.read_device(move |device| device.read_inbox(after, limit))
+        self.read_device(move |device| Ok(device.read_inbox(after, limit)?))
             .await
     }
 
-    /// Returns about `limit` of this device's own blobs with a `seq` above `after_seq`, fewer once
-    /// they total about 4 MiB. An empty result is the end.
-    ///
-    /// The inbox omits these blobs. An app reads them to rebuild its state after a restore, which
-    /// it detects by comparing [`Status::own_blob_count`] with its own count of sends.
+    /// Returns about `limit` of the blobs that were sent from this directory after `after`, fewer
+    /// once they total about 4 MiB. An empty result is the end. The inbox omits these blobs.
     pub async fn read_own_blobs(
         &self,
-        after_seq: u64,
+        after: Option<BlobId>,
         limit: usize,
     ) -> Result<Vec<OwnBlob>, ClientError> {
-        self.read_device(move |device| device.read_own_blobs(after_seq, limit))
+        self.read_device(move |device| Ok(device.read_own_blobs(after, limit)?))
             .await
     }
 
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, ClientError> {
-        self.read_device(Device::get_status).await
+        self.read_device(|device| Ok(device.get_status()?)).await
     }
 
     /// Deletes the inbox entries up to `through`, and the records that every member has
     /// acknowledged, and returns their space to the file system. Returns the number of deleted
-    /// records. A device that is added later does not receive them from this one.
+    /// records. A later device gets them from another member, or else a loss report.
     pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
         let record_count = self
             .call_device(move |device| device.prune(through))
@@ -217,17 +219,17 @@ impl Client {
     /// Reads committed state. It needs neither the write lock nor disk space.
     async fn read_device<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, DeviceError> + Send + 'static,
+        read: impl FnOnce(&mut SqliteDevice) -> Result<T, ClientError> + Send + 'static,
     ) -> Result<T, ClientError> {
         let (reply, receiver) = oneshot::channel();
         let read = |worker: &mut Worker| drop(reply.send(worker.read_device(read)));
         self.submit_call(Call::Read(Box::new(read))).await?;
-        Ok(receiver.await.map_err(|_| ClientError::Closed)??)
+        receiver.await.unwrap_or(Err(ClientError::Closed))
     }
 
     async fn call_device<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, DeviceError> + Send + 'static,
+        operation: impl FnOnce(&mut SqliteDevice) -> Result<T, DeviceError> + Send + 'static,
     ) -> Result<T, ClientError> {
         self.call_worker(|worker| worker.run_on_device(operation))
             .await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sorrel_net::device::ConnectError;
-use sorrel_sync::{DeviceError, DeviceId, StorageError};
+use sorrel_sync::{DeviceError, DeviceId, Rejection, StorageError};
 use sorrel_wire::mailbox::RefusalReason;
 
 use crate::{ConnectionState, OpenError};
@@ -33,6 +33,18 @@ pub enum ClientError {
         /// The limit that was reached.
         reason: RefusalReason,
     },
+
+    /// A roster change was not made.
+    #[error(transparent)]
+    Rejected(Rejection),
+
+    /// A roster change has finished, but so many later ones have too that its result is gone.
+    #[error("the roster change has finished with an unknown result; check the members")]
+    ChangeResultExpired,
+
+    /// The relay has lost confirmed writes, and the members disagree on the group.
+    #[error("the relay has lost a roster change and the group is split; link the devices again")]
+    Forked,
 
     /// The limit of [`Client::with_time_limit`](crate::Client::with_time_limit) passed. What the call
     /// waited for can still happen.
@@ -77,7 +89,8 @@ pub enum ClientError {
 
 impl ClientError {
     /// Returns whether the same call can succeed later without a change to its arguments: after
-    /// disk space is freed, a lock is released, the device is added or a mailbox has room.
+    /// disk space is freed, a lock is released, the device is added, a mailbox has room or a peer
+    /// has synced.
     pub fn is_retryable(&self) -> bool {
         let is_transient = |error: &StorageError| !matches!(error, StorageError::Corrupt(_));
         match self {
@@ -90,8 +103,16 @@ impl ClientError {
                 DeviceError::NotInGroup => true,
                 _ => false,
             },
-            Self::Refused { .. } | Self::TimedOut { .. } | Self::Startup(_) => true,
+            Self::Rejected(rejection) => matches!(
+                rejection,
+                Rejection::MissingBlobs { .. } | Rejection::ExclusiveBlobs { .. }
+            ),
+            Self::ChangeResultExpired
+            | Self::Refused { .. }
+            | Self::TimedOut { .. }
+            | Self::Startup(_) => true,
             Self::Unauthorized
+            | Self::Forked
             | Self::UpgradeRequired { .. }
             | Self::UnknownBlob { .. }
             | Self::RelayKeyMismatch

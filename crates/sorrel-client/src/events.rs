@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn ends_with_overflow_after_queued_events() {
         let (mut subscriber, mut stream) = Subscriber::new(2);
-        let events = [1, 2, 3].map(|missing| ClientEvent::Device(Event::Waiting { missing }));
+        let events = [1, 2, 3].map(|members| ClientEvent::Device(Event::Synced { members }));
 
         let results = (events.each_ref()).map(|event| subscriber.publish_event(event));
 

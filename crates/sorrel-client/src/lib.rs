@@ -8,7 +8,7 @@
 //! let receipt = client.send(Some("note-17"), "buy oat milk").await?;
 //! client.wait_until_sent(receipt.seq).await?;
 //! for entry in client.read_inbox(None, 100).await? {
-//!     println!("{} sent {} bytes", entry.sender, entry.data.len());
+//!     println!("{}: {:?}", entry.cursor, entry.content);
 //! }
 //! # Ok(())
 //! # }
@@ -28,9 +28,9 @@ mod worker;
 pub use sorrel_net::RelayUrl;
 pub use sorrel_net::device::{ConnectError, Proxy, ProxyUrlError};
 pub use sorrel_sync::{
-    BlobState, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig, DeviceError, DeviceId, Event,
-    InboxEntry, LinkCode, MAX_BLOB_BYTES, MAX_GROUP_DEVICES, MemberStatus, OwnBlob, SendReceipt,
-    Status, StorageError,
+    BlobId, BlobState, ChangeId, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig,
+    DeviceError, DeviceId, Event, InboxContent, InboxEntry, LinkCode, MAX_BLOB_BYTES,
+    MAX_GROUP_DEVICES, MemberStatus, OwnBlob, Rejection, SendReceipt, Status, StorageError,
 };
 pub use sorrel_wire::mailbox::RefusalReason;
 

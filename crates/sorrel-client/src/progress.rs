@@ -1,21 +1,28 @@
 //! A snapshot of how far a client has synced.
 
-use sorrel_sync::{Counters, Event};
+use sorrel_sync::{Counters, DeviceError, DeviceId, Event, SyncState};
 
+use crate::client::SqliteDevice;
 use crate::{ClientError, ConnectError, ConnectionError, ConnectionState};
 
 /// The latest state of a client, for progress displays. It is replaced after every commit.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone)]
 #[non_exhaustive]
 pub struct Progress {
+    /// This device's current ID.
+    pub device_id: DeviceId,
     /// The connection to the gateway.
     pub connection: ConnectionState,
     /// What this connection has learned about the group.
     pub phase: SyncPhase,
-    /// The device created its group or has received its add record.
+    /// In [`SyncPhase::Waiting`], the members that have not answered.
+    pub silent_members: Vec<DeviceId>,
+    /// The device created its group or has been added to one.
     pub is_added: bool,
     /// [`Event::Restored`] was reported since the client was opened.
     pub is_restored: bool,
+    /// The ID that this device had before that event.
+    pub previous_id: Option<DeviceId>,
     /// The mailbox is drained and nothing is left to upload, except refused copies and delayed
     /// acknowledgments.
     pub is_idle: bool,
@@ -26,30 +33,34 @@ pub struct Progress {
     pub transfer_progress_count: u64,
     /// Why a commit failed, until the client has caught up again. It retries by itself.
     pub storage_error: Option<ClientError>,
-    /// The highest `seq` that became sent since the client was opened, or zero.
+    /// The highest `seq` that became sent since the client was opened or restored, or zero.
     pub last_sent_seq: u64,
-    /// The highest `seq` that became delivered since the client was opened, or zero.
+    /// The highest `seq` that became delivered since then, or zero.
     pub last_delivered_seq: u64,
 }
 
 /// How complete the inbox is.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum SyncPhase {
-    /// Not known yet: the device is disconnected, draining its mailbox, or waiting to be added.
+    /// Not known yet: the device is disconnected or draining its mailbox.
     #[default]
     Pending,
-    /// The mailbox is drained, and known blobs must come from a peer.
+    /// The relay has answered that no member has added this device.
+    NotInGroup,
+    /// The mailbox is drained, and blobs must come from a peer.
     Waiting {
-        /// Number of those blobs.
+        /// Number of those blobs. Zero if no member has said yet which blobs exist.
         missing_count: u64,
     },
-    /// The mailbox is drained and no gap is known.
+    /// Every blob that was sent before the drain is in the inbox or in a loss report.
     Synced {
         /// Size of the group, this device included.
         member_count: usize,
     },
     /// The device was removed from its group.
     Removed,
+    /// See [`ClientError::Forked`].
+    Forked,
 }
 
 impl Progress {
@@ -70,32 +81,79 @@ impl Progress {
         self.counters.data_cells_received + self.counters.control_cells_received
     }
 
+    pub(crate) fn new(device: &SqliteDevice) -> Self {
+        let mut progress = Self {
+            device_id: device.get_device_id(),
+            connection: ConnectionState::Offline,
+            phase: SyncPhase::Pending,
+            silent_members: Vec::new(),
+            is_added: false,
+            is_restored: false,
+            previous_id: None,
+            is_idle: false,
+            counters: Counters::default(),
+            transfer_progress_count: 0,
+            storage_error: None,
+            last_sent_seq: 0,
+            last_delivered_seq: 0,
+        };
+        progress.read_device(device);
+        progress
+    }
+
+    /// Returns why waiting is futile.
+    pub(crate) fn get_failure(&self) -> Option<ClientError> {
+        match self.phase {
+            SyncPhase::Removed => Some(DeviceError::Removed.into()),
+            SyncPhase::Forked => Some(ClientError::Forked),
+            _ => self.get_rejection(),
+        }
+    }
+
     pub(crate) fn apply_event(&mut self, event: &Event) {
         match *event {
-            Event::Sent { seq, .. } => self.last_sent_seq = self.last_sent_seq.max(seq),
-            Event::Delivered { seq, .. } => {
+            Event::Sent { sender, seq, .. } if sender == self.device_id => {
+                self.last_sent_seq = self.last_sent_seq.max(seq);
+            }
+            Event::Delivered { sender, seq, .. } if sender == self.device_id => {
                 self.last_delivered_seq = self.last_delivered_seq.max(seq);
             }
-            Event::Waiting { missing } => {
-                self.phase = SyncPhase::Waiting {
-                    missing_count: missing,
-                };
+            Event::Restored {
+                device_id,
+                previous_id,
+            } => {
+                (self.device_id, self.previous_id) = (device_id, Some(previous_id));
+                self.is_restored = true;
+                (self.last_sent_seq, self.last_delivered_seq) = (0, 0);
             }
-            Event::Synced { members } => {
-                self.phase = SyncPhase::Synced {
-                    member_count: members,
-                };
-            }
-            Event::Restored => self.is_restored = true,
-            Event::Removed => self.phase = SyncPhase::Removed,
             _ => {}
         }
     }
 
-    pub(crate) fn set_connection(&mut self, connection: ConnectionState) {
-        if !matches!(connection, ConnectionState::Connected) && self.phase != SyncPhase::Removed {
-            self.phase = SyncPhase::Pending;
-        }
-        self.connection = connection;
+    /// Call it after `connection` is updated.
+    pub(crate) fn read_device(&mut self, device: &SqliteDevice) {
+        self.is_added = self.is_added || device.get_link_code().is_none();
+        self.counters = device.get_counters();
+        self.silent_members.clear();
+        self.phase = match device.get_sync_state() {
+            SyncState::Removed => SyncPhase::Removed,
+            SyncState::Forked => SyncPhase::Forked,
+            // The device's state is that of its last commit, which may precede the disconnection.
+            _ if !self.connection.is_connected() => SyncPhase::Pending,
+            SyncState::Draining => SyncPhase::Pending,
+            SyncState::NotInGroup => SyncPhase::NotInGroup,
+            SyncState::Waiting {
+                missing,
+                silent_members,
+            } => {
+                self.silent_members = silent_members;
+                SyncPhase::Waiting {
+                    missing_count: missing,
+                }
+            }
+            SyncState::Synced { members } => SyncPhase::Synced {
+                member_count: members,
+            },
+        };
     }
 }

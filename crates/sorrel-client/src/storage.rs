@@ -25,7 +25,7 @@ use self::write_lock::{WriteLock, is_busy, retry_for};
 const SCHEMA_VERSION: u32 = 1;
 
 /// `entries` is a rowid table, so that its index holds keys only. In a `WITHOUT ROWID` table, a
-/// lookup reads the whole value of every large row that it compares with.
+/// lookup reads the whole value of every large row that it compares with. `file_identity` is unused.
 const SCHEMA: &str = "
     CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL) STRICT;
     CREATE TABLE settings (
@@ -60,7 +60,6 @@ pub struct SqliteStorage {
     has_wal_sync_failed: bool,
     /// The connection's count of changed rows when other processes were last notified.
     announced_change_count: u64,
-    file_identity: String,
     wal_path: PathBuf,
 }
 
@@ -91,7 +90,6 @@ impl SqliteStorage {
             .execute_batch(&format!("{SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};"))
             .map_err(convert_error)?;
         storage.execute("INSERT INTO settings VALUES (?1, x'', '')", [stored_salt])?;
-        storage.record_file_identity()?;
         storage.write_relay_url(relay_url)?;
         Ok(storage)
     }
@@ -162,20 +160,6 @@ impl SqliteStorage {
         !is_busy(&write_lock.begin_transaction(&self.connection, Some(timeout)))
     }
 
-    /// Returns whether the database is another file than at [`Self::record_file_identity`]: a clone
-    /// or a restored backup. A backup that was written over the same file is not detected here.
-    pub fn is_copy(&self) -> Result<bool, StorageError> {
-        Ok(self.query_value::<String>("SELECT file_identity FROM settings")? != self.file_identity)
-    }
-
-    /// Makes this file the original, in the open transaction if there is one and durably otherwise.
-    pub fn record_file_identity(&self) -> Result<(), StorageError> {
-        self.execute(
-            "UPDATE settings SET file_identity = ?1",
-            [&self.file_identity],
-        )
-    }
-
     /// Returns the stored relay URL.
     pub fn read_relay_url(&self) -> Result<String, StorageError> {
         let stored_value = self.query_value("SELECT relay_url FROM settings")?;
@@ -196,8 +180,6 @@ impl SqliteStorage {
     fn connect(directory: &Path, options: &StorageOptions) -> Result<Self, OpenError> {
         // An absolute path never starts with `file:`, which SQLite would parse as a URI.
         let database_path = std::path::absolute(directory.join(files::DATABASE_FILE_NAME))
-            .map_err(|error| wrap_io_error(directory, error))?;
-        let file_identity = files::read_file_identity(&database_path)
             .map_err(|error| wrap_io_error(directory, error))?;
         let wal_path = database_path.with_file_name(files::WAL_FILE_NAME);
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
@@ -227,7 +209,6 @@ impl SqliteStorage {
             synced_data_version: None,
             has_wal_sync_failed: false,
             announced_change_count: 0,
-            file_identity,
             wal_path,
         };
         if let Some(max_database_bytes) = options.max_database_bytes {

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_net::device::GatewayConnector;
-use sorrel_sync::{BlobState, Device, DeviceError, Event, SendReceipt, StorageError, Timestamp};
+use sorrel_sync::{BlobId, Device, DeviceError, Event, SendReceipt, StorageError, Timestamp};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 
@@ -60,8 +60,8 @@ impl Worker {
         device: Device<SqliteStorage>,
         relay_url: RelayUrl,
         options: &ClientOptions,
-        progress_sender: watch::Sender<Progress>,
     ) -> Self {
+        let progress = Progress::new(&device);
         Self {
             commit_watcher: (device.get_storage()).watch_commits(options.foreign_commit_interval),
             driver: Driver::new(
@@ -72,8 +72,8 @@ impl Worker {
             read_clock: options.read_clock,
             wal_truncation_deadline: None,
             subscribers: Vec::new(),
-            progress: Progress::default(),
-            progress_sender,
+            progress_sender: watch::Sender::new(progress.clone()),
+            progress,
             uncommitted_operations: Vec::new(),
             uncommitted_sends: Vec::new(),
             is_commit_due: true,
@@ -83,17 +83,21 @@ impl Worker {
         }
     }
 
+    pub(crate) fn watch_progress(&self) -> watch::Receiver<Progress> {
+        self.progress_sender.subscribe()
+    }
+
     /// Runs `read` on the last committed state, without the write lock. Call it between commits.
     pub(crate) fn read_device<T>(
         &mut self,
-        read: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, DeviceError>,
-    ) -> Result<T, DeviceError> {
+        read: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
         // The device takes in a foreign commit here, and reports its events in the next commit.
         self.is_commit_due |= self.get_storage().begin_read()?;
         let device = self.driver.get_device_mut();
         let result = read(device);
         device.finish_reads();
-        // An unknown cursor starts a restore check, and a storage error ends the connection.
+        // A storage error ends the connection.
         self.is_commit_due |= result.is_err();
         result
     }
@@ -116,6 +120,11 @@ impl Worker {
     pub(crate) fn set_online(&mut self, is_online: bool) {
         self.is_online = is_online;
         self.driver.skip_backoff();
+    }
+
+    /// Drops the connection. The next commit starts another.
+    pub(crate) fn reconnect(&mut self) {
+        self.driver.set_online(false);
     }
 
     pub(crate) fn add_subscriber(&mut self, mut subscriber: Subscriber) {
@@ -203,11 +212,6 @@ impl Worker {
         for event in &events {
             self.progress.apply_event(event);
         }
-        if !self.progress.is_added && !self.has_commit_failed {
-            // No event reports the add record before the mailbox is drained.
-            let status = self.read_device(Device::get_status);
-            self.progress.is_added = status.is_ok_and(|status| !status.members.is_empty());
-        }
         self.update_progress();
 
         // A repeated key is reported after the events, so that a blob's state never goes back.
@@ -215,14 +219,18 @@ impl Worker {
         for send in sends.iter().filter(|send| !send.receipt.is_repeat) {
             self.publish_accepted(send);
         }
-        for event in events {
-            self.publish_event(&ClientEvent::Device(event));
+        for event in &events {
+            self.publish_event(&ClientEvent::Device(event.clone()));
         }
         for send in sends.iter_mut().filter(|send| send.receipt.is_repeat) {
-            if send.receipt.seq <= self.progress.last_delivered_seq {
-                send.receipt.state = BlobState::Delivered;
-            } else if send.receipt.seq <= self.progress.last_sent_seq {
-                send.receipt.state = send.receipt.state.max(BlobState::Sent);
+            // The commit may have advanced the blob, and its events have said so.
+            let (sender, seq) = (send.receipt.sender, send.receipt.seq);
+            let read_state =
+                |device: &mut Device<_>| Ok(device.get_blob_state(BlobId { sender, seq })?);
+            if !events.is_empty()
+                && let Ok(Some(state)) = self.read_device(read_state)
+            {
+                send.receipt.state = state;
             }
             self.publish_accepted(send);
         }
@@ -242,11 +250,10 @@ impl Worker {
     }
 
     fn update_progress(&mut self) {
-        self.progress
-            .set_connection(self.driver.get_connection_state());
+        self.progress.connection = self.driver.get_connection_state();
         self.progress.is_idle = self.driver.is_idle();
         self.progress.transfer_progress_count = self.driver.get_transfer_progress_count();
-        self.progress.counters = self.driver.get_device().get_counters();
+        self.progress.read_device(self.driver.get_device());
     }
 
     /// The size of the log decides, so the writes of a process that was killed are covered too.

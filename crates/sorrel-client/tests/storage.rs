@@ -365,23 +365,6 @@ fn rejects_unknown_schema_version_and_foreign_file() {
     ));
 }
 
-#[test]
-fn detects_copy_but_not_rename() {
-    let parent = tempdir().unwrap();
-    let [original, renamed, copy] = ["a", "b", "c"].map(|name| parent.path().join(name));
-    let options = StorageOptions::default();
-    create_storage(&original, &options);
-    fs::rename(&original, &renamed).unwrap();
-    fs::create_dir(&copy).unwrap();
-    fs::copy(renamed.join("device.sqlite"), copy.join("device.sqlite")).unwrap();
-    let open_storage = |directory| SqliteStorage::open(directory, &options).unwrap();
-
-    assert!(!open_storage(&renamed).is_copy().unwrap());
-    assert!(open_storage(&copy).is_copy().unwrap());
-    open_storage(&copy).record_file_identity().unwrap();
-    assert!(!open_storage(&copy).is_copy().unwrap());
-}
-
 /// The copy is what a kill leaves: a commit that is in the log only, and may not be synced.
 #[test]
 fn checkpoints_recovered_commit_when_opening() {

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
-use sorrel_client::{Client, ClientOptions, DeviceConfig, SyncOutcome};
+use anyhow::{Context, bail, ensure};
+use sorrel_client::{Client, ClientOptions, DeviceConfig, InboxContent, SyncOutcome};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
@@ -27,7 +27,9 @@ async fn main() -> anyhow::Result<()> {
     };
     let sender = Client::create(directory.join("sender"), &url, config(), online()).await?;
     let receiver = Client::link(directory.join("receiver"), &url, config(), offline).await?;
-    sender.add_device(receiver.get_link_code()).await?;
+    sender
+        .add_device(receiver.get_link_code().context("no link code")?)
+        .await?;
     sender.flush().await?;
     receiver.sync_once(time_limit).await?;
 
@@ -63,11 +65,11 @@ async fn main() -> anyhow::Result<()> {
         cursor = Some(last.cursor);
         for entry in page {
             entry_count += 1;
-            ensure!(
-                entry.seq == entry_count && entry.data == data,
-                "seq={} is wrong",
-                entry.seq
+            let is_expected = matches!(
+                &entry.content,
+                InboxContent::Blob { seq, data: blob, .. } if *seq == entry_count && *blob == data
             );
+            ensure!(is_expected, "entry={entry:?} is wrong");
         }
     }
     ensure!(entry_count == blob_count, "entry_count={entry_count}");

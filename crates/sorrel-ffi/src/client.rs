@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_client::{
-    BlobState, ClientError, Cursor, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
-    OwnBlob, RelayUrl, SendReceipt, Status,
+    BlobId, BlobState, ClientError, Cursor, DeviceError, DeviceId, LinkCode, MAX_BLOB_BYTES,
+    OwnBlob, RelayUrl, SendReceipt,
 };
 
-use crate::error::SorrelError;
+use crate::error::{ErrorKind, SorrelError};
 use crate::options::{ClientOptions, DeviceConfig, convert_options};
 use crate::streams::{EventStream, ProgressWatcher};
-use crate::types::{OutgoingBlob, SendResults, SyncOutcome};
+use crate::sync_state::SyncOutcome;
+use crate::types::{InboxEntry, OutgoingBlob, SendResults, Status};
 use crate::wake_barrier::run_call;
 
 /// One open device. A result is returned only after it is durable. Every call works offline except
@@ -57,24 +58,28 @@ impl Client {
         Ok(Self(run_call(client).await?))
     }
 
-    /// Returns this device's ID.
+    /// Returns this device's ID. It changes with the event `Restored`.
     pub fn get_device_id(&self) -> DeviceId {
         self.0.get_device_id()
     }
 
-    /// Returns the code with which a member adds this device. It is a secret.
-    pub fn get_link_code(&self) -> LinkCode {
-        self.0.get_link_code()
+    /// Returns the code with which a member adds this device. It is a secret. Fails once the device
+    /// is in a group.
+    pub fn get_link_code(&self) -> Result<LinkCode, SorrelError> {
+        self.0
+            .get_link_code()
+            .ok_or_else(|| SorrelError::Permanent {
+                kind: ErrorKind::LinkCodeUsed,
+                detail: "this device has joined a group, and has no link code".into(),
+            })
     }
 
-    /// Adds the device that shows `link_code` to this group. Adding a member again changes nothing.
-    pub async fn add_device(&self, link_code: LinkCode) -> Result<DeviceId, SorrelError> {
-        Ok(run_call(self.0.add_device(link_code)).await?)
-    }
-
-    /// Removes a device from this group.
-    pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), SorrelError> {
-        Ok(run_call(self.0.remove_device(device_id)).await?)
+    /// Returns the name of a current or former member.
+    pub async fn get_device_name(
+        &self,
+        device_id: DeviceId,
+    ) -> Result<Option<String>, SorrelError> {
+        Ok(run_call(self.0.get_device_name(device_id)).await?)
     }
 
     /// Commits a blob to the outbox. If `key` was used before, nothing is sent and the receipt
@@ -141,23 +146,24 @@ impl Client {
         after: Option<Cursor>,
         limit: u32,
     ) -> Result<Vec<InboxEntry>, SorrelError> {
-        Ok(run_call(self.0.read_inbox(after, limit as usize)).await?)
+        let entries = run_call(self.0.read_inbox(after, limit as usize)).await?;
+        Ok(entries.into_iter().map(Into::into).collect())
     }
 
-    /// Returns about `limit` of this device's own blobs after `after_seq`, which the inbox omits. An
-    /// empty result is the end.
-    #[uniffi::method(default(after_seq = 0, limit = 500))]
+    /// Returns about `limit` of the blobs that were sent from this directory after `after`, which
+    /// the inbox omits. An empty result is the end.
+    #[uniffi::method(default(after = None, limit = 500))]
     pub async fn read_own_blobs(
         &self,
-        after_seq: u64,
+        after: Option<BlobId>,
         limit: u32,
     ) -> Result<Vec<OwnBlob>, SorrelError> {
-        Ok(run_call(self.0.read_own_blobs(after_seq, limit as usize)).await?)
+        Ok(run_call(self.0.read_own_blobs(after, limit as usize)).await?)
     }
 
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, SorrelError> {
-        Ok(run_call(self.0.get_status()).await?)
+        Ok(run_call(self.0.get_status()).await?.into())
     }
 
     /// Deletes the inbox entries up to `through`, and the records that every member has
@@ -223,6 +229,67 @@ impl Client {
     #[uniffi::method(default(time_limit = None))]
     pub async fn flush(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
         Ok(run_call(self.limit_time(time_limit).flush()).await?)
+    }
+
+    /// Adds the device that shows `link_code` to this group, through the relay. Adding a member again
+    /// changes nothing.
+    #[uniffi::method(default(may_change_roster = true, time_limit = None))]
+    pub async fn add_device(
+        &self,
+        link_code: LinkCode,
+        may_change_roster: bool,
+        time_limit: Option<Duration>,
+    ) -> Result<DeviceId, SorrelError> {
+        let client = self.limit_time(time_limit);
+        Ok(match may_change_roster {
+            true => run_call(client.add_device(link_code)).await?,
+            false => run_call(client.add_restricted_device(link_code)).await?,
+        })
+    }
+
+    /// Syncs, and then removes a device. Without `force` it fails while this device lacks blobs.
+    #[uniffi::method(default(force = false, time_limit = None))]
+    pub async fn remove_device(
+        &self,
+        device_id: DeviceId,
+        force: bool,
+        time_limit: Option<Duration>,
+    ) -> Result<(), SorrelError> {
+        let client = self.limit_time(time_limit);
+        Ok(match force {
+            true => run_call(client.force_remove_device(device_id)).await,
+            false => run_call(client.remove_device(device_id)).await,
+        }?)
+    }
+
+    /// Removes this device from its group. Without `force` it fails while this device holds blobs
+    /// that no other member has acknowledged.
+    #[uniffi::method(default(force = false, time_limit = None))]
+    pub async fn leave_group(
+        &self,
+        force: bool,
+        time_limit: Option<Duration>,
+    ) -> Result<(), SorrelError> {
+        let client = self.limit_time(time_limit);
+        Ok(match force {
+            true => run_call(client.force_leave_group()).await,
+            false => run_call(client.leave_group()).await,
+        }?)
+    }
+
+    /// Waits until this device is synced, and `successor`, or else any member, has acknowledged each
+    /// blob that it holds.
+    #[uniffi::method(default(successor = None, time_limit = None))]
+    pub async fn wait_until_safe_to_wipe(
+        &self,
+        successor: Option<DeviceId>,
+        time_limit: Option<Duration>,
+    ) -> Result<(), SorrelError> {
+        Ok(run_call(
+            self.limit_time(time_limit)
+                .wait_until_safe_to_wipe(successor),
+        )
+        .await?)
     }
 
     /// Waits until a member has added this device.

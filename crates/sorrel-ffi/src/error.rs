@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
-use sorrel_client::{ClientError, DeviceError, EventStreamError, OpenError, StorageError};
+use sorrel_client::{
+    ClientError, DeviceError, EventStreamError, OpenError, Rejection, StorageError,
+};
 
 /// Why a call failed. The variant says whether to retry, and `kind` names the cause.
 // The text is not called `message`, which would conflict with Kotlin's `Throwable.message`.
@@ -65,6 +67,16 @@ pub enum ErrorKind {
     Unauthorized,
     /// The relay speaks another protocol version. `detail` names the side that is older.
     UpgradeRequired,
+    /// A removal needs `force`, because this device lacks blobs.
+    MissingBlobs,
+    /// Leaving needs `force`, because no other member has some of this device's blobs.
+    ExclusiveBlobs,
+    /// The link code has added its device to another group, or this device has joined one.
+    LinkCodeUsed,
+    /// This device was added without the right to change the roster.
+    NotPermitted,
+    /// The relay has lost a roster change and the group is split. Link the devices again.
+    Forked,
 }
 
 impl SorrelError {
@@ -108,8 +120,22 @@ pub fn classify_client_error(error: &ClientError) -> ErrorKind {
         ClientError::TimedOut { .. } => ErrorKind::TimedOut,
         ClientError::Unauthorized => ErrorKind::Unauthorized,
         ClientError::UpgradeRequired { .. } => ErrorKind::UpgradeRequired,
+        ClientError::Rejected(rejection) => classify_rejection(rejection),
+        ClientError::Forked => ErrorKind::Forked,
         ClientError::Closed => ErrorKind::Closed,
         _ => ErrorKind::Other,
+    }
+}
+
+fn classify_rejection(rejection: &Rejection) -> ErrorKind {
+    match rejection {
+        Rejection::MissingBlobs { .. } => ErrorKind::MissingBlobs,
+        Rejection::ExclusiveBlobs { .. } => ErrorKind::ExclusiveBlobs,
+        Rejection::LinkCodeUsed => ErrorKind::LinkCodeUsed,
+        Rejection::Removed => ErrorKind::Removed,
+        Rejection::GroupFull | Rejection::DeviceWasRemoved | Rejection::LastMember => {
+            ErrorKind::MembershipRejected
+        }
     }
 }
 
@@ -140,10 +166,10 @@ fn classify_device_error(error: &DeviceError) -> ErrorKind {
         DeviceError::BlobTooLarge { .. } => ErrorKind::BlobTooLarge,
         DeviceError::GroupFull
         | DeviceError::OtherRelay
-        | DeviceError::TooManyRosterChanges
         | DeviceError::DeviceWasRemoved { .. }
         | DeviceError::SelfRemoval => ErrorKind::MembershipRejected,
         DeviceError::UnknownDevice { .. } => ErrorKind::UnknownDevice,
+        DeviceError::NotPermitted => ErrorKind::NotPermitted,
         DeviceError::UnknownCursor => ErrorKind::UnknownCursor,
     }
 }

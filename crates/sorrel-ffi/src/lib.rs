@@ -4,8 +4,10 @@
 mod blob_data;
 mod client;
 mod error;
+mod event;
 mod options;
 mod streams;
+mod sync_state;
 mod types;
 mod wake_barrier;
 

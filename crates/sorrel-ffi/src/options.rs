@@ -40,6 +40,10 @@ pub struct ClientOptions {
     /// An HTTP proxy, as `http://[USER:PASSWORD@]HOST:PORT`. Default: that of the environment variables.
     #[uniffi(default = None)]
     pub proxy: Option<String>,
+    /// Sync within 15 MiB of memory, for a notification extension. A blob above 1 MiB is stored, but
+    /// stays missing until a process without this option opens the directory.
+    #[uniffi(default = false)]
+    pub is_low_memory: bool,
 }
 
 impl From<DeviceConfig> for sorrel_client::DeviceConfig {
@@ -58,6 +62,9 @@ pub fn convert_options(
     let Some(options) = options else {
         return Ok(result);
     };
+    if options.is_low_memory {
+        result = result.with_low_memory();
+    }
     result.is_online = options.is_online;
     result.channel_lifetime = options.channel_lifetime;
     result.storage.max_database_bytes = options.max_database_bytes;

@@ -10,7 +10,8 @@ use sorrel_client::{ClientError, EventStreamError};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::error::{ErrorKind, SorrelError};
-use crate::types::{Event, Progress};
+use crate::event::Event;
+use crate::sync_state::Progress;
 use crate::wake_barrier::run_call;
 
 /// Most events that one wait moves out of the subscriber's queue.

@@ -7,11 +7,11 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use sorrel_client::{
-    BlobState, ClientEvent, Cursor, DeviceId, InboxEntry, LinkCode, MemberStatus, OwnBlob,
-    RefusalReason, RelayUrl, SendReceipt, Status,
+    BlobId, BlobState, Cursor, DeviceId, InboxContent, LinkCode, MemberStatus, OwnBlob,
+    RefusalReason, RelayUrl, SendReceipt,
 };
 
-use crate::error::{ErrorKind, SorrelError, classify_client_error};
+use crate::error::SorrelError;
 
 /// Exports `$type` as its text form, so that apps can store and compare it.
 macro_rules! export_as_string {
@@ -72,21 +72,67 @@ pub enum RefusalReason {
 /// The result of a send.
 #[uniffi::remote(Record)]
 pub struct SendReceipt {
+    /// This device's ID at the time of the send.
+    pub sender: DeviceId,
     pub seq: u64,
     pub state: BlobState,
     /// The key was used before, and nothing new was sent.
     pub is_repeat: bool,
 }
 
-/// A blob from another device.
-#[uniffi::remote(Record)]
+/// A blob from another device, or a report of blobs that no member can supply.
+#[derive(uniffi::Record)]
 pub struct InboxEntry {
     /// Pass it to `read_inbox` to continue after this entry.
     pub cursor: Cursor,
-    pub sender: DeviceId,
-    /// Counts that sender's blobs from 1.
+    /// Absent for a loss of unknown size: no member that knew the history is left.
+    pub sender: Option<DeviceId>,
+    /// Counts that sender's blobs from 1. In a loss report, the first lost one.
     pub seq: u64,
-    pub data: Bytes,
+    /// Absent in a loss report.
+    pub data: Option<Bytes>,
+    /// The number of lost blobs from `seq` on, or zero.
+    pub lost_count: u64,
+    /// An earlier entry reported this blob as lost.
+    pub is_recovered: bool,
+}
+
+impl From<sorrel_client::InboxEntry> for InboxEntry {
+    fn from(entry: sorrel_client::InboxEntry) -> Self {
+        let lost_history = Self {
+            cursor: entry.cursor,
+            sender: None,
+            seq: 0,
+            data: None,
+            lost_count: 0,
+            is_recovered: false,
+        };
+        match entry.content {
+            InboxContent::Blob {
+                sender,
+                seq,
+                data,
+                is_recovered,
+            } => Self {
+                sender: Some(sender),
+                seq,
+                data: Some(data),
+                is_recovered,
+                ..lost_history
+            },
+            InboxContent::Lost {
+                sender,
+                first_seq,
+                last_seq,
+            } => Self {
+                sender: Some(sender),
+                seq: first_seq,
+                lost_count: last_seq - first_seq + 1,
+                ..lost_history
+            },
+            InboxContent::LostHistory => lost_history,
+        }
+    }
 }
 
 /// A member, and this device's blobs by their state for that member.
@@ -100,10 +146,15 @@ pub struct MemberStatus {
     pub delivered_count: u64,
     /// Why the relay refused its queued copies or, if it has none, a roster change or acknowledgment.
     pub refusal: Option<RefusalReason>,
+    pub may_change_roster: bool,
+    /// The member of which it is a restored backup or a clone.
+    pub previous_id: Option<DeviceId>,
+    /// Blobs of any sender that this device has and the member has not acknowledged.
+    pub unacknowledged_count: u64,
 }
 
 /// The group, and this device's blobs by state.
-#[uniffi::remote(Record)]
+#[derive(uniffi::Record)]
 pub struct Status {
     pub device_id: DeviceId,
     /// This device included. Empty while it waits to be added.
@@ -114,200 +165,44 @@ pub struct Status {
     /// Blobs that are known to exist and have not arrived.
     pub missing_count: u64,
     pub inbox_count: u64,
-    /// It grows without a send when peers return blobs to a device that was restored.
     pub own_blob_count: u64,
+    /// Blobs of any sender that no other member has acknowledged.
+    pub exclusive_count: u64,
+    /// The members whose answer about the missing blobs is outstanding.
+    pub silent_members: Vec<DeviceId>,
+    /// Roster changes that are made at the next connection.
+    pub pending_change_count: u64,
+}
+
+impl From<sorrel_client::Status> for Status {
+    fn from(status: sorrel_client::Status) -> Self {
+        Self {
+            device_id: status.device_id,
+            members: status.members,
+            queued_count: status.queued_count,
+            sent_count: status.sent_count,
+            delivered_count: status.delivered_count,
+            missing_count: status.missing_count,
+            inbox_count: status.inbox_count,
+            own_blob_count: status.own_blob_count,
+            exclusive_count: status.exclusive_count,
+            silent_members: status.silent_members,
+            pending_change_count: status.pending_change_count as u64,
+        }
+    }
+}
+
+/// Names a blob that this device sent.
+#[uniffi::remote(Record)]
+pub struct BlobId {
+    pub sender: DeviceId,
+    pub seq: u64,
 }
 
 /// A blob that this device sent.
 #[uniffi::remote(Record)]
 pub struct OwnBlob {
+    pub sender: DeviceId,
     pub seq: u64,
     pub data: Bytes,
-}
-
-/// A committed change of the device.
-#[derive(uniffi::Enum)]
-pub enum Event {
-    /// A send on this client was committed, or repeated a key.
-    Accepted {
-        key: Option<String>,
-        receipt: SendReceipt,
-    },
-    /// A blob of this device became sent.
-    Sent { seq: u64, key: Option<String> },
-    /// A blob of this device became delivered.
-    Delivered { seq: u64, key: Option<String> },
-    /// The relay refused one recipient's copy. The client retries it.
-    Refused {
-        seq: u64,
-        key: Option<String>,
-        recipient: DeviceId,
-        reason: RefusalReason,
-    },
-    /// The inbox has new entries.
-    InboxAdvanced,
-    /// The mailbox is drained, and known blobs must come from a peer.
-    Waiting { missing_count: u64 },
-    /// The mailbox is drained and no gap is known.
-    Synced { member_count: u64 },
-    /// The directory is a restored backup or a clone, so the inbox may repeat blobs.
-    Restored,
-    /// This device was removed from its group.
-    Removed,
-}
-
-impl From<ClientEvent> for Event {
-    fn from(event: ClientEvent) -> Self {
-        use sorrel_client::Event as Source;
-        let event = match event {
-            ClientEvent::Accepted { key, receipt } => return Self::Accepted { key, receipt },
-            ClientEvent::Device(event) => event,
-        };
-        match event {
-            Source::Sent { seq, key } => Self::Sent { seq, key },
-            Source::Delivered { seq, key } => Self::Delivered { seq, key },
-            Source::Refused {
-                seq,
-                key,
-                recipient,
-                reason,
-            } => Self::Refused {
-                seq,
-                key,
-                recipient,
-                reason,
-            },
-            Source::InboxAdvanced => Self::InboxAdvanced,
-            Source::Waiting { missing } => Self::Waiting {
-                missing_count: missing,
-            },
-            Source::Synced { members } => Self::Synced {
-                member_count: members as u64,
-            },
-            Source::Restored => Self::Restored,
-            Source::Removed => Self::Removed,
-        }
-    }
-}
-
-/// The connection to the relay.
-#[derive(uniffi::Enum)]
-pub enum ConnectionState {
-    Offline,
-    /// Connecting, or waiting for the next attempt after `last_error`.
-    Connecting {
-        last_error: Option<String>,
-    },
-    Connected,
-}
-
-impl From<sorrel_client::ConnectionState> for ConnectionState {
-    fn from(state: sorrel_client::ConnectionState) -> Self {
-        use sorrel_client::ConnectionState as Source;
-        match state {
-            Source::Offline => Self::Offline,
-            Source::Connecting { last_error } => Self::Connecting {
-                last_error: last_error.map(|error| error.to_string()),
-            },
-            Source::Connected => Self::Connected,
-        }
-    }
-}
-
-/// How far `sync_once` got. Whatever it received is committed in every case.
-#[derive(uniffi::Enum)]
-pub enum SyncOutcome {
-    /// The inbox is complete, and the outbox is uploaded except for refused copies.
-    Synced,
-    /// Known blobs must still come from a peer. A later call continues.
-    Waiting { missing_count: u64 },
-    /// No member has added this device.
-    NotInGroup,
-    /// This device was removed from its group.
-    Removed,
-    /// The time limit passed first.
-    TimedOut { connection: ConnectionState },
-}
-
-impl From<sorrel_client::SyncOutcome> for SyncOutcome {
-    fn from(outcome: sorrel_client::SyncOutcome) -> Self {
-        use sorrel_client::SyncOutcome as Source;
-        match outcome {
-            Source::Synced => Self::Synced,
-            Source::Waiting { missing_count } => Self::Waiting { missing_count },
-            Source::NotInGroup => Self::NotInGroup,
-            Source::Removed => Self::Removed,
-            Source::TimedOut { connection } => Self::TimedOut {
-                connection: connection.into(),
-            },
-        }
-    }
-}
-
-/// How complete the inbox is.
-#[derive(uniffi::Enum)]
-pub enum SyncPhase {
-    /// The device is disconnected, draining its mailbox, or waiting to be added.
-    Pending,
-    /// The mailbox is drained, and known blobs must come from a peer.
-    Waiting { missing_count: u64 },
-    /// The mailbox is drained and no gap is known.
-    Synced { member_count: u64 },
-    /// This device was removed from its group.
-    Removed,
-}
-
-impl From<sorrel_client::SyncPhase> for SyncPhase {
-    fn from(phase: sorrel_client::SyncPhase) -> Self {
-        use sorrel_client::SyncPhase as Source;
-        match phase {
-            Source::Pending => Self::Pending,
-            Source::Waiting { missing_count } => Self::Waiting { missing_count },
-            Source::Synced { member_count } => Self::Synced {
-                member_count: member_count as u64,
-            },
-            Source::Removed => Self::Removed,
-        }
-    }
-}
-
-/// The latest state of a client, for progress displays. Counts start when it is opened.
-#[derive(uniffi::Record)]
-pub struct Progress {
-    pub connection: ConnectionState,
-    pub phase: SyncPhase,
-    /// The device created its group or has been added to one.
-    pub is_added: bool,
-    /// The directory was found to be a restored backup or a clone.
-    pub is_restored: bool,
-    /// The mailbox is drained and nothing is left to upload, except refused copies.
-    pub is_idle: bool,
-    pub uploaded_bytes: u64,
-    pub downloaded_bytes: u64,
-    /// Why a commit failed, until the client has caught up again. It retries by itself.
-    pub storage_error: Option<String>,
-    /// The highest `seq` that became sent, or zero.
-    pub last_sent_seq: u64,
-    /// The highest `seq` that became delivered, or zero.
-    pub last_delivered_seq: u64,
-    /// `Unauthorized` or `UpgradeRequired`, while the relay rejects this device.
-    pub rejection: Option<ErrorKind>,
-}
-
-impl From<sorrel_client::Progress> for Progress {
-    fn from(progress: sorrel_client::Progress) -> Self {
-        Self {
-            rejection: progress.get_rejection().as_ref().map(classify_client_error),
-            connection: progress.connection.into(),
-            phase: progress.phase.into(),
-            is_added: progress.is_added,
-            is_restored: progress.is_restored,
-            is_idle: progress.is_idle,
-            uploaded_bytes: progress.counters.uploaded_bytes,
-            downloaded_bytes: progress.counters.downloaded_bytes,
-            storage_error: progress.storage_error.map(|error| error.to_string()),
-            last_sent_seq: progress.last_sent_seq,
-            last_delivered_seq: progress.last_delivered_seq,
-        }
-    }
 }

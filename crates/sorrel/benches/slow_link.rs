@@ -11,11 +11,11 @@ use std::time::Instant;
 
 use sorrel_client::MAX_BLOB_BYTES;
 
-use self::support::proxy::{Proxy, UplinkLimits};
+use self::support::proxy::{LinkLimits, Proxy};
 use self::support::{LONG_RELEASE_AFTER, TestRelay, assert_inbox_becomes, generate_blob};
 
 /// 0.5 Mbit/s, and a disconnect every 30 s.
-const LIMITS: UplinkLimits = UplinkLimits {
+const LIMITS: LinkLimits = LinkLimits {
     bits_per_second: 500_000,
     bytes_per_connection: 30 * 500_000 / 8,
 };

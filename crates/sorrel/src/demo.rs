@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use sorrel_client::{Client, ClientOptions, DeviceConfig, DeviceId, SyncPhase};
+use sorrel_client::{Client, ClientOptions, DeviceConfig, DeviceId, InboxContent, SyncPhase};
 use sorrel_net::process::listen_for_shutdown;
 use tokio::time::{sleep, timeout};
 
@@ -145,7 +145,8 @@ impl Story {
             let (directory, config) = describe_device(name);
             let client =
                 Client::link(directory, relay_url, config, ClientOptions::default()).await?;
-            phone.add_device(client.get_link_code()).await?;
+            let code = client.get_link_code().context("no link code")?;
+            phone.with_time_limit(STEP_TIMEOUT).add_device(code).await?;
             anyhow::Ok(client)
         };
         let (tablet, desktop) = (link_device("tablet").await?, link_device("desktop").await?);
@@ -207,9 +208,15 @@ impl Story {
 
         let mut received_notes = Notes::new();
         for entry in entries {
-            let notes = received_notes.entry(entry.sender).or_default();
-            notes.push(entry.data);
-            let (seq, expected_seq) = (entry.seq, notes.len() as u64);
+            let InboxContent::Blob {
+                sender, seq, data, ..
+            } = entry.content
+            else {
+                bail!("the inbox reports a loss: {entry:?}");
+            };
+            let notes = received_notes.entry(sender).or_default();
+            notes.push(data);
+            let expected_seq = notes.len() as u64;
             ensure!(
                 seq == expected_seq,
                 "got seq={seq}, expected {expected_seq}"

@@ -6,12 +6,12 @@ use std::time::{Duration, SystemTime};
 
 use sorrel_net::RelayUrl;
 use sorrel_net::device::Proxy;
-use sorrel_sync::{Device, DeviceConfig, DeviceError, RuntimeConfig, Timestamp};
+use sorrel_sync::{Device, DeviceConfig, DeviceError, MAX_BLOB_BYTES, RuntimeConfig, Timestamp};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::{Client, MAX_QUEUED_BYTES};
 use crate::worker::{CALL_QUEUE_CAPACITY, Receivers, Worker, read_relay_url};
-use crate::{ClientError, OpenError, Progress, SqliteStorage, StorageOptions};
+use crate::{ClientError, OpenError, SqliteStorage, StorageOptions};
 
 /// How to open a [`Client`].
 #[derive(Debug, Clone)]
@@ -28,6 +28,9 @@ pub struct ClientOptions {
     pub channel_lifetime: Option<Duration>,
     /// The HTTP proxy. Default: [`Proxy::from_environment`].
     pub proxy: Proxy,
+    /// A larger blob is downloaded and stored, but it and its sender's later blobs stay missing until
+    /// a process with a higher limit opens the directory. Default: [`MAX_BLOB_BYTES`].
+    pub max_assembled_blob_bytes: usize,
     /// Returns the wall-clock time, which drives timers only. Default: [`SystemTime::now`].
     pub read_clock: fn() -> SystemTime,
 }
@@ -39,9 +42,20 @@ impl Default for ClientOptions {
             is_online: true,
             foreign_commit_interval: Duration::from_secs(10),
             channel_lifetime: None,
+            max_assembled_blob_bytes: MAX_BLOB_BYTES,
             proxy: Proxy::from_environment(),
             read_clock: SystemTime::now,
         }
+    }
+}
+
+impl ClientOptions {
+    /// Lowers the limits so that a sync needs at most 15 MiB of memory, for a notification extension.
+    #[must_use]
+    pub fn with_low_memory(mut self) -> Self {
+        self.storage.cache_bytes = 1 << 20;
+        self.max_assembled_blob_bytes = 1 << 20;
+        self
     }
 }
 
@@ -110,7 +124,6 @@ impl Client {
             controls: control_receiver,
             leases: lease_receiver,
         };
-        let (progress_sender, progress) = watch::channel(Progress::default());
         let (termination_sender, termination) = watch::channel(());
         let (startup_sender, startup_receiver) = oneshot::channel();
 
@@ -118,21 +131,14 @@ impl Client {
             let storage = open_storage(&options.storage)?;
             let relay_url = read_relay_url(&storage)?;
             let mut runtime_config = RuntimeConfig::new(relay_url.verifying_key, rand::random());
+            runtime_config.max_assembled_blob_bytes = options.max_assembled_blob_bytes;
             if let Some(channel_lifetime) = options.channel_lifetime {
                 runtime_config.channel_lifetime = channel_lifetime;
             }
             let now = Timestamp::from_system_time((options.read_clock)());
-            let is_copy = storage.is_copy()?;
-            let mut device = open_device(storage, runtime_config, now)?;
-            if is_copy {
-                // In this order, a crash repeats the recovery and never skips it.
-                device.handle_storage_copied()?;
-                device.commit(now)?;
-                device.get_storage().record_file_identity()?;
-            }
+            let device = open_device(storage, runtime_config, now)?;
             let link_code = device.get_link_code();
-            let worker = Worker::new(device, relay_url, &options, progress_sender);
-            Ok((worker, link_code))
+            Ok((Worker::new(device, relay_url, &options), link_code))
         };
         let run_thread = move || {
             let runtime = tokio::runtime::Builder::new_current_thread()
@@ -145,7 +151,7 @@ impl Client {
             });
             match startup {
                 Ok((runtime, worker, link_code)) => {
-                    let _ = startup_sender.send(Ok(link_code));
+                    let _ = startup_sender.send(Ok((link_code, worker.watch_progress())));
                     runtime.block_on(worker.run(receivers));
                     // Does not wait for a name lookup that is still running.
                     runtime.shutdown_background();
@@ -159,9 +165,9 @@ impl Client {
             .spawn(run_thread)
             .map_err(|error| ClientError::Startup(Arc::new(error)))?;
 
-        let link_code = startup_receiver.await.unwrap_or(Err(ClientError::Closed))?;
+        let (link_code, progress) = startup_receiver.await.unwrap_or(Err(ClientError::Closed))?;
         Ok(Self {
-            link_code: Arc::new(link_code),
+            link_code: link_code.map(Arc::new),
             calls,
             controls,
             queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),

@@ -1,44 +1,17 @@
-//! The calls of a [`Client`] that wait for the relay or for other devices.
+//! The calls of a [`Client`] that wait for a state, and what all waiting calls share.
 
 use std::time::Duration;
 
-use sorrel_sync::{BlobState, DeviceError};
+use sorrel_sync::{BlobId, BlobState};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Client;
-use crate::{ClientError, ConnectionState, Progress, SyncPhase};
-
-/// How long [`Client::sync_once`] stays for a peer's answer after the last received cell. A peer that
-/// is online answers within it.
-const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How far [`Client::sync_once`] got. Whatever it received is committed in every case.
-#[derive(Debug, Clone)]
-pub enum SyncOutcome {
-    /// The inbox is complete, and the outbox and the acknowledgments are uploaded, except for
-    /// refused copies.
-    Synced,
-    /// The mailbox is drained, but known blobs must still come from a peer. They are requested,
-    /// and the peer answers through the relay, so a later call continues.
-    Waiting {
-        /// Number of those blobs.
-        missing_count: u64,
-    },
-    /// The mailbox is drained, and no member has added this device.
-    NotInGroup,
-    /// The device was removed from its group.
-    Removed,
-    /// The deadline passed first.
-    TimedOut {
-        /// The connection at that time, with the reason if there was none.
-        connection: ConnectionState,
-    },
-}
+use crate::{ClientError, Progress};
 
 impl Client {
     /// Returns a handle to the same device whose waiting calls each fail with
-    /// [`ClientError::TimedOut`] after `time_limit`. They need a Tokio runtime.
+    /// [`ClientError::TimedOut`] after `time_limit`.
     #[must_use]
     pub fn with_time_limit(&self, time_limit: Duration) -> Self {
         Self {
@@ -47,39 +20,9 @@ impl Client {
         }
     }
 
-    /// Syncs until nothing is left to do or `time_limit` has passed, as in a phone's background
-    /// task. An offline client connects for the duration of the call.
-    pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, ClientError> {
-        let _lease = ConnectionLease::acquire(self);
-        let result = timeout(time_limit, self.flush_while_peers_answer()).await;
-        let is_finished = result.is_ok();
-        let progress = result.unwrap_or_else(|_| Ok(self.progress.borrow().clone()))?;
-        if let Some(error) = progress.storage_error {
-            return Err(error);
-        }
-        Ok(match progress.phase {
-            SyncPhase::Removed => SyncOutcome::Removed,
-            SyncPhase::Waiting { missing_count } => SyncOutcome::Waiting { missing_count },
-            SyncPhase::Synced { .. } if is_finished => SyncOutcome::Synced,
-            SyncPhase::Pending if is_finished => SyncOutcome::NotInGroup,
-            _ => SyncOutcome::TimedOut {
-                connection: progress.connection,
-            },
-        })
-    }
-
-    /// Waits until the mailbox is drained and the relay has confirmed or refused everything that
-    /// this device has to upload, including acknowledgments that would otherwise be delayed. An
-    /// offline client connects for the duration of the call.
-    pub async fn flush(&self) -> Result<(), ClientError> {
-        let _lease = ConnectionLease::acquire(self);
-        self.limit_time(self.wait_until_flushed()).await.map(drop)
-    }
-
     /// Waits until a member has added this device.
     pub async fn wait_until_added(&self) -> Result<(), ClientError> {
-        let mut receiver = self.watch_progress();
-        let addition = wait_for_progress(&mut receiver, |progress| progress.is_added);
+        let addition = self.wait_for_progress(|progress| progress.is_added);
         self.limit_time(addition).await.map(drop)
     }
 
@@ -87,23 +30,41 @@ impl Client {
     /// stored on a majority of its replicas. Fails with [`ClientError::Refused`] once only refused
     /// copies remain; the client keeps retrying those.
     pub async fn wait_until_sent(&self, seq: u64) -> Result<(), ClientError> {
-        self.limit_time(self.wait_until_sent_or_refused(seq)).await
-    }
-
-    /// Waits until every recipient has acknowledged blob `seq`, which takes as long as the longest
-    /// of them stays offline.
-    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), ClientError> {
         self.limit_time(async {
-            if self.get_existing_state(seq).await? < BlobState::Delivered {
-                let is_delivered = |progress: &Progress| progress.last_delivered_seq >= seq;
-                wait_for_progress(&mut self.watch_progress(), is_delivered).await?;
-            }
-            Ok(())
+            let id = self.find_own_blob(seq).await?;
+            self.check_after_each_commit(move |device, is_idle| {
+                if device.get_blob_state(id)? >= Some(BlobState::Sent) {
+                    return Ok(true);
+                }
+                if is_idle {
+                    for member in device.get_status()?.members {
+                        if let Some(reason) = member.refusal.filter(|_| member.queued_count > 0) {
+                            let recipient = member.device_id;
+                            return Err(ClientError::Refused { recipient, reason });
+                        }
+                    }
+                }
+                Ok(false)
+            })
+            .await
         })
         .await
     }
 
-    async fn limit_time<T>(
+    /// Waits until every member, later ones included, has acknowledged blob `seq`. That takes as
+    /// long as the longest of them stays offline.
+    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), ClientError> {
+        self.limit_time(async {
+            let id = self.find_own_blob(seq).await?;
+            self.check_after_each_commit(move |device, _| {
+                Ok(device.get_blob_state(id)? == Some(BlobState::Delivered))
+            })
+            .await
+        })
+        .await
+    }
+
+    pub(super) async fn limit_time<T>(
         &self,
         call: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
@@ -118,108 +79,58 @@ impl Client {
         })
     }
 
-    async fn wait_until_sent_or_refused(&self, seq: u64) -> Result<(), ClientError> {
-        if self.get_existing_state(seq).await? >= BlobState::Sent {
-            return Ok(());
+    /// Waits until `condition` holds. Fails as soon as [`Progress::get_failure`] has a result.
+    pub(super) async fn wait_for_progress(
+        &self,
+        condition: impl Fn(&Progress) -> bool,
+    ) -> Result<Progress, ClientError> {
+        let mut receiver = self.watch_progress();
+        let progress = receiver
+            .wait_for(|progress| condition(progress) || progress.get_failure().is_some())
+            .await
+            .map_err(|_| ClientError::Closed)?;
+        match progress.get_failure() {
+            Some(error) if !condition(&progress) => Err(error),
+            _ => Ok(progress.clone()),
         }
+    }
+
+    /// Runs `is_finished` on the committed state, now and after each commit of any process, until it
+    /// returns true. Its second argument is [`Progress::is_idle`] of that state. Fails as
+    /// [`Self::wait_for_progress`] does.
+    pub(super) async fn check_after_each_commit(
+        &self,
+        is_finished: impl Fn(&mut super::SqliteDevice, bool) -> Result<bool, ClientError>
+        + Copy
+        + Send
+        + 'static,
+    ) -> Result<(), ClientError> {
         let mut receiver = self.watch_progress();
         loop {
-            let progress = wait_for_progress(&mut receiver, |progress| {
-                progress.last_sent_seq >= seq || progress.is_idle
-            })
-            .await?;
-            if progress.last_sent_seq >= seq {
+            let failure = receiver.borrow_and_update().get_failure();
+            let check = self.read_device(move |device| {
+                let is_idle = device.is_idle();
+                is_finished(device, is_idle)
+            });
+            if check.await? {
                 return Ok(());
             }
-            for member in self.get_status().await?.members {
-                let is_copy_queued = member.queued_count > 0;
-                if let Some(reason) = member.refusal.filter(|_| is_copy_queued)
-                    && self.get_existing_state(seq).await? == BlobState::Queued
-                {
-                    let recipient = member.device_id;
-                    return Err(ClientError::Refused { recipient, reason });
-                }
-            }
-            if receiver.borrow_and_update().last_sent_seq < seq {
-                receiver.changed().await.map_err(|_| ClientError::Closed)?;
-            }
+            failure.map_or(Ok(()), Err)?;
+            receiver.changed().await.map_err(|_| ClientError::Closed)?;
         }
     }
 
-    async fn get_existing_state(&self, seq: u64) -> Result<BlobState, ClientError> {
-        (self.get_blob_state(seq).await?).ok_or(ClientError::UnknownBlob { seq })
-    }
-
-    /// Flushes again after each cell that arrives while blobs are missing.
-    async fn flush_while_peers_answer(&self) -> Result<Progress, ClientError> {
-        let mut receiver = self.watch_progress();
-        loop {
-            let flushed = self.wait_until_flushed().await?;
-            let is_complete =
-                matches!(flushed.phase, SyncPhase::Synced { .. } | SyncPhase::Removed);
-            if is_complete || !flushed.is_added {
-                return Ok(flushed);
-            }
-            let answer = receiver.wait_for(|progress| {
-                progress.phase != flushed.phase
-                    || progress.count_received_cells() != flushed.count_received_cells()
-            });
-            if timeout(PEER_ANSWER_TIMEOUT, answer).await.is_err()
-                && flushed.phase != SyncPhase::Pending
-            {
-                return Ok(flushed);
-            }
-        }
-    }
-
-    /// Acknowledgments are made due only once the device is idle, so that a backlog costs one
-    /// acknowledgment and not one per commit.
-    async fn wait_until_flushed(&self) -> Result<Progress, ClientError> {
-        let is_finished =
-            |progress: &Progress| progress.phase == SyncPhase::Removed || progress.is_idle;
-        let mut receiver = self.watch_progress();
-        loop {
-            let is_flushed = self.call_device(|device| {
-                let is_idle = device.is_idle();
-                if is_idle {
-                    device.flush_acknowledgments();
-                }
-                Ok(is_idle)
-            });
-            let is_flushed = is_flushed.await?;
-            let progress = receiver.borrow_and_update().clone();
-            if is_finished(&progress) && (is_flushed || progress.phase == SyncPhase::Removed) {
-                return Ok(progress);
-            }
-            wait_for_progress(&mut receiver, is_finished).await?;
-        }
-    }
-}
-
-/// Waits until `condition` holds. Fails if the device is removed or the relay rejects it first.
-async fn wait_for_progress(
-    receiver: &mut watch::Receiver<Progress>,
-    condition: impl Fn(&Progress) -> bool,
-) -> Result<Progress, ClientError> {
-    let get_failure = |progress: &Progress| match progress.phase {
-        SyncPhase::Removed => Some(DeviceError::Removed.into()),
-        _ => progress.get_rejection(),
-    };
-    let progress = receiver
-        .wait_for(|progress| condition(progress) || get_failure(progress).is_some())
-        .await
-        .map_err(|_| ClientError::Closed)?;
-    match get_failure(&progress) {
-        Some(error) if !condition(&progress) => Err(error),
-        _ => Ok(progress.clone()),
+    async fn find_own_blob(&self, seq: u64) -> Result<BlobId, ClientError> {
+        let id = self.read_device(move |device| Ok(device.find_own_blob(seq)?));
+        id.await?.ok_or(ClientError::UnknownBlob { seq })
     }
 }
 
 /// Keeps the client connected until it is dropped, also when its future is cancelled.
-struct ConnectionLease<'client>(&'client watch::Sender<usize>);
+pub(super) struct ConnectionLease<'client>(&'client watch::Sender<usize>);
 
 impl<'client> ConnectionLease<'client> {
-    fn acquire(client: &'client Client) -> Self {
+    pub(super) fn acquire(client: &'client Client) -> Self {
         client.connection_leases.send_modify(|count| *count += 1);
         Self(&client.connection_leases)
     }

@@ -4,7 +4,6 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
 pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
@@ -48,16 +47,6 @@ pub(super) fn create_database_file(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Returns a value that survives a rename and usually differs for a copy: the inode number, and the
-/// birth time where the platform reports one, because inode numbers are reused. A snapshot of the
-/// file system keeps both, so this is only a hint, and the protocol finds the other copies.
-pub(super) fn read_file_identity(path: &Path) -> io::Result<String> {
-    let metadata = fs::metadata(path)?;
-    let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
-    let birth_time = birth_time.duration_since(UNIX_EPOCH).unwrap_or_default();
-    Ok(format!("{}/{}", metadata.ino(), birth_time.as_nanos()))
 }
 
 /// Returns the size of the file, or `None` if it does not exist.

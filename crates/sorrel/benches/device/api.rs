@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use sorrel_client::{Client, ClientEvent, ClientOptions, Cursor, DeviceConfig, Event, SyncOutcome};
+use sorrel_client::{
+    Client, ClientEvent, ClientOptions, Cursor, DeviceConfig, Event, InboxContent, SyncOutcome,
+};
 
 use crate::step::{Blobs, Measurement, Operation, Step};
 use crate::support::{TIMEOUT, open_client, open_offline};
@@ -41,7 +43,10 @@ pub async fn measure_step(step: &Step) -> Measurement {
         Operation::Repair => follow_inbox(&client, step.blobs).await,
         Operation::Join => {
             let adder = open_offline(&step.author_directory).await;
-            adder.add_device(client.get_link_code()).await.unwrap();
+            adder
+                .add_device(client.get_link_code().unwrap())
+                .await
+                .unwrap();
             adder.flush().await.unwrap();
             clients.push(adder);
             sync_inbox(&client, step.blobs).await;
@@ -107,8 +112,11 @@ impl InboxVerifier {
                 return self.seq == blobs.count;
             }
             for entry in page {
-                blobs.verify_entry(self.seq, entry.seq, &entry.data);
-                (self.cursor, self.seq) = (Some(entry.cursor), entry.seq);
+                let InboxContent::Blob { seq, data, .. } = &entry.content else {
+                    panic!("the inbox reports a loss: {entry:?}");
+                };
+                blobs.verify_entry(self.seq, *seq, data);
+                (self.cursor, self.seq) = (Some(entry.cursor), *seq);
             }
         }
     }

@@ -97,7 +97,7 @@ impl Scenario {
             };
             let url = self.relay.get_url();
             let member = Client::link(directory, url, DeviceConfig::default(), options);
-            let link_code = member.await.unwrap().get_link_code();
+            let link_code = member.await.unwrap().get_link_code().unwrap();
             adder.add_device(link_code).await.unwrap();
         }
         adder.flush().await.unwrap();

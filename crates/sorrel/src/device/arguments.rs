@@ -33,8 +33,16 @@ pub enum DeviceCommand {
     ///
     /// The new device need not be online. It receives the group's history when it connects.
     Add(AddArguments),
-    /// Remove a device from this group.
+    /// Sync, and then remove a device from this group.
+    ///
+    /// It fails, and changes nothing, while this device lacks blobs.
     Remove(RemoveArguments),
+    /// Remove this device from its group.
+    ///
+    /// It fails, and changes nothing, while this device holds blobs that no other member has.
+    Leave(LeaveArguments),
+    /// Stay connected until other members have every blob, and this device is safe to wipe.
+    Handover(HandoverArguments),
     /// Send a file or standard input to the group, and wait until the relay has stored it.
     Send(SendArguments),
     /// Sync with the relay and print the inbox.
@@ -45,12 +53,12 @@ pub enum DeviceCommand {
     ///
     /// Input: {"op": "send", "key": "IDEMPOTENCY KEY", "data": "BASE64"}
     ///
-    /// Output: one object a line, whose "event" is queued, sent, delivered, refused, blob, waiting,
-    /// synced, restored, removed or error.
+    /// Output: one object a line, whose "event" is queued, sent, delivered, refused, blob, lost,
+    /// waiting, synced, member_added, member_removed, change_rejected, restored, removed, forked or error.
     Run(RunArguments),
     /// Delete old inbox entries, and the blobs that every member has acknowledged.
     ///
-    /// A device that is added later does not receive the deleted blobs from this one.
+    /// A later device gets the deleted blobs from another member, or else a loss report.
     Prune(PruneArguments),
     /// Replace the relay URL, after its access token or its gateways have changed.
     SetRelay(SetRelayArguments),
@@ -92,6 +100,9 @@ pub struct AddArguments {
     /// The output of `sorrel device link`. Spaces and line breaks are ignored.
     #[arg(required = true)]
     pub code: Vec<String>,
+    /// Withhold from the new device the right to add and remove members.
+    #[arg(long)]
+    pub no_roster_changes: bool,
     /// How long to wait for the relay without any progress.
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
     pub timeout: Duration,
@@ -103,7 +114,34 @@ pub struct RemoveArguments {
     pub device: DirectoryArguments,
     /// The device to remove, as `sorrel device status` lists it.
     pub device_id: DeviceId,
+    /// Remove it even if this device lacks blobs. Those that only it holds are lost.
+    #[arg(long)]
+    pub force: bool,
     /// How long to wait for the relay without any progress.
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Args)]
+pub struct LeaveArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// Leave even if no other member has some blobs. Those may be lost.
+    #[arg(long)]
+    pub force: bool,
+    /// How long to wait for the relay without any progress.
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+#[derive(Debug, Args)]
+pub struct HandoverArguments {
+    #[command(flatten)]
+    pub device: DirectoryArguments,
+    /// The member that must have every blob. Default: any other member may have each.
+    #[arg(long, value_name = "DEVICE_ID")]
+    pub to: Option<DeviceId>,
+    /// How long to wait for the relay and the members without any progress.
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
     pub timeout: Duration,
 }
@@ -212,10 +250,12 @@ impl DirectoryArguments {
         let result = command(&client).await;
         client.close().await;
         // A restore is reported once, to whichever command is running then.
-        if client.watch_progress().borrow().is_restored {
+        if let Some(previous_id) = client.watch_progress().borrow().previous_id {
             print_note(format_args!(
-                "warning: this directory is a restored backup or a clone; the inbox may repeat \
-                 blobs that were read after the copy was made"
+                "warning: this directory is a restored backup or a clone, and continues as device \
+                 {}. The inbox may repeat blobs that were read after the copy was made. Unless the \
+                 original is still in use, remove its ID {previous_id}",
+                client.get_device_id()
             ));
         }
         result

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 
 use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
-use serde_json::Value;
-use sorrel_client::InboxEntry;
+use serde_json::{Value, json};
+use sorrel_client::{InboxContent, InboxEntry};
 
 /// Escapes backslashes and whatever a terminal would interpret: control characters, line breaks
 /// and bidirectional overrides.
@@ -35,18 +35,44 @@ pub fn write_json_line(output: &mut impl Write, value: &Value) -> io::Result<()>
     writeln!(output, "{line}")
 }
 
-/// Writes the `blob` event of `entry`, without an intermediate copy of its data.
-pub fn write_blob_event(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
-    write!(
-        output,
-        r#"{{"event":"blob","cursor":{},"sender":"{}","seq":{},"data":""#,
-        Value::from(entry.cursor.to_string()),
-        entry.sender,
-        entry.seq,
-    )?;
-    let mut encoder = EncoderWriter::new(output, &BASE64_STANDARD);
-    encoder.write_all(&entry.data)?;
-    encoder.finish()?.write_all(b"\"}\n")
+/// Writes the `blob` or `lost` event of `entry`, without an intermediate copy of its data.
+pub fn write_entry_event(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
+    let cursor = entry.cursor.to_string();
+    let (sender, first_seq, last_seq) = match &entry.content {
+        InboxContent::Blob {
+            sender,
+            seq,
+            data,
+            is_recovered,
+        } => {
+            let recovered = if *is_recovered {
+                r#""recovered":true,"#
+            } else {
+                ""
+            };
+            write!(
+                output,
+                r#"{{"event":"blob","cursor":"{cursor}","sender":"{sender}","seq":{seq},{recovered}"data":""#,
+            )?;
+            let mut encoder = EncoderWriter::new(output, &BASE64_STANDARD);
+            encoder.write_all(data)?;
+            return encoder.finish()?.write_all(b"\"}\n");
+        }
+        InboxContent::Lost {
+            sender,
+            first_seq,
+            last_seq,
+        } => (Some(sender.to_string()), Some(first_seq), Some(last_seq)),
+        InboxContent::LostHistory => (None, None, None),
+    };
+    let event = json!({
+        "event": "lost",
+        "cursor": cursor,
+        "sender": sender,
+        "first_seq": first_seq,
+        "last_seq": last_seq,
+    });
+    write_json_line(output, &event)
 }
 
 fn is_terminal_control(character: char) -> bool {

@@ -1,21 +1,22 @@
 //! `recv` and `prune`.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use sorrel_client::{
-    Client, ClientError, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxEntry,
-    SyncOutcome, SyncPhase,
+    Client, ClientError, ClientEvent, Cursor, DeviceError, DeviceId, Event, InboxContent,
+    InboxEntry, Progress, SyncOutcome, SyncPhase,
 };
 use tokio::time::sleep;
 
 use super::arguments::{PruneArguments, RecvArguments};
-use super::formatting::{escape_text, write_blob_event};
+use super::formatting::{escape_text, write_entry_event};
 use super::syncing::{
-    ProgressDisplay, explain_timeout, flush_before_exit, is_unreachable, report_faults,
-    wait_for_connect_error, wait_for_stall,
+    ProgressDisplay, explain_missing_blobs, explain_timeout, flush_before_exit, is_unreachable,
+    report_faults, wait_for_connect_error, wait_for_stall,
 };
 use crate::output::{OUTPUT_ERROR, print_line};
 
@@ -98,16 +99,13 @@ async fn sync_inbox(client: &Client, stall_timeout: Duration) -> anyhow::Result<
         },
         error = wait_for_connect_error(client, is_unreachable) => Err(error),
         () = wait_for_stall(client, stall_timeout) => {
-            let phase = client.watch_progress().borrow().phase;
-            match phase {
+            let progress = client.watch_progress().borrow().clone();
+            match progress.phase {
                 // Only the outbox is unfinished.
                 SyncPhase::Synced { .. } => Ok(()),
                 SyncPhase::Waiting { missing_count } => {
                     flush_before_exit(client).await;
-                    bail!(
-                        "waiting for {missing_count} missing blobs, which arrive after another \
-                         device of the group has been online"
-                    )
+                    bail!(explain_missing_blobs(client, missing_count, &progress.silent_members).await)
                 }
                 _ => Err(anyhow!(explain_timeout(client, stall_timeout))),
             }
@@ -121,6 +119,9 @@ async fn sync_through_waits(client: &Client) -> Result<SyncOutcome, ClientError>
             SyncOutcome::Waiting { .. } => {}
             outcome => return Ok(outcome),
         }
+        let is_waiting = |progress: &Progress| matches!(progress.phase, SyncPhase::Waiting { .. });
+        let mut receiver = client.watch_progress();
+        let _ = receiver.wait_for(|progress| !is_waiting(progress)).await;
     }
 }
 
@@ -147,6 +148,10 @@ async fn follow_inbox(
                     print_entries(inbox, display, is_json).await?;
                     bail!(DeviceError::Removed);
                 }
+                ClientEvent::Device(Event::Forked) => {
+                    print_entries(inbox, display, is_json).await?;
+                    bail!(ClientError::Forked);
+                }
                 _ => {}
             }
         }
@@ -164,17 +169,19 @@ async fn print_entries(
         if page.is_empty() {
             return Ok(());
         }
-        // Without names, senders are shown by ID.
-        let status = inbox.client.get_status().await;
-        let members = status.map(|status| status.members).unwrap_or_default();
-        let names: HashMap<_, _> = (members.iter())
-            .map(|member| (member.device_id, escape_text(&member.name)))
-            .collect();
+        let mut names = HashMap::new();
+        for sender in page.iter().filter_map(get_sender).filter(|_| !is_json) {
+            if let Entry::Vacant(entry) = names.entry(sender) {
+                // Without a name, a sender is shown by ID.
+                let name = inbox.client.get_device_name(sender).await.ok().flatten();
+                entry.insert(name.map_or_else(|| sender.to_string(), |name| escape_text(&name)));
+            }
+        }
         let write_page = || {
             let mut output = BufWriter::new(io::stdout().lock());
             for entry in &page {
                 if is_json {
-                    write_blob_event(&mut output, entry)?;
+                    write_entry_event(&mut output, entry)?;
                 } else {
                     write_entry_text(&mut output, entry, &names)?;
                 }
@@ -190,14 +197,38 @@ fn write_entry_text(
     entry: &InboxEntry,
     names: &HashMap<DeviceId, String>,
 ) -> io::Result<()> {
-    let sender = names.get(&entry.sender).cloned();
-    let sender = sender.unwrap_or_else(|| entry.sender.to_string());
-    let content = match str::from_utf8(&entry.data) {
-        Ok(text) => escape_text(text.trim_end_matches(['\r', '\n'])),
-        Err(_) => format!("({} bytes of binary data; use --json)", entry.data.len()),
+    let text = match &entry.content {
+        InboxContent::Blob {
+            sender,
+            seq,
+            data,
+            is_recovered,
+        } => {
+            let content = match str::from_utf8(data) {
+                Ok(text) => escape_text(text.trim_end_matches(['\r', '\n'])),
+                Err(_) => format!("({} bytes of binary data; use --json)", data.len()),
+            };
+            let remark = if *is_recovered { " (recovered)" } else { "" };
+            format!("{} #{seq}{remark}  {content}", names[sender])
+        }
+        InboxContent::Lost {
+            sender,
+            first_seq,
+            last_seq,
+        } => format!(
+            "{} #{first_seq}-{last_seq} lost: no member has these blobs",
+            names[sender]
+        ),
+        InboxContent::LostHistory => "history lost: no member that had it is left".into(),
     };
-    let InboxEntry { cursor, seq, .. } = entry;
-    writeln!(output, "{cursor}  {sender} #{seq}  {content}")
+    writeln!(output, "{}  {text}", entry.cursor)
+}
+
+fn get_sender(entry: &InboxEntry) -> Option<DeviceId> {
+    match entry.content {
+        InboxContent::Blob { sender, .. } | InboxContent::Lost { sender, .. } => Some(sender),
+        InboxContent::LostHistory => None,
+    }
 }
 
 fn is_broken_pipe(error: &anyhow::Error) -> bool {

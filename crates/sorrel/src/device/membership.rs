@@ -1,15 +1,18 @@
-//! `create`, `link`, `add`, `remove` and `set-relay`.
+//! `create`, `link`, `add`, `remove`, `leave` and `set-relay`.
 
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use sorrel_client::{Client, ClientError, DeviceConfig, DeviceError, LinkCode};
+use sorrel_client::{Client, ClientError, ConnectError, DeviceConfig, LinkCode, Rejection};
 
 use super::arguments::{
-    AddArguments, CreateArguments, RemoveArguments, SetRelayArguments, parse_relay_url,
+    AddArguments, CreateArguments, LeaveArguments, RemoveArguments, SetRelayArguments,
+    parse_relay_url,
 };
 use super::qr_code::print_qr_code;
-use super::syncing::{ProgressDisplay, flush_device};
+use super::syncing::{
+    ProgressDisplay, explain_missing_blobs, flush_before_exit, flush_device, run_until_stall,
+};
 use crate::output::{print_line, print_note};
 
 pub async fn create_device(arguments: CreateArguments) -> anyhow::Result<()> {
@@ -19,7 +22,7 @@ pub async fn create_device(arguments: CreateArguments) -> anyhow::Result<()> {
 
 pub async fn link_device(arguments: CreateArguments) -> anyhow::Result<()> {
     let client = initialize_device(arguments, Client::link).await?;
-    let code = client.get_link_code();
+    let code = (client.get_link_code()).expect("a device that never connected is in no group");
     print_line(&code)?;
     // Last, so that the text does not scroll it off the screen.
     print_qr_code(&code);
@@ -29,11 +32,20 @@ pub async fn link_device(arguments: CreateArguments) -> anyhow::Result<()> {
 pub async fn add_device(arguments: AddArguments) -> anyhow::Result<()> {
     let code: LinkCode = (arguments.code.concat().parse())
         .context("CODE is not the output of `sorrel device link`")?;
-    let timeout = arguments.timeout;
     let command = async |client: &Client| {
-        let add = async || client.add_device(code.clone()).await;
-        let device_id = call_with_current_roster(client, timeout, add).await?;
-        publish_roster(client, timeout).await;
+        let add = async {
+            match arguments.no_roster_changes {
+                true => client.add_restricted_device(code).await,
+                false => client.add_device(code).await,
+            }
+        };
+        let device_id = change_roster(client, arguments.timeout, add).await?;
+        if let Err(error) = upload_history(client, arguments.timeout).await {
+            print_note(format_args!(
+                "warning: the device is added, but not all of the history has reached the relay \
+                 ({error}); before you wipe this device, run `sorrel device handover`"
+            ));
+        }
         print_line(device_id)
     };
     arguments.device.run_with_client(command).await
@@ -41,10 +53,28 @@ pub async fn add_device(arguments: AddArguments) -> anyhow::Result<()> {
 
 pub async fn remove_device(arguments: RemoveArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
-        let remove = async || client.remove_device(arguments.device_id).await;
-        call_with_current_roster(client, arguments.timeout, remove).await?;
-        publish_roster(client, arguments.timeout).await;
+        let remove = async {
+            match arguments.force {
+                true => client.force_remove_device(arguments.device_id).await,
+                false => client.remove_device(arguments.device_id).await,
+            }
+        };
+        change_roster(client, arguments.timeout, remove).await?;
+        flush_before_exit(client).await;
         Ok(())
+    };
+    arguments.device.run_with_client(command).await
+}
+
+pub async fn leave_group(arguments: LeaveArguments) -> anyhow::Result<()> {
+    let command = async |client: &Client| {
+        let leave = async {
+            match arguments.force {
+                true => client.force_leave_group().await,
+                false => client.leave_group().await,
+            }
+        };
+        change_roster(client, arguments.timeout, leave).await
     };
     arguments.device.run_with_client(command).await
 }
@@ -53,31 +83,6 @@ pub async fn set_relay_url(arguments: SetRelayArguments) -> anyhow::Result<()> {
     let relay_url = parse_relay_url(&arguments.relay)?;
     let command = async |client: &Client| Ok(client.set_relay_url(relay_url).await?);
     arguments.device.run_with_client(command).await
-}
-
-/// Runs `call`. If it fails for lack of a roster record that may be waiting in the mailbox, drains
-/// the mailbox and runs it again.
-pub async fn call_with_current_roster<T>(
-    client: &Client,
-    timeout: Duration,
-    call: impl AsyncFn() -> Result<T, ClientError>,
-) -> anyhow::Result<T> {
-    let error = match call().await {
-        Ok(value) => return Ok(value),
-        Err(error) => error,
-    };
-    if !matches!(
-        error.get_device_error(),
-        Some(DeviceError::NotInGroup | DeviceError::UnknownDevice { .. })
-    ) {
-        return Err(error.into());
-    }
-    let _display = ProgressDisplay::start(client, None);
-    let flush_result = flush_device(client, timeout).await;
-    call().await.map_err(|error| match flush_result {
-        Err(cause) => anyhow!("{error}, and syncing failed: {cause}"),
-        Ok(()) => error.into(),
-    })
 }
 
 /// Creates the device with `constructor`, and closes it.
@@ -101,20 +106,49 @@ async fn initialize_device(
     Ok(client)
 }
 
-/// A roster change is durable without the relay, so a failure here is only a warning.
-async fn publish_roster(client: &Client, timeout: Duration) {
-    let display = ProgressDisplay::start(client, None);
-    let result = upload_roster(client, timeout).await;
-    drop(display);
-    if let Err(error) = result {
-        print_note(format_args!(
-            "warning: the change is saved, but it has not reached the relay ({error}); \
-             it is sent when this device next connects"
-        ));
-    }
+/// Runs `change`, and explains a failure: what to do about it, or whether the change stays pending.
+async fn change_roster<T>(
+    client: &Client,
+    timeout: Duration,
+    change: impl Future<Output = Result<T, ClientError>>,
+) -> anyhow::Result<T> {
+    let _display = ProgressDisplay::start(client, None);
+    let result = tokio::select! {
+        result = run_until_stall(client, timeout, ConnectError::is_permanent, change) => result,
+        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+    };
+    let error = match result {
+        Ok(value) => return Ok(value),
+        Err(error) => error,
+    };
+    Err(match error.downcast_ref() {
+        Some(ClientError::Rejected(Rejection::MissingBlobs {
+            missing_count,
+            silent_members,
+        })) => anyhow!(
+            "the device was not removed, because it may be the last holder of blobs: this device is \
+             {}, or pass --force to give up what no other member has",
+            explain_missing_blobs(client, *missing_count, silent_members).await
+        ),
+        Some(ClientError::Rejected(Rejection::ExclusiveBlobs { .. })) => {
+            anyhow!("{error}; run `sorrel device handover` first, or pass --force")
+        }
+        Some(ClientError::Rejected(_) | ClientError::Device(_)) => error,
+        _ => {
+            // This call follows any proposal, and ends the work on it.
+            client.set_online(false).await?;
+            match client.get_status().await?.pending_change_count {
+                0 => anyhow!("{error}; no change is pending"),
+                _ => anyhow!(
+                    "{error}; the change stays pending, and is made when this device next connects"
+                ),
+            }
+        }
+    })
 }
 
-async fn upload_roster(client: &Client, timeout: Duration) -> anyhow::Result<()> {
+async fn upload_history(client: &Client, timeout: Duration) -> anyhow::Result<()> {
+    let _display = ProgressDisplay::start(client, None);
     flush_device(client, timeout).await?;
     for member in client.get_status().await?.members {
         if let Some(reason) = member.refusal {

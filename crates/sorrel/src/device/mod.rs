@@ -2,6 +2,7 @@
 
 mod arguments;
 mod formatting;
+mod handover;
 mod inbox;
 mod job_control;
 mod membership;
@@ -28,6 +29,8 @@ impl DeviceCommand {
                 Self::Link(arguments) => membership::link_device(arguments).await,
                 Self::Add(arguments) => membership::add_device(arguments).await,
                 Self::Remove(arguments) => membership::remove_device(arguments).await,
+                Self::Leave(arguments) => membership::leave_group(arguments).await,
+                Self::Handover(arguments) => handover::hand_over_blobs(arguments).await,
                 Self::Send(arguments) => send::send_blob(arguments).await,
                 Self::Recv(arguments) => inbox::receive_blobs(arguments).await,
                 Self::Status(arguments) => status::print_status(arguments).await,

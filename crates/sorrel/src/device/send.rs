@@ -7,13 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use sorrel_client::{Client, ConnectError, MAX_BLOB_BYTES};
+use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES};
 
 use super::arguments::SendArguments;
-use super::membership::call_with_current_roster;
-use super::syncing::{
-    ProgressDisplay, explain_timeout, flush_before_exit, wait_for_connect_error, wait_for_stall,
-};
+use super::syncing::{ProgressDisplay, flush_before_exit, flush_device, run_until_stall};
 use crate::output::print_line;
 
 /// The default timeout, and its increase per MiB, which allows for one copy at 0.5 Mbit/s.
@@ -28,8 +25,17 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
         let default_timeout = TIMEOUT_STEP * (1 + (data.len() >> 20) as u32);
         let timeout = arguments.timeout.unwrap_or(default_timeout);
 
-        let send = async || client.send(arguments.key.as_deref(), data.clone()).await;
-        let seq = call_with_current_roster(client, timeout, send).await?.seq;
+        // The addition may have happened since this device last connected.
+        if client.get_link_code().is_some() {
+            let _display = ProgressDisplay::start(client, None);
+            (flush_device(client, timeout).await).map_err(|cause| {
+                anyhow!("{}, and syncing failed: {cause}", DeviceError::NotInGroup)
+            })?;
+        }
+        let seq = client
+            .send(arguments.key.as_deref(), data.clone())
+            .await?
+            .seq;
         let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
         let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));
         wait_until_sent(client, seq, timeout).await.map_err(|error| {
@@ -47,13 +53,11 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
 }
 
 async fn wait_until_sent(client: &Client, seq: u64, timeout: Duration) -> anyhow::Result<()> {
-    client.set_online(true).await?;
+    let wait = client.wait_until_sent(seq);
     tokio::select! {
-        result = client.wait_until_sent(seq) => Ok(result?),
-        error = wait_for_connect_error(client, ConnectError::is_permanent) => Err(error),
+        result = run_until_stall(client, timeout, ConnectError::is_permanent, wait) => result,
         // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
         Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-        () = wait_for_stall(client, timeout) => Err(anyhow!(explain_timeout(client, timeout))),
     }
 }
 

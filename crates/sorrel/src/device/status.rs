@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Context;
 use serde_json::{Value, json};
-use sorrel_client::{Client, Status};
+use sorrel_client::{Client, MemberStatus, Status};
 
 use super::arguments::StatusArguments;
 use super::formatting::{escape_text, write_json_line};
@@ -16,12 +16,18 @@ pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<()> {
         let mut output = io::stdout().lock();
         let result = if arguments.json {
             write_json_line(&mut output, &build_json(&status))
-        } else if status.members.is_empty() {
-            let (device_id, code) = (status.device_id, client.get_link_code());
+        } else if let Some(code) = client.get_link_code() {
+            let device_id = status.device_id;
             writeln!(
                 output,
                 "device   {device_id}\nIn no group as of its last sync. Run `sorrel device add` on a \
                  member with this link code, then `sorrel device recv` here:\n{code}"
+            )
+        } else if !(status.members.iter()).any(|member| member.device_id == status.device_id) {
+            writeln!(
+                output,
+                "device   {}\nRemoved from its group.",
+                status.device_id
             )
         } else {
             write_table(&mut output, &status)
@@ -40,6 +46,9 @@ fn build_json(status: &Status) -> Value {
             "sent": member.sent_count,
             "delivered": member.delivered_count,
             "refusal": member.refusal,
+            "unacknowledged": member.unacknowledged_count,
+            "may_change_roster": member.may_change_roster,
+            "previous_id": member.previous_id.map(|id| id.to_string()),
         })
     });
     json!({
@@ -52,13 +61,16 @@ fn build_json(status: &Status) -> Value {
         },
         "inbox": status.inbox_count,
         "missing": status.missing_count,
+        "silent": Vec::from_iter(status.silent_members.iter().map(ToString::to_string)),
+        "exclusive": status.exclusive_count,
+        "pending_changes": status.pending_change_count,
     })
 }
 
 fn write_table(output: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(
         output,
-        "device   {}\ninbox    {} blobs, {} missing\noutbox   {} queued, {} sent, {} delivered\n",
+        "device   {}\ninbox    {} blobs, {} missing\noutbox   {} queued, {} sent, {} delivered",
         status.device_id,
         status.inbox_count,
         status.missing_count,
@@ -66,24 +78,56 @@ fn write_table(output: &mut impl Write, status: &Status) -> io::Result<()> {
         status.sent_count,
         status.delivered_count,
     )?;
-    writeln!(output, "{:32}   QUEUED     SENT DELIVERED  NAME", "MEMBER")?;
-    for member in &status.members {
-        let (device_id, name) = (member.device_id, escape_text(&member.name));
-        if device_id == status.device_id {
-            writeln!(output, "{device_id} {:>27}  {name}", "(this device)")?;
-            continue;
-        }
-        let refusal = member
-            .refusal
-            .map(|reason| format!("  (refused: {reason})"));
+    if status.exclusive_count > 0 {
         writeln!(
             output,
-            "{device_id} {:8} {:8} {:9}  {name}{}",
-            member.queued_count,
-            member.sent_count,
-            member.delivered_count,
-            refusal.unwrap_or_default(),
+            "         only this device has {} blobs",
+            status.exclusive_count
         )?;
     }
+    if status.pending_change_count > 0 {
+        writeln!(
+            output,
+            "pending  {} roster changes",
+            status.pending_change_count
+        )?;
+    }
+    writeln!(
+        output,
+        "\n{:32}   QUEUED     SENT DELIVERED  NAME",
+        "MEMBER"
+    )?;
+    for member in &status.members {
+        let counts = if member.device_id == status.device_id {
+            "(this device)".into()
+        } else {
+            let (queued_count, sent_count) = (member.queued_count, member.sent_count);
+            format!(
+                "{queued_count:8} {sent_count:8} {:9}",
+                member.delivered_count
+            )
+        };
+        write!(
+            output,
+            "{} {counts:>27}  {}",
+            member.device_id,
+            escape_text(&member.name)
+        )?;
+        for remark in list_remarks(status, member) {
+            write!(output, "  ({remark})")?;
+        }
+        writeln!(output)?;
+    }
     Ok(())
+}
+
+fn list_remarks(status: &Status, member: &MemberStatus) -> impl Iterator<Item = String> {
+    let is_silent = status.silent_members.contains(&member.device_id);
+    let remarks = [
+        (member.refusal).map(|reason| format!("refused: {reason}")),
+        member.previous_id.map(|id| format!("copy of {id}")),
+        (!member.may_change_roster).then(|| "no roster changes".into()),
+        is_silent.then(|| "has not answered".into()),
+    ];
+    remarks.into_iter().flatten()
 }

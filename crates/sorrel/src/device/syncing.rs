@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use anyhow::{anyhow, bail};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
-use sorrel_client::{Client, ConnectError, ConnectionError, Progress, SyncPhase};
+use sorrel_client::{
+    Client, ClientError, ConnectError, ConnectionError, DeviceId, Progress, SyncPhase,
+};
 use tokio::task::JoinHandle;
 
+use super::formatting::escape_text;
 use crate::output::print_note;
 
 /// How long a finished command waits to upload its acknowledgments.
@@ -17,10 +20,21 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 /// Drains the mailbox and uploads everything pending, acknowledgments included. Fails with the
 /// cause after `timeout` without progress, or at once if the relay is unreachable.
 pub async fn flush_device(client: &Client, timeout: Duration) -> anyhow::Result<()> {
+    run_until_stall(client, timeout, is_unreachable, client.flush()).await
+}
+
+/// Connects and runs `call`. Fails with the cause after `timeout` without progress, or at once at a
+/// connection error that satisfies `is_fatal`.
+pub async fn run_until_stall<T>(
+    client: &Client,
+    timeout: Duration,
+    is_fatal: fn(&ConnectError) -> bool,
+    call: impl Future<Output = Result<T, ClientError>>,
+) -> anyhow::Result<T> {
     client.set_online(true).await?;
     tokio::select! {
-        result = client.flush() => Ok(result?),
-        error = wait_for_connect_error(client, is_unreachable) => Err(error),
+        result = call => Ok(result?),
+        error = wait_for_connect_error(client, is_fatal) => Err(error),
         () = wait_for_stall(client, timeout) => bail!(explain_timeout(client, timeout)),
     }
 }
@@ -70,7 +84,7 @@ pub async fn wait_for_connect_error(
             return anyhow!("{error}");
         }
         if progress.changed().await.is_err() {
-            return sorrel_client::ClientError::Closed.into();
+            return ClientError::Closed.into();
         }
     }
 }
@@ -79,7 +93,9 @@ pub async fn wait_for_connect_error(
 pub fn explain_timeout(client: &Client, timeout: Duration) -> String {
     let progress = client.watch_progress().borrow().clone();
     let cause = describe_fault(&progress).unwrap_or_else(|| {
-        if progress.connection.is_connected() {
+        if progress.is_idle {
+            "nothing has arrived".into()
+        } else if progress.connection.is_connected() {
             "the relay has not confirmed everything yet".into()
         } else {
             "no gateway has answered".into()
@@ -87,6 +103,34 @@ pub fn explain_timeout(client: &Client, timeout: Duration) -> String {
     });
     let timeout = humantime::format_duration(timeout);
     format!("timeout after {timeout}: {cause}")
+}
+
+/// Describes what a device in [`SyncPhase::Waiting`] lacks, and who can supply it.
+pub async fn explain_missing_blobs(
+    client: &Client,
+    missing_count: u64,
+    silent_members: &[DeviceId],
+) -> String {
+    let blobs = match missing_count {
+        0 => "the group's history".into(),
+        _ => format!("{missing_count} missing blobs"),
+    };
+    let mut members = Vec::new();
+    for &device_id in silent_members {
+        members.push(describe_device(client, device_id).await);
+    }
+    if members.is_empty() {
+        members.push("another device of the group".into());
+    }
+    format!("waiting for {blobs}; sync {}", members.join(" or "))
+}
+
+/// Returns the name and the ID of a current or former member.
+pub async fn describe_device(client: &Client, device_id: DeviceId) -> String {
+    match client.get_device_name(device_id).await {
+        Ok(Some(name)) => format!("{} ({device_id})", escape_text(&name)),
+        _ => device_id.to_string(),
+    }
 }
 
 /// Writes each new reason for not syncing to standard error.

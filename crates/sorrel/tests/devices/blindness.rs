@@ -44,7 +44,11 @@ fn decrypt_store(data_directory: &Path) -> Vec<u8> {
 async fn keeps_plaintext_keys_device_ids_and_names_out_of_relay_files() {
     let mut relay = TestRelay::start().await;
     let names = ["astrid-phone", "solveig-laptop", "family-tablet"];
-    let clients = relay.create_group(names, LONG_RELEASE_AFTER).await;
+    let mut clients = relay.create_members(&names[..2], LONG_RELEASE_AFTER).await;
+    clients.push(relay.link_device(names[2]).await);
+    let code = clients[2].get_link_code().unwrap().to_string();
+    add_device(&clients[0], &clients[2]).await;
+    run_with_timeout(clients[1].flush()).await.unwrap();
     clients[1].close().await;
     let (key, plaintext) = ("idempotency-key-7", "the spare key is under the mat. ");
     let receipt = clients[0]
@@ -61,14 +65,13 @@ async fn keeps_plaintext_keys_device_ids_and_names_out_of_relay_files() {
         ("plaintext".to_owned(), plaintext.as_bytes().to_vec()),
         ("idempotency key".to_owned(), key.into()),
     ];
+    let code: Vec<u8> = code.bytes().filter(u8::is_ascii_alphanumeric).collect();
+    for chunk in code.rchunks_exact(24) {
+        secrets.push(("link code".into(), chunk.to_ascii_lowercase()));
+    }
     for (client, name) in clients.iter().zip(names) {
         secrets.push((format!("name {name}"), name.into()));
         secrets.push((format!("ID of {name}"), client.get_device_id().0.into()));
-        let code = client.get_link_code().to_string().to_uppercase();
-        let code: Vec<u8> = code.bytes().filter(u8::is_ascii_alphanumeric).collect();
-        for chunk in code.rchunks_exact(24) {
-            secrets.push((format!("link code of {name}"), chunk.to_ascii_lowercase()));
-        }
         client.close().await;
 
         let directory = relay.get_path(name);
@@ -97,7 +100,9 @@ async fn keeps_plaintext_keys_device_ids_and_names_out_of_relay_files() {
     }
     assert_eq!(find_secrets(&relay_files), [""; 0]);
     // The files that were searched do hold the sleeper's mailbox.
-    let mailbox_id = open_device(&relay, &relay.get_path(names[1])).get_mailbox_id();
+    let mailbox_id = open_device(&relay, &relay.get_path(names[1]))
+        .get_mailbox_id()
+        .unwrap();
     assert!(contains_secret(&relay_files, &mailbox_id.0));
 
     // The same search does find them where they are stored in the clear.

@@ -49,10 +49,15 @@ async fn syncs_once_and_returns_to_offline() {
             receipt,
         },
         ClientEvent::Device(Event::Sent {
+            sender: sender.get_device_id(),
             seq: 1,
             key: key.clone(),
         }),
-        ClientEvent::Device(Event::Delivered { seq: 1, key }),
+        ClientEvent::Device(Event::Delivered {
+            sender: sender.get_device_id(),
+            seq: 1,
+            key,
+        }),
     ];
     assert_eq!(blob_events, expected_events);
 
@@ -110,8 +115,9 @@ async fn says_which_errors_to_retry() {
     let outcome = newcomer.sync_once(TIMEOUT).await.unwrap();
     assert!(matches!(outcome, SyncOutcome::NotInGroup), "{outcome:?}");
 
-    member.add_device(newcomer.get_link_code()).await.unwrap();
+    add_device(&member, &newcomer).await;
     run_with_timeout(newcomer.wait_until_added()).await.unwrap();
+    assert!(newcomer.get_link_code().is_none());
     let error = newcomer
         .send(None, vec![0; MAX_BLOB_BYTES + 1])
         .await

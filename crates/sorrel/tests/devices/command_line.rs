@@ -123,7 +123,7 @@ async fn resumes_after_cursor_and_rejects_cursor_of_other_device() {
 }
 
 #[tokio::test]
-async fn keeps_changes_and_says_so_while_relay_is_unreachable() {
+async fn keeps_blobs_and_refuses_roster_changes_while_relay_is_unreachable() {
     let mut relay = TestRelay::start().await;
     let url = relay.get_url().to_string();
     let (phone, laptop) = (relay.get_path("phone"), relay.get_path("laptop"));
@@ -131,13 +131,10 @@ async fn keeps_changes_and_says_so_while_relay_is_unreachable() {
     let output = run_command("create", &phone, &["--relay", &url]).await;
     output.expect_success();
     let code = run_command("link", &laptop, &["--relay", &url]).await;
+    let code = code.expect_success();
 
-    let output = run_command("add", &phone, &[&code.expect_success()]).await;
-    assert!(
-        output.stderr.contains("not reached the relay"),
-        "{output:?}"
-    );
-    output.expect_success();
+    let output = run_command("add", &phone, &[&code, "--timeout", "300ms"]).await;
+    output.expect_failure("no change is pending");
     let output = run_command_with_input("send", &phone, &["--timeout", "300ms"], b"note").await;
     output.expect_failure("stays in the outbox");
     assert_eq!(get_status(&phone).await["outbox"]["queued"], 1);
@@ -145,6 +142,8 @@ async fn keeps_changes_and_says_so_while_relay_is_unreachable() {
     output.expect_failure("cannot connect");
 
     relay.cluster.restart(ProcessId::Gateway(0)).await.unwrap();
+    assert_eq!(get_status(&phone).await["pending_changes"], 0);
+    run_command("add", &phone, &[&code]).await.expect_success();
     let _phone = DeviceProcess::start(&phone);
     let mut laptop = DeviceProcess::start(&laptop);
     let expected_event = json!({"event": "blob", "seq": 1, "data": "bm90ZQ=="});

@@ -44,6 +44,26 @@ async fn waits_for_holder_and_then_repairs_evicted_blobs() {
         .wait_for_event(json!({"event": "waiting", "missing": 1500}))
         .await;
     assert_event_keys(&event);
+    let silent_members = event["silent"].as_array().unwrap();
+    assert!(
+        silent_members
+            .iter()
+            .any(|member| member["name"] == "holder"),
+        "{event}"
+    );
+    let client = open_offline(&sleeper).await;
+    let outcome = run_with_timeout(client.sync_once(Duration::MAX)).await;
+    assert!(
+        matches!(
+            outcome,
+            Ok(SyncOutcome::Waiting {
+                missing_count: 1500,
+                ..
+            })
+        ),
+        "{outcome:?}"
+    );
+    client.close().await;
     let output = run_command("recv", &sleeper, &["--timeout", "5s"]).await;
     output.expect_failure("1500 missing blobs");
     assert_eq!(get_status(&sleeper).await["missing"], 1500);

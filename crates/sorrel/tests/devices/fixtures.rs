@@ -71,7 +71,10 @@ async fn create_deployment(directory: &Path) {
         laptop_options,
     );
     let (phone, laptop) = tokio::try_join!(phone, laptop).unwrap();
-    phone.add_device(laptop.get_link_code()).await.unwrap();
+    phone
+        .add_device(laptop.get_link_code().unwrap())
+        .await
+        .unwrap();
     let expected_phase = SyncPhase::Synced { member_count: 2 };
     wait_for_progress(&laptop, |progress| progress.phase == expected_phase).await;
 
@@ -145,11 +148,10 @@ fn open_store(node_directory: &Path) -> TieredStore {
     TieredStore::open(&path, config, key, Default::default(), Arc::new(|| {})).unwrap()
 }
 
-/// Opens a device as after an upgrade in place, so without the recovery of a restored backup.
+/// Opens a device with the current URL of `cluster`.
 async fn open_device(directory: &Path, name: &str, cluster: &LocalCluster) -> Client {
     let (directory, options) = (directory.join(name), build_options(name));
     let storage = SqliteStorage::open(&directory, &options.storage).unwrap();
-    storage.record_file_identity().unwrap();
     storage
         .write_relay_url(&cluster.get_url().to_string())
         .unwrap();
@@ -215,7 +217,10 @@ async fn run_deployment(directory: &Path) {
     let tablet = Client::link(path, url, Default::default(), Default::default())
         .await
         .unwrap();
-    laptop.add_device(tablet.get_link_code()).await.unwrap();
+    laptop
+        .add_device(tablet.get_link_code().unwrap())
+        .await
+        .unwrap();
     assert_inbox_set_becomes(&tablet, &[&phone_blobs[..], &[LAPTOP_BLOB]].concat()).await;
 }
 

@@ -13,7 +13,7 @@ use rand::rngs::ChaCha8Rng;
 use sorrel_client::{DeviceId, SqliteStorage, StorageOptions};
 use sorrel_net::device::{GatewayConnector, MessageSocket};
 use sorrel_sync::{Device, RuntimeConfig, Storage, Timestamp};
-use sorrel_wire::frame::{DownstreamBody, Tag, UpstreamBody, UpstreamFrame};
+use sorrel_wire::frame::{DownstreamBody, Tag};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::WriteResponse;
 use sorrel_wire::{Cell, ReadKey};
@@ -43,19 +43,9 @@ pub fn read_seed(directory: &Path, options: &StorageOptions) -> Vec<u8> {
     read_value(directory, options, &[PROFILE_TABLE])[..32].to_vec()
 }
 
-/// Returns the read key of the device's current mailbox, checked against its mailbox ID.
+/// Returns the read key of the device's current mailbox.
 pub fn find_read_key(relay: &TestRelay, directory: &Path) -> ReadKey {
-    let mailbox_id = open_device(relay, directory).get_mailbox_id();
-    let seed = read_seed(directory, &StorageOptions::default());
-    (0..16u32)
-        .map(|generation| {
-            ReadKey(derive_bytes(
-                "read key",
-                &[&seed, &generation.to_be_bytes()],
-            ))
-        })
-        .find(|read_key| read_key.derive_write_key().derive_mailbox_id() == mailbox_id)
-        .expect("the derivation matches the device's")
+    open_device(relay, directory).derive_read_key()
 }
 
 /// Returns the link keys that the device has for `peer_id`. Each is stored after its hash.
@@ -151,34 +141,6 @@ impl MailboxConnection {
             }
         }
         cell_count
-    }
-
-    /// Acks cells, as if the relay had lost them, until a new subscription finds none.
-    pub async fn discard_cells(&mut self) {
-        run_with_timeout(async { while !self.drain_once().await {} }).await;
-    }
-
-    /// Subscribes and acks every push. Returns whether the mailbox was empty.
-    async fn drain_once(&mut self) -> bool {
-        let (tag, rng, mut is_empty) = (self.allocate_tag(), &mut rand::rng(), true);
-        let (frame, mut subscription) = self.mailbox.seal_subscribe(tag, rng);
-        send_frames(&mut self.socket, [frame]);
-        loop {
-            let frames = receive_frames(&mut self.socket).await;
-            for frame in frames.into_iter().filter(|frame| frame.tag == tag) {
-                let DownstreamBody::Push(sealed) = frame.body else {
-                    return false;
-                };
-                let (push, ack) = self.mailbox.open_push(&mut subscription, sealed, rng);
-                send_frames(&mut self.socket, [ack]);
-                is_empty &= push.cells.is_empty();
-                if push.is_caught_up {
-                    let body = UpstreamBody::Unsubscribe;
-                    send_frames(&mut self.socket, [UpstreamFrame { tag, body }]);
-                    return is_empty;
-                }
-            }
-        }
     }
 
     fn allocate_tag(&mut self) -> Tag {

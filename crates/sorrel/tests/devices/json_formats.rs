@@ -13,7 +13,7 @@ fn open_fixtures() -> Fixtures {
     Fixtures::new("command-json", 1)
 }
 
-/// The tests that cause `refused`, `waiting`, `restored` and `removed` call it for those.
+/// The tests that cause the other events call it for those.
 #[track_caller]
 pub fn assert_event_keys(event: &Value) {
     let name = format!("event-{}.json", event["event"].as_str().unwrap());

@@ -12,12 +12,6 @@ use crate::json_formats::assert_event_keys;
 use crate::support::command::*;
 use crate::support::*;
 
-/// Copies the files of a closed device. Existing files keep their inodes.
-async fn send_text(directory: &Path, text: &str) {
-    let output = run_command_with_input("send", directory, &[], text.as_bytes()).await;
-    output.expect_success();
-}
-
 #[tokio::test]
 async fn resumes_history_transfer_after_both_devices_are_killed() {
     let relay = TestRelay::start().await;
@@ -94,7 +88,7 @@ async fn recovers_after_restore_from_backup() {
         let [peer, device] = relay
             .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
             .await;
-        let backup = relay.get_path("backup");
+        let (backup, previous_id) = (relay.get_path("backup"), get_device_id(&device).await);
         copy_device(&device, &backup);
         send_text(&peer, "acknowledged, then lost").await;
         send_text(&device, "first branch").await;
@@ -117,6 +111,12 @@ async fn recovers_after_restore_from_backup() {
 
         let event = process.wait_for_event(json!({"event": "restored"})).await;
         assert_event_keys(&event);
+        assert_eq!(event["previous_id"], previous_id);
+        assert_ne!(event["id"], previous_id);
+        assert_eq!(event["id"], get_device_id(&device).await);
+        process
+            .wait_for_event(json!({"event": "blob", "sender": previous_id, "seq": 1}))
+            .await;
         process
             .wait_for_event(json!({"event": "blob", "data": lost_events[0]["data"]}))
             .await;
@@ -166,20 +166,26 @@ async fn delivers_each_blob_once_while_original_and_clone_both_run() {
     }
     let peer_id = peer.get_device_id().to_string();
     for copy in &mut copies {
-        copy.wait_for_event(json!({"event": "restored"})).await;
         copy.wait_for_event(json!({"event": "delivered", "key": "30"}))
             .await;
         copy.wait_for_event(json!({"event": "blob", "sender": peer_id, "seq": 30}))
             .await;
     }
+    let mut restore_count = 0;
     for copy in copies {
         let mut events = copy.finish().await;
+        restore_count += events
+            .iter()
+            .filter(|event| event["event"] == "restored")
+            .count();
         events.retain(|event| event["sender"] == peer_id);
         assert_blobs_equal(&decode_blobs(&events), peer_blobs);
     }
+    assert!((1..=2).contains(&restore_count), "{restore_count}");
+    assert_ne!(get_device_id(&original).await, get_device_id(&clone).await);
     assert_inbox_set_becomes(&peer, copy_blobs).await;
     let mut peer_events = std::iter::from_fn(|| peer_events.poll_event().unwrap());
-    assert!(peer_events.all(|event| event != ClientEvent::Device(Event::Restored)));
+    assert!(peer_events.all(|event| !matches!(event, ClientEvent::Device(Event::Restored { .. }))));
 }
 
 #[tokio::test]
@@ -199,7 +205,7 @@ async fn warns_of_restore_in_command_that_detects_it() {
     };
 
     assert!(!is_warned(&device).await);
-    wait_until(async || is_warned(&backup).await).await;
+    assert!(is_warned(&backup).await);
 }
 
 #[tokio::test]
@@ -223,4 +229,24 @@ async fn delivers_blob_that_restored_device_writes_to_a_former_mailbox() {
 
     let events = receive_events(&peer, &[]).await;
     assert_blobs_equal(&decode_blobs(&events), &["from the backup".into()]);
+}
+
+#[tokio::test]
+async fn reports_restored_backup_as_incomplete_while_peers_are_offline() {
+    let relay = TestRelay::start().await;
+    let [peer, device] = (relay.create_closed_group(["a", "b"], LONG_RELEASE_AFTER)).await;
+    let backup = relay.get_path("backup");
+    copy_device(&device, &backup);
+    send_text(&peer, "read after the backup").await;
+    assert_eq!(receive_events(&device, &[]).await.len(), 1);
+
+    let output = run_command("recv", &backup, &["--timeout", "3s"]).await;
+    output.expect_failure("the inbox may be incomplete");
+
+    let mut processes = [&backup, &peer].map(|directory| DeviceProcess::start(directory));
+    processes[0]
+        .wait_for_event(json!({"event": "synced"}))
+        .await;
+    let expected_blobs = ["read after the backup".into()];
+    assert_blobs_equal(&decode_blobs(&processes[0].events), &expected_blobs);
 }

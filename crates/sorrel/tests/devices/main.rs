@@ -16,6 +16,7 @@ mod mailbox_client;
 mod outage;
 mod phone;
 mod poison;
+mod replacement;
 mod roster;
 mod run_protocol;
 mod secrets;

@@ -1,12 +1,16 @@
 //! Concurrent roster changes, the group size limit, and what follows a removal on the relay.
 
 use std::collections::BTreeSet;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use serde_json::json;
-use sorrel_client::{Client, ClientOptions, DeviceConfig, DeviceId, MAX_GROUP_DEVICES, SyncPhase};
+use sorrel_client::{
+    ChangeId, Client, DeviceConfig, DeviceError, DeviceId, MAX_GROUP_DEVICES, SqliteStorage,
+    SyncPhase,
+};
 use sorrel_sync::{Device, MemoryStorage, RuntimeConfig, Timestamp};
 
 use crate::inspection::*;
@@ -22,7 +26,18 @@ async fn wait_until_removed(client: &Client) {
     wait_for_progress(client, |progress| progress.phase == SyncPhase::Removed).await;
 }
 
-/// While offline, device 0 removes a member, device 1 adds one, and device 2 only writes. They
+/// Leaves a roster change pending on an offline device, as a call that reached its time limit does.
+fn store_change(
+    relay: &TestRelay,
+    name: &str,
+    propose: impl FnOnce(&mut Device<SqliteStorage>) -> Result<ChangeId, DeviceError>,
+) {
+    let mut device = open_device(relay, &relay.get_path(name));
+    propose(&mut device).unwrap();
+    (device.commit(Timestamp::from_system_time(SystemTime::now()))).unwrap();
+}
+
+/// While offline, device 0 proposes a removal, device 1 an addition, and device 2 only writes. They
 /// reconnect in `order`.
 async fn reconnect_in_order(relay: &TestRelay, order: [usize; 3]) {
     let names = ["remover", "adder", "writer", "removed"].map(|role| format!("{role}{order:?}"));
@@ -31,29 +46,26 @@ async fn reconnect_in_order(relay: &TestRelay, order: [usize; 3]) {
     for member in &members {
         member.set_online(false).await.unwrap();
     }
-    let directory = relay.get_path(&format!("newcomer{order:?}"));
-    let newcomer = Client::link(
-        directory,
-        relay.get_url(),
-        DeviceConfig::default(),
-        ClientOptions::default(),
-    );
-    let newcomer = newcomer.await.unwrap();
-    members[0]
-        .remove_device(removed.get_device_id())
-        .await
-        .unwrap();
-    members[1]
-        .add_device(newcomer.get_link_code())
-        .await
-        .unwrap();
+    let newcomer = relay.link_device(&format!("newcomer{order:?}")).await;
+    let (removed_id, code) = (removed.get_device_id(), newcomer.get_link_code().unwrap());
+    store_change(relay, names[0], |device| {
+        device.remove_device(removed_id, true)
+    });
+    store_change(relay, names[1], |device| device.add_device(&code, true));
     let blobs = ["after the removal", "after the addition", "old roster"].map(Bytes::from);
-    for (member, data) in members.iter().zip(&blobs) {
+    for (member, data) in members.iter().zip(&blobs).skip(1) {
         member.send(None, data.clone()).await.unwrap();
     }
 
     for index in order {
-        run_with_timeout(members[index].flush()).await.unwrap();
+        let member = &members[index];
+        member.set_online(true).await.unwrap();
+        wait_until(async || member.get_status().await.unwrap().pending_change_count == 0).await;
+        if index == 0 {
+            member.send(None, blobs[0].clone()).await.unwrap();
+        }
+        run_with_timeout(member.flush()).await.unwrap();
+        member.set_online(false).await.unwrap();
     }
     for member in &members {
         member.set_online(true).await.unwrap();
@@ -71,7 +83,7 @@ async fn reconnect_in_order(relay: &TestRelay, order: [usize; 3]) {
         assert_inbox_set_becomes(client, &expected_blobs).await;
     }
     wait_until_removed(&removed).await;
-    let entries = removed.read_inbox(None, 10).await.unwrap();
+    let entries = wait_for_inbox(&removed, 0).await;
     assert!(entries.iter().all(|entry| entry.data != blobs[0]));
 }
 
@@ -90,29 +102,31 @@ async fn agrees_on_roster_after_concurrent_changes_in_every_reconnection_order()
 }
 
 #[tokio::test]
-async fn removes_both_devices_that_remove_each_other() {
+async fn removes_exactly_one_of_two_devices_that_remove_each_other() {
     let relay = TestRelay::start().await;
     let names = ["a", "b", "c", "d"];
     let [first, second, sender, recipient] = relay.create_group(names, LONG_RELEASE_AFTER).await;
-    for (remover, target) in [(&first, &second), (&second, &first)] {
-        remover.set_online(false).await.unwrap();
-        remover.remove_device(target.get_device_id()).await.unwrap();
-    }
 
-    for remover in [&first, &second] {
-        remover.set_online(true).await.unwrap();
-    }
+    let removals = [(&first, &second), (&second, &first)]
+        .map(|(remover, target)| remover.force_remove_device(target.get_device_id()));
+    let results = run_with_timeout(join_all(removals)).await;
 
-    let expected_ids = BTreeSet::from([&sender, &recipient].map(Client::get_device_id));
-    for client in [&sender, &recipient] {
+    let (winner, loser) = match results[..] {
+        [Ok(()), Err(_)] => (&first, &second),
+        [Err(_), Ok(())] => (&second, &first),
+        _ => panic!("{results:?}"),
+    };
+    let members = [winner, &sender, &recipient];
+    let expected_ids = BTreeSet::from(members.map(Client::get_device_id));
+    for client in members {
         wait_until(async || list_member_ids(client).await == expected_ids).await;
     }
     send_blobs(&sender, &["note".into()]).await;
-    assert_inbox_becomes(&recipient, &["note".into()]).await;
-    for remover in [&first, &second] {
-        wait_until_removed(remover).await;
-        assert_eq!(remover.get_status().await.unwrap().inbox_count, 0);
+    for client in [winner, &recipient] {
+        assert_inbox_becomes(client, &["note".into()]).await;
     }
+    wait_until_removed(loser).await;
+    assert_eq!(loser.get_status().await.unwrap().inbox_count, 0);
 }
 
 #[tokio::test]
@@ -127,9 +141,11 @@ async fn refuses_device_beyond_limit_until_one_is_removed() {
             runtime,
             Timestamp(0),
         );
-        creator.add_device(device.unwrap().get_link_code())
+        creator.add_device(device.unwrap().get_link_code().unwrap())
     });
-    let member_id = join_all(additions).await.remove(0).unwrap().to_string();
+    let results = run_with_timeout(join_all(additions)).await;
+    let member_ids: Vec<_> = results.into_iter().map(Result::unwrap).collect();
+    let member_id = member_ids[0].to_string();
     send_blobs(&creator, &["history".into()]).await;
     creator.close().await;
     let (creator, newcomer) = (relay.get_path("creator"), relay.get_path("newcomer"));
@@ -163,7 +179,7 @@ async fn refuses_device_beyond_limit_until_one_is_removed() {
 }
 
 #[tokio::test]
-async fn delivers_evicted_blobs_of_removed_device_to_sleeper_and_voids_later_ones() {
+async fn delivers_evicted_blobs_of_removed_device_to_sleeper_and_sends_no_later_one() {
     let relay = TestRelay::start().await;
     let names = ["owner", "lost", "sleeper"];
     let [owner, lost, sleeper] = relay.create_group(names, MEDIUM_RELEASE_AFTER).await;
@@ -173,15 +189,19 @@ async fn delivers_evicted_blobs_of_removed_device_to_sleeper_and_voids_later_one
     relay.wait_for_stored_cells_below(100).await;
     lost.set_online(false).await.unwrap();
 
-    owner.remove_device(lost.get_device_id()).await.unwrap();
+    remove_device(&owner, &lost).await;
     run_with_timeout(owner.flush()).await.unwrap();
     owner.set_online(false).await.unwrap();
-    // Without its mailbox's cells, `lost` does not learn of the removal, and its blobs are stored.
-    let mut mailbox =
-        MailboxConnection::open(&relay, find_read_key(&relay, &relay.get_path("lost"))).await;
-    mailbox.discard_cells().await;
+    let last_seq = queue_blobs(&lost, &generate_blobs(20, 100)).await;
     lost.set_online(true).await.unwrap();
-    send_blobs(&lost, &generate_blobs(20, 100)).await;
+    let error = run_with_timeout(lost.wait_until_sent(last_seq))
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(error.get_device_error(), Some(DeviceError::Removed)),
+        "{error}"
+    );
+    assert_eq!(lost.get_status().await.unwrap().queued_count, 20);
     lost.close().await;
 
     let mut sleeper = DeviceProcess::start(&relay.get_path("sleeper"));
@@ -206,16 +226,15 @@ async fn moves_to_mailbox_that_removed_device_cannot_fill() {
     let directory = relay.get_path("recipient");
     let old_read_key = find_read_key(&relay, &directory);
 
-    sender.remove_device(lost.get_device_id()).await.unwrap();
+    remove_device(&sender, &lost).await;
     send_blobs(&sender, &["first".into()]).await;
     wait_for_inbox(&recipient, 1).await;
     wait_until(async || find_read_key(&relay, &directory) != old_read_key).await;
-    // After this round trip the sender has the new address.
     run_with_timeout(recipient.flush()).await.unwrap();
     deliver_blob(&recipient, "moved").await;
     recipient.close().await;
     let mut old_mailbox = MailboxConnection::open(&relay, old_read_key).await;
-    assert!(old_mailbox.fill_mailbox().await > 500);
+    assert_eq!(old_mailbox.fill_mailbox().await, 0);
 
     let expected_blobs = ["first".into(), generate_blob(0, 100_000)];
     let receipt = sender.send(None, expected_blobs[1].clone()).await.unwrap();
@@ -238,7 +257,7 @@ async fn releases_cells_of_removed_device_without_waiting_for_release_after() {
     run_with_timeout(holder.flush()).await.unwrap();
     assert!(relay.count_stored_cells().await >= 3 * 400);
 
-    holder.remove_device(lost.get_device_id()).await.unwrap();
+    remove_device(&holder, &lost).await;
 
     relay.wait_for_stored_cells_below(60).await;
     run_with_timeout(author.wait_until_delivered(200))
@@ -247,34 +266,20 @@ async fn releases_cells_of_removed_device_without_waiting_for_release_after() {
 }
 
 #[tokio::test]
-async fn warns_when_relay_refuses_roster_change() {
+async fn changes_roster_while_mailbox_of_sleeper_is_full() {
     let relay =
         TestRelay::start_with(|options| options.mailbox_quota = Some(ByteSize::mib(1))).await;
-    let [remover, sleeper, first, second] = relay
-        .create_closed_group(
-            ["remover", "sleeper", "first", "second"],
-            LONG_RELEASE_AFTER,
-        )
-        .await;
-    let remove_device = async |directory| {
-        let status = get_status(directory).await;
-        let output = run_command("remove", &remover, &[status["id"].as_str().unwrap()]).await;
-        assert!(output.status.success(), "{output:?}");
-        output.stderr
-    };
-    assert_eq!(remove_device(&first).await, "");
-
-    // A status that replaces an unread one needs no space.
-    receive_events(&sleeper, &[]).await;
+    let names = ["remover", "sleeper", "lost"];
+    let [remover, sleeper, lost] = relay.create_closed_group(names, LONG_RELEASE_AFTER).await;
     let mut mailbox = MailboxConnection::open(&relay, find_read_key(&relay, &sleeper)).await;
-    mailbox.fill_mailbox().await;
-    let warning = remove_device(&second).await;
-    let status = get_status(&sleeper).await;
-    for expected_text in [
-        "the relay refused",
-        "mailbox_quota",
-        status["id"].as_str().unwrap(),
-    ] {
-        assert!(warning.contains(expected_text), "warning={warning:?}");
-    }
+    assert!(mailbox.fill_mailbox().await > 500);
+
+    let output = run_command("remove", &remover, &[&get_device_id(&lost).await]).await;
+
+    assert_eq!(output.stderr, "");
+    output.expect_success();
+    let mut sleeper = DeviceProcess::start(&sleeper);
+    sleeper
+        .wait_for_event(json!({"event": "synced", "members": 2}))
+        .await;
 }

@@ -22,11 +22,11 @@ async fn reports_each_state_once_and_in_order_to_slow_reader() {
     }
     wait_until(async || get_status(&sender).await["outbox"]["delivered"] == 3000).await;
 
-    let events = process.finish().await;
+    let (events, sender_id) = (process.finish().await, get_device_id(&sender).await);
     for kind in ["queued", "sent", "delivered"] {
         let actual_events = events.iter().filter(|event| event["event"] == kind);
         let expected_events =
-            (1..=3000).map(|seq| json!({"event": kind, "key": format!("key-{seq}"), "seq": seq}));
+            (1..=3000).map(|seq| json!({"event": kind, "key": format!("key-{seq}"), "sender": sender_id, "seq": seq}));
         assert!(actual_events.cloned().eq(expected_events), "{kind}");
     }
     for seq in (1..=3000).step_by(37) {

@@ -84,7 +84,7 @@ async fn replaces_link_key_after_removal_and_erases_keys_of_removed_device() {
     let lost_key = wait_for_link_key(&lost_ends, &[]).await;
     lost.close().await;
 
-    sender.remove_device(lost.get_device_id()).await.unwrap();
+    remove_device(&sender, &lost).await;
 
     let new_key = wait_for_link_key(&ends, &old_key).await;
     wait_for_erasure(&ends, &old_key, &new_key).await;
@@ -200,11 +200,14 @@ async fn keeps_secrets_out_of_debug_output_and_standard_error() {
     let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
     let plaintext = "the spare key is under the mat";
     send_blobs(&sender, &[plaintext.into()]).await;
-    let (url, code) = (relay.get_url().clone(), recipient.get_link_code());
+    let (url, code) = (
+        relay.get_url().clone(),
+        relay.link_device("c").await.get_link_code().unwrap(),
+    );
     let storage_key: [u8; 32] = generate_blob(0, 32)[..].try_into().unwrap();
     let mut options = ClientOptions::default();
     options.storage.key = Some(StorageKey::new(storage_key));
-    let entries = wait_for_inbox(&recipient, 1).await;
+    let entries = wait_for_entries(&recipient, 1).await;
     let status = recipient.get_status().await;
     let progress = recipient.watch_progress().borrow().clone();
     let mut output = format!("{:?}", (&url, &code, options, entries, status, progress));
@@ -220,7 +223,7 @@ async fn keeps_secrets_out_of_debug_output_and_standard_error() {
     let commands: [(&str, &[&str]); 6] = [
         ("create", &["--relay", &url]),
         ("set-relay", &["--relay", &format!("x{url}")]),
-        ("add", &[&code]),
+        ("add", &[&code, "--timeout", "1s"]),
         ("add", &[&code[..code.len() - 1]]),
         ("send", &["--timeout", "1s"]),
         ("recv", &["--timeout", "1s"]),

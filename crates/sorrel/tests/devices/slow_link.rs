@@ -1,10 +1,11 @@
-//! The largest blob over a link that keeps failing.
+//! Large blobs over slow and failing links.
 
 use std::sync::atomic::Ordering;
 
-use sorrel_client::MAX_BLOB_BYTES;
+use bytes::Bytes;
+use sorrel_client::{Client, MAX_BLOB_BYTES};
 
-use crate::support::proxy::{Proxy, UplinkLimits};
+use crate::support::proxy::{LinkLimits, Proxy};
 use crate::support::*;
 
 /// Each connection carries what 0.5 Mbit/s does in 30 s, but 200 times as fast. The `slow_link`
@@ -13,7 +14,7 @@ use crate::support::*;
 async fn resumes_upload_across_disconnects_within_one_and_a_half_times_its_size() {
     let relay = TestRelay::start().await;
     let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
-    let limits = UplinkLimits {
+    let limits = LinkLimits {
         bits_per_second: 100_000_000,
         bytes_per_connection: 1_875_000,
     };
@@ -31,4 +32,66 @@ async fn resumes_upload_across_disconnects_within_one_and_a_half_times_its_size(
     );
     assert!(traffic.connection_count.load(Ordering::Relaxed) >= 9);
     assert_inbox_becomes(&recipient, &expected_blobs).await;
+}
+
+/// What 1 Mbit/s carries in 15 s.
+const MAX_PRECEDING_BYTES: u64 = 1_875_000;
+const SMALL_BLOB: Bytes = Bytes::from_static(b"7 bytes");
+
+/// Returns the senders of a large and of a small blob, their offline recipient, and its proxy.
+async fn create_group_behind_slow_downlink(relay: &TestRelay) -> ([Client; 3], Proxy) {
+    let clients = relay
+        .create_group(["a", "b", "c"], LONG_RELEASE_AFTER)
+        .await;
+    let downlink = LinkLimits {
+        bits_per_second: 16_000_000,
+        bytes_per_connection: u64::MAX,
+    };
+    let proxy = Proxy::start_with_limits(relay.get_url(), [None, Some(downlink)]).await;
+    clients[2].set_online(false).await.unwrap();
+    clients[2].set_relay_url(proxy.url.clone()).await.unwrap();
+    (clients, proxy)
+}
+
+async fn assert_small_blob_arrives_first(recipient: &Client, proxy: &Proxy, large_blob: Bytes) {
+    let get_downloaded_bytes = || proxy.traffic.downloaded_bytes.load(Ordering::Relaxed);
+    let (start_time, first_bytes) = (std::time::Instant::now(), get_downloaded_bytes());
+    assert_eq!(
+        wait_for_inbox(recipient, 1).await[0].data.len(),
+        SMALL_BLOB.len()
+    );
+    let preceding_bytes = get_downloaded_bytes() - first_bytes;
+    println!(
+        "preceding_bytes={preceding_bytes} in {:?}",
+        start_time.elapsed()
+    );
+    assert!(preceding_bytes <= MAX_PRECEDING_BYTES, "{preceding_bytes}");
+    assert_inbox_set_becomes(recipient, &[SMALL_BLOB, large_blob]).await;
+}
+
+#[tokio::test]
+async fn delivers_small_blob_during_download_of_large_blob_of_another_sender() {
+    let relay = TestRelay::start().await;
+    let ([first, second, recipient], proxy) = create_group_behind_slow_downlink(&relay).await;
+    recipient.set_online(true).await.unwrap();
+    run_with_timeout(recipient.flush()).await.unwrap();
+    let large_blob = generate_blob(1, 8 << 20);
+
+    send_blobs(&first, std::slice::from_ref(&large_blob)).await;
+    send_blobs(&second, &[SMALL_BLOB]).await;
+
+    assert_small_blob_arrives_first(&recipient, &proxy, large_blob).await;
+}
+
+#[tokio::test]
+async fn delivers_small_blob_from_backlog_before_large_blob_of_another_sender() {
+    let relay = TestRelay::start().await;
+    let ([first, second, recipient], proxy) = create_group_behind_slow_downlink(&relay).await;
+    let large_blob = generate_blob(1, 8 << 20);
+    send_blobs(&first, std::slice::from_ref(&large_blob)).await;
+    send_blobs(&second, &[SMALL_BLOB]).await;
+
+    recipient.set_online(true).await.unwrap();
+
+    assert_small_blob_arrives_first(&recipient, &proxy, large_blob).await;
 }

@@ -3,6 +3,7 @@
 //! A blocked standard output never stalls syncing. Blobs wait in the inbox on disk, input stops at
 //! a bound, and the only events that accumulate are those of blobs already in the outbox.
 
+mod events;
 mod input;
 
 use std::io::{self, BufWriter, Stdout, Write};
@@ -10,11 +11,12 @@ use std::pin::pin;
 
 use anyhow::Context;
 use serde_json::{Value, json};
-use sorrel_client::{BlobState, Client, ClientEvent, Event, EventStream};
+use sorrel_client::{Client, ClientEvent, Event, EventStream};
 
+use self::events::format_event;
 use self::input::LineOutcome;
 use super::arguments::RunArguments;
-use super::formatting::{write_blob_event, write_json_line};
+use super::formatting::{write_entry_event, write_json_line};
 use super::inbox::InboxReader;
 use super::syncing::{flush_before_exit, report_faults};
 use crate::output::OUTPUT_ERROR;
@@ -24,6 +26,7 @@ const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
 pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
         let mut reporter = Reporter {
+            client,
             events: client.subscribe_events(usize::MAX).await?,
             inbox: InboxReader::open(client, arguments.after, true).await?,
             has_unread_entries: true,
@@ -47,6 +50,7 @@ pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
 }
 
 struct Reporter<'client> {
+    client: &'client Client,
     events: EventStream,
     inbox: InboxReader<'client>,
     has_unread_entries: bool,
@@ -96,55 +100,17 @@ impl Reporter<'_> {
     }
 
     async fn report_event(&mut self, event: ClientEvent) -> anyhow::Result<()> {
-        let line = match event {
-            ClientEvent::Accepted { key, receipt } => {
-                let state = match receipt.state {
-                    // In a group of one, a new blob's later states follow as events.
-                    _ if !receipt.is_repeat => "queued",
-                    BlobState::Queued => "queued",
-                    BlobState::Sent => "sent",
-                    BlobState::Delivered => "delivered",
-                };
-                let mut line = json!({"event": state, "key": key, "seq": receipt.seq});
-                if receipt.is_repeat {
-                    line["repeat"] = true.into();
-                }
-                line
+        match event {
+            ClientEvent::Device(Event::InboxAdvanced) => self.has_unread_entries = true,
+            ClientEvent::Device(Event::Waiting { .. } | Event::Synced { .. }) => {
+                self.report_inbox().await?;
             }
-            ClientEvent::Device(event) => match event {
-                Event::Sent { seq, key } => json!({"event": "sent", "key": key, "seq": seq}),
-                Event::Delivered { seq, key } => {
-                    json!({"event": "delivered", "key": key, "seq": seq})
-                }
-                Event::Refused {
-                    seq,
-                    key,
-                    recipient,
-                    reason,
-                } => json!({
-                    "event": "refused",
-                    "key": key,
-                    "seq": seq,
-                    "recipient": recipient.to_string(),
-                    "reason": reason,
-                }),
-                Event::InboxAdvanced => {
-                    self.has_unread_entries = true;
-                    return Ok(());
-                }
-                Event::Waiting { missing } => {
-                    self.report_inbox().await?;
-                    json!({"event": "waiting", "missing": missing})
-                }
-                Event::Synced { members } => {
-                    self.report_inbox().await?;
-                    json!({"event": "synced", "members": members})
-                }
-                Event::Restored => json!({"event": "restored"}),
-                Event::Removed => json!({"event": "removed"}),
-            },
-        };
-        self.write_line(&line)
+            _ => {}
+        }
+        match format_event(self.client, event).await {
+            Some(line) => self.write_line(&line),
+            None => Ok(()),
+        }
     }
 
     async fn report_inbox(&mut self) -> anyhow::Result<()> {
@@ -161,7 +127,7 @@ impl Reporter<'_> {
             let page = self.inbox.read_page().await?;
             self.has_unread_entries = !page.is_empty();
             for entry in &page {
-                write_blob_event(&mut self.output, entry).context(OUTPUT_ERROR)?;
+                write_entry_event(&mut self.output, entry).context(OUTPUT_ERROR)?;
             }
         }
         Ok(())

@@ -75,6 +75,15 @@ pub async fn get_status(directory: &Path) -> Value {
     serde_json::from_str(&output.expect_success()).unwrap()
 }
 
+pub async fn get_device_id(directory: &Path) -> String {
+    get_status(directory).await["id"].as_str().unwrap().into()
+}
+
+pub async fn send_text(directory: &Path, text: &str) {
+    let output = run_command_with_input("send", directory, &[], text.as_bytes()).await;
+    output.expect_success();
+}
+
 /// Runs `recv --json` and returns its events.
 pub async fn receive_events(directory: &Path, arguments: &[&str]) -> Vec<Value> {
     let output = run_command("recv", directory, &[&["--json"], arguments].concat()).await;

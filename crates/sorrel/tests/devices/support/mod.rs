@@ -11,7 +11,8 @@ use rand::rngs::ChaCha8Rng;
 use rand::{Rng, SeedableRng};
 use sorrel::cluster::{ClusterOptions, LocalCluster};
 use sorrel_client::{
-    Client, ClientOptions, DeviceConfig, InboxEntry, Progress, RelayUrl, SyncPhase,
+    Client, ClientOptions, Cursor, DeviceConfig, DeviceId, InboxContent, InboxEntry, Progress,
+    RelayUrl, SyncPhase,
 };
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -90,7 +91,7 @@ impl TestRelay {
                     .unwrap(),
                 Some(creator) => {
                     let client = Client::link(directory, url, config, options).await.unwrap();
-                    creator.add_device(client.get_link_code()).await.unwrap();
+                    add_device(creator, &client).await;
                     client
                 }
             };
@@ -118,6 +119,24 @@ impl TestRelay {
         names.map(|name| self.get_path(name))
     }
 
+    /// Creates a connected device that waits to be added.
+    pub async fn link_device(&self, name: &str) -> Client {
+        let config = DeviceConfig {
+            name: name.into(),
+            ..DeviceConfig::default()
+        };
+        let options = ClientOptions::default();
+        (Client::link(self.get_path(name), self.get_url(), config, options).await).unwrap()
+    }
+
+    /// Runs `sorrel device link`, and returns the directory and the link code.
+    pub async fn run_link_command(&self, name: &str) -> (PathBuf, String) {
+        let (directory, url) = (self.get_path(name), self.get_url().to_string());
+        let arguments = ["--relay", &url, "--name", name];
+        let output = command::run_command("link", &directory, &arguments).await;
+        (directory, output.expect_success())
+    }
+
     pub async fn count_stored_cells(&self) -> u64 {
         self.cluster.get_status().await.unwrap().stored_cells
     }
@@ -125,6 +144,16 @@ impl TestRelay {
     pub async fn wait_for_stored_cells_below(&self, cell_count: u64) {
         wait_until(async || self.count_stored_cells().await < cell_count).await;
     }
+}
+
+pub async fn add_device(member: &Client, newcomer: &Client) -> DeviceId {
+    let addition = member.add_device(newcomer.get_link_code().unwrap());
+    run_with_timeout(addition).await.unwrap()
+}
+
+pub async fn remove_device(member: &Client, target: &Client) {
+    let removal = member.remove_device(target.get_device_id());
+    run_with_timeout(removal).await.unwrap();
 }
 
 pub async fn open_client(directory: &Path) -> Client {
@@ -188,8 +217,31 @@ pub async fn send_blobs(client: &Client, blobs: &[Bytes]) {
     wait_for_progress(client, |progress| progress.last_sent_seq >= last_seq).await;
 }
 
+/// An inbox entry that is no loss report.
+#[derive(Debug)]
+pub struct ReceivedBlob {
+    pub cursor: Cursor,
+    pub seq: u64,
+    pub data: Bytes,
+}
+
+/// [`wait_for_entries`] for an inbox that must report no loss.
+pub async fn wait_for_inbox(client: &Client, entry_count: usize) -> Vec<ReceivedBlob> {
+    let convert_entry = |InboxEntry { cursor, content }| match content {
+        InboxContent::Blob {
+            seq,
+            data,
+            is_recovered: false,
+            ..
+        } => ReceivedBlob { cursor, seq, data },
+        _ => panic!("the inbox reports a loss: {:.200}", format!("{content:?}")),
+    };
+    let entries = wait_for_entries(client, entry_count).await;
+    entries.into_iter().map(convert_entry).collect()
+}
+
 /// Waits until the inbox has at least `entry_count` entries, and returns all of them.
-pub async fn wait_for_inbox(client: &Client, entry_count: usize) -> Vec<InboxEntry> {
+pub async fn wait_for_entries(client: &Client, entry_count: usize) -> Vec<InboxEntry> {
     let mut entries = Vec::<InboxEntry>::new();
     wait_until(async || {
         loop {

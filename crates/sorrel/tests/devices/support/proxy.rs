@@ -1,4 +1,4 @@
-//! A loopback TCP proxy in front of a test's gateway that counts, throttles and disconnects.
+//! A loopback TCP proxy in front of a test's gateway that counts, throttles, disconnects and stalls.
 
 use std::io;
 use std::sync::Arc;
@@ -8,12 +8,13 @@ use std::time::Duration;
 use sorrel_client::{Client, RelayUrl};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
-/// Limits on what a device uploads.
+/// Limits on one direction.
 #[derive(Debug, Clone, Copy)]
-pub struct UplinkLimits {
+pub struct LinkLimits {
     pub bits_per_second: u64,
     /// A connection is cut after this many bytes. A count, unlike a duration, makes a test
     /// independent of the machine's load.
@@ -32,25 +33,45 @@ pub struct Proxy {
     /// The relay's URL with the proxy as its only gateway.
     pub url: RelayUrl,
     pub traffic: Arc<Traffic>,
+    stall_signal: Arc<Notify>,
     task: JoinHandle<()>,
 }
 
 impl Proxy {
-    pub async fn start(relay_url: &RelayUrl, limits: Option<UplinkLimits>) -> Self {
+    pub async fn start(relay_url: &RelayUrl, uplink: Option<LinkLimits>) -> Self {
+        Self::start_with_limits(relay_url, [uplink, None]).await
+    }
+
+    /// `limits` has those of the uplink and of the downlink.
+    pub async fn start_with_limits(relay_url: &RelayUrl, limits: [Option<LinkLimits>; 2]) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut url = relay_url.clone();
         url.gateways = vec![listener.local_addr().unwrap().into()];
         let gateway_address = relay_url.gateways[0].to_string();
         let traffic = Arc::<Traffic>::default();
         let task_traffic = Arc::clone(&traffic);
+        let stall_signal = Arc::<Notify>::default();
+        let task_signal = Arc::clone(&stall_signal);
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((device, _)) = listener.accept().await {
                 let (address, traffic) = (gateway_address.clone(), Arc::clone(&task_traffic));
-                connections.spawn(forward_connection(device, address, limits, traffic));
+                let stall = Arc::clone(&task_signal).notified_owned();
+                connections.spawn(forward_connection(device, address, limits, traffic, stall));
             }
         });
-        Self { url, traffic, task }
+        Self {
+            url,
+            traffic,
+            stall_signal,
+            task,
+        }
+    }
+
+    /// Makes the open connections carry nothing more without closing them, as an expired NAT mapping
+    /// does. New connections work.
+    pub fn stall_connections(&self) {
+        self.stall_signal.notify_waiters();
     }
 
     /// Makes `client` reconnect through this proxy.
@@ -70,8 +91,9 @@ impl Drop for Proxy {
 async fn forward_connection(
     mut device: TcpStream,
     gateway_address: String,
-    limits: Option<UplinkLimits>,
+    [uplink, downlink]: [Option<LinkLimits>; 2],
     traffic: Arc<Traffic>,
+    stall: impl Future<Output = ()>,
 ) -> io::Result<()> {
     traffic.connection_count.fetch_add(1, Ordering::Relaxed);
     let mut gateway = TcpStream::connect(gateway_address).await?;
@@ -80,15 +102,17 @@ async fn forward_connection(
     let (device_reader, device_writer) = device.split();
     let (gateway_reader, gateway_writer) = gateway.split();
     tokio::select! {
-        result = copy_bytes(device_reader, gateway_writer, limits, &traffic.uploaded_bytes) => result,
-        result = copy_bytes(gateway_reader, device_writer, None, &traffic.downloaded_bytes) => result,
+        biased;
+        () = stall => std::future::pending().await,
+        result = copy_bytes(device_reader, gateway_writer, uplink, &traffic.uploaded_bytes) => result,
+        result = copy_bytes(gateway_reader, device_writer, downlink, &traffic.downloaded_bytes) => result,
     }
 }
 
 async fn copy_bytes(
     reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
-    limits: Option<UplinkLimits>,
+    limits: Option<LinkLimits>,
     total_bytes: &AtomicU64,
 ) -> io::Result<()> {
     let mut reader = reader.take(limits.map_or(u64::MAX, |limits| limits.bytes_per_connection));

@@ -1,0 +1,120 @@
+//! The calls of a [`Client`] that change the group, or prepare to give up this device.
+
+use sorrel_sync::{ChangeId, ChangeState, DeviceError, DeviceId, LinkCode, SyncState};
+
+use super::waiting::ConnectionLease;
+use super::{Client, SqliteDevice};
+use crate::ClientError;
+
+/// A roster change needs the relay, but no other device. Each call connects if the client is
+/// offline, drains the mailbox, and returns when the change is complete, or fails with
+/// [`ClientError::Rejected`]. If it ends earlier, at its time limit for example, a change that
+/// [`Status::pending_change_count`](crate::Status) counts is still made at a later connection.
+impl Client {
+    /// Adds the device that shows `code` to this group. A code works for one group only. Adding a
+    /// member again changes nothing.
+    pub async fn add_device(&self, code: LinkCode) -> Result<DeviceId, ClientError> {
+        self.add_member(code, true).await
+    }
+
+    /// Like [`Self::add_device`], but that device cannot add or remove members.
+    pub async fn add_restricted_device(&self, code: LinkCode) -> Result<DeviceId, ClientError> {
+        self.add_member(code, false).await
+    }
+
+    /// Syncs, and then removes a device from this group. It is rejected, and changes nothing, while
+    /// this device lacks blobs, since the removed one may be their last holder.
+    pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
+        self.change_roster(true, move |device| device.remove_device(device_id, false))
+            .await
+    }
+
+    /// Removes a device whatever this one lacks. Blobs that only it holds are reported as lost.
+    pub async fn force_remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
+        self.change_roster(false, move |device| device.remove_device(device_id, true))
+            .await
+    }
+
+    /// Removes this device from its group. It is rejected, and changes nothing, while this device
+    /// holds blobs that no other member has acknowledged.
+    pub async fn leave_group(&self) -> Result<(), ClientError> {
+        self.change_roster(true, |device| device.leave_group(false))
+            .await
+    }
+
+    /// Removes this device from its group, whatever only it holds.
+    pub async fn force_leave_group(&self) -> Result<(), ClientError> {
+        self.change_roster(false, |device| device.leave_group(true))
+            .await
+    }
+
+    /// Waits until this device is synced, and `successor` has acknowledged every blob that it holds,
+    /// whoever sent it. With `None`, any other member may have acknowledged each. It serves those
+    /// members meanwhile, through any refusals, and connects if the client is offline.
+    pub async fn wait_until_safe_to_wipe(
+        &self,
+        successor: Option<DeviceId>,
+    ) -> Result<(), ClientError> {
+        let _lease = ConnectionLease::acquire(self);
+        self.limit_time(async {
+            self.drain_mailbox().await?;
+            self.call_device(SqliteDevice::request_acknowledgments)
+                .await?;
+            self.check_after_each_commit(move |device, _| {
+                let status = device.get_status()?;
+                let blob_count = match successor {
+                    None => status.exclusive_count,
+                    Some(device_id) => {
+                        let mut members = status.members.iter();
+                        let member = members.find(|member| member.device_id == device_id);
+                        let member = member.filter(|_| device_id != status.device_id);
+                        (member.ok_or(DeviceError::UnknownDevice { device_id })?)
+                            .unacknowledged_count
+                    }
+                };
+                Ok(blob_count == 0 && matches!(device.get_sync_state(), SyncState::Synced { .. }))
+            })
+            .await
+        })
+        .await
+    }
+
+    async fn add_member(
+        &self,
+        code: LinkCode,
+        may_change_roster: bool,
+    ) -> Result<DeviceId, ClientError> {
+        let device_id = code.get_device_id();
+        let propose = move |device: &mut SqliteDevice| device.add_device(&code, may_change_roster);
+        self.change_roster(false, propose).await?;
+        Ok(device_id)
+    }
+
+    /// The drain comes first, so that `propose` sees the current roster, and so that nothing is left
+    /// pending when the relay is unreachable. With `should_sync`, peers can answer before it too.
+    async fn change_roster(
+        &self,
+        should_sync: bool,
+        propose: impl FnOnce(&mut SqliteDevice) -> Result<ChangeId, DeviceError> + Send + 'static,
+    ) -> Result<(), ClientError> {
+        let _lease = ConnectionLease::acquire(self);
+        self.limit_time(async {
+            self.drain_mailbox().await?;
+            if should_sync {
+                self.flush_while_peers_answer().await?;
+            }
+            let change_id = self.call_device(propose).await?;
+            // Another process on the directory may finish it, so the stored state decides.
+            self.check_after_each_commit(move |device, _| {
+                match device.get_change_state(change_id)? {
+                    Some(ChangeState::Pending) => Ok(false),
+                    Some(ChangeState::Committed) => Ok(true),
+                    Some(ChangeState::Rejected(rejection)) => Err(ClientError::Rejected(rejection)),
+                    None => Err(ClientError::ChangeResultExpired),
+                }
+            })
+            .await
+        })
+        .await
+    }
+}
