@@ -36,6 +36,23 @@ read during a commit, which the socket buffer absorbs: decryption is 2% of a rep
 - Polling for foreign commits with a transaction would hold the write lock 50 times a second, and a
   process suspended at that moment would block the others. `PRAGMA data_version` needs no write lock.
 
+## Noticing commits
+
+Polling `data_version` every 20 ms woke an idle client 61 times a second, per group.
+
+| Option | Result |
+|---|---|
+| Poll once a second | Rejected on paper: at the limit of one wake-up a second by itself, and a second late. |
+| A FIFO or socket per process in the directory | Rejected on paper: copying the directory then blocks or fails. |
+| Watch the write-ahead log | Rejected on paper: its writes precede the commit, which happens in shared memory. |
+| Touch `device.lock` after a commit that wrote, and watch it with `notify` (chosen) | A poll every 10 s remains for a kill between the two. The watch starts after 50 ms of idleness. |
+
+## Returning space
+
+New databases use `auto_vacuum = INCREMENTAL`, which moves pages in place and needs no second copy. Running `VACUUM`
+after each `prune` was rejected on paper: it needs twice the live data on a phone that is pruned because it is full. A
+version 1 database needs one `VACUUM` to change its mode. That waits until a sixteenth of it is free.
+
 ## Suspension
 
 A process that is stopped inside a write transaction blocks the others, and SQLite's lock cannot be taken from it. A probe
@@ -73,7 +90,7 @@ Checked against the bundled source (3.55) and a trace of the fsyncs of `create` 
 | Only directories that `create` made need a sync in their parents | False for one that the app had just made, or after an interrupted `create`. All ancestors on the file system are synced. |
 | A failed commit changes nothing | Not after an I/O error, when recovery may still find it. The documentation now says so. |
 | A full disk is `SQLITE_FULL` | False when the first connection extends the shared-memory file: `unixShmMap` returns `SQLITE_IOERR_SHMSIZE`. On a full tmpfs, `status` and `send` said "disk I/O error". That code now means a full disk. |
-| A checkpoint syncs a recovered commit | Not reliably: it does nothing while another process is checkpointing, and its error had to be ignored so that a full disk opens. `open` now syncs `device.sqlite-wal` itself and reports a failure. If that fails for lack of space, the device opens for reading, and each write transaction retries it first. |
+| A checkpoint syncs a recovered commit | Not reliably: it does nothing while another process is checkpointing, and its error had to be ignored so that a full disk opens. `open` now syncs `device.sqlite-wal` itself and reports a failure. If that fails for lack of space, the device opens for reading, and writes wait until a checkpoint has copied the whole log, since Linux reports success for a repeated fsync. |
 | Closing a second descriptor of the log releases no POSIX lock | True: `unixOpen` sets `UNIXFILE_NOLOCK` on the log. The locks are on the database and the shared-memory file. |
 | A process that already has the database open sees only synced commits | Almost: `walFrames` syncs before it updates the shared index. But a kill during a write of the index's header makes the survivor run recovery. So the first write transaction after another process's commit syncs the log too. That is one more fsync per change of writer, which was not timed. |
 | A failed directory sync is reported | False: `unixSync` ignores it. `create` syncs the database's name itself; the log's name relies on SQLite. |

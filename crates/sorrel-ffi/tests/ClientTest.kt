@@ -21,6 +21,7 @@ fun main() {
         Group::losesNoEventWhenWaitsAreCancelled,
         Group::reportsProgressAndRemoval,
         Group::succeedsAfterRetryableErrors,
+        Group::replacesPhone,
         Group::rejectsBadInput,
         Group::reopensDevice,
         Group::sendsAfterResuming,
@@ -67,7 +68,7 @@ private suspend fun Group.deliversBlobsOnceAndInOrder() {
     assertEquals("Synced", laptop.syncOnce(TIMEOUT).toString())
     val page = laptop.readInbox(limit = 2U)
     val entries = page + laptop.readInbox(page.last().cursor)
-    assertEquals(expected.map { it.toList() }, entries.map { it.data.toList() })
+    assertEquals(expected.map { it.toList() }, entries.map { it.data?.toList() })
     assertEquals(setOf(phone.getDeviceId()), entries.map { it.sender }.toSet())
     phone.waitUntilDelivered(3UL)
     assertEquals(BlobState.DELIVERED, phone.getBlobState(3UL))
@@ -109,6 +110,29 @@ private suspend fun Group.succeedsAfterRetryableErrors() {
     phone.waitUntilDelivered(1UL)
 }
 
+private suspend fun Group.replacesPhone() {
+    phone.send(NOTE)
+    val stream = laptop.subscribeEvents()
+    val child = Client.link("$directory/child", RELAY_URL, DeviceConfig("Child"), ClientOptions(isOnline = false))
+    val childId = phone.addDevice(child.getLinkCode(), mayChangeRoster = false)
+    assertPermanent(ErrorKind.LINK_CODE_USED) { phone.getLinkCode() }
+    assertPermanent(ErrorKind.NOT_PERMITTED) { child.removeDevice(phone.getDeviceId(), force = true) }
+    child.shutdown()
+    assertRetryable(ErrorKind.TIMED_OUT) { phone.waitUntilSafeToWipe(laptop.getDeviceId(), Duration.ofMillis(200)) }
+
+    laptop.setOnline(true)
+    phone.waitUntilSafeToWipe(laptop.getDeviceId())
+    phone.leaveGroup()
+
+    val events = mutableListOf<Event>()
+    while (Event.MemberRemoved(phone.getDeviceId(), "Phone", phone.getDeviceId()) !in events) {
+        stream.waitForEvents()
+        events += stream.takeEvents()
+    }
+    assertContains(events, Event.MemberAdded(childId, "Child", phone.getDeviceId(), null))
+    assertContentEquals(NOTE, laptop.readInbox().single().data)
+}
+
 private suspend fun Group.rejectsBadInput() {
     assertPermanent(ErrorKind.INVALID_ARGUMENT) { phone.addDevice("bad") }
     assertPermanent(ErrorKind.INVALID_ARGUMENT) { phone.readInbox("bad") }
@@ -148,7 +172,7 @@ private suspend fun Group.givesEachConcurrentSendItsOwnResult() = coroutineScope
     }.awaitAll()
 
     phone.waitUntilDelivered(2500UL)
-    val received = laptop.readInbox(limit = 3000U).associate { it.seq to it.data.toList() }
+    val received = laptop.readInbox(limit = 3000U).associate { it.seq to it.data?.toList() }
     assertEquals(receipts.zip(blobs).associate { (receipt, data) -> receipt.seq to data.toList() }, received)
     assertEquals(blobs.size, received.size)
 }

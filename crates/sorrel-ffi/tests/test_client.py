@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -102,7 +103,9 @@ async def test_gives_each_concurrent_send_its_own_result(tmp_path):
         first, oversize, long_key, text, bad_key, repeated, *receipts = await asyncio.gather(
             *sends, return_exceptions=True
         )
-        assert first == SendReceipt(seq=1, state=BlobState.QUEUED, is_repeat=False)
+        assert first == SendReceipt(
+            sender=phone.get_device_id(), seq=1, state=BlobState.QUEUED, is_repeat=False
+        )
         assert (oversize.kind, long_key.kind) == (
             ErrorKind.BLOB_TOO_LARGE,
             ErrorKind.INVALID_ARGUMENT,
@@ -194,6 +197,62 @@ async def test_succeeds_after_retryable_errors(tmp_path):
 
 
 @run_async
+async def test_guards_removal_of_last_holder_and_reports_loss_when_forced(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        phone_id = phone.get_device_id()
+        await phone.send(b"first")
+        await phone.wait_until_sent(1)
+        await phone.send_batch([OutgoingBlob(data=bytes(2 << 20)), OutgoingBlob(data=b"last")])
+        await assert_fails(phone.leave_group(), SorrelError.Retryable, ErrorKind.EXCLUSIVE_BLOBS)
+        # The heads that follow an addition tell the laptop what exists.
+        tablet = await Client.link(
+            str(tmp_path / "tablet"), RELAY_URL, DeviceConfig(name=""), OFFLINE
+        )
+        await phone.add_device(tablet.get_link_code())
+        await phone.remove_device(tablet.get_device_id())
+        await tablet.shutdown()
+        await phone.set_online(False)
+
+        outcome = await laptop.sync_once(TIMEOUT)
+        assert outcome.is_waiting() and outcome.silent_members == [phone_id]
+        removal = laptop.remove_device(phone_id)
+        await assert_fails(removal, SorrelError.Retryable, ErrorKind.MISSING_BLOBS)
+        await laptop.remove_device(phone_id, force=True)
+
+        assert await laptop.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
+        first, loss, *_ = await laptop.read_inbox()
+        assert (first.sender, first.seq, first.data, first.lost_count) == (phone_id, 1, b"first", 0)
+        assert (loss.sender, loss.seq, loss.data) == (phone_id, 2, None) and loss.lost_count > 0
+        assert await laptop.get_device_name(phone_id) == "Phone"
+
+
+@run_async
+async def test_continues_backup_as_new_device(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        await laptop.sync_once(TIMEOUT)
+        await laptop.shutdown()
+        shutil.copytree(tmp_path / "laptop", tmp_path / "backup")
+        original = await Client.open(str(tmp_path / "laptop"))
+        await original.send(b"after the backup")
+        await original.wait_until_delivered(1)
+        await original.shutdown()
+
+        options = ClientOptions(is_online=False, is_low_memory=True)
+        backup = await Client.open(str(tmp_path / "backup"), options)
+        stream = await backup.subscribe_events()
+        while await backup.sync_once(TIMEOUT) != SyncOutcome.SYNCED():
+            pass
+        await stream.wait_for_events()
+        ids = {"device_id": backup.get_device_id(), "previous_id": laptop.get_device_id()}
+        assert Event.RESTORED(**ids) in stream.take_events()
+        assert [entry.data for entry in await backup.read_inbox()] == [b"after the backup"]
+        await backup.remove_device(laptop.get_device_id())
+        await phone.flush()
+        assert len((await phone.get_status()).members) == 2
+        await backup.shutdown()
+
+
+@run_async
 async def test_ends_waits_at_their_time_limit(tmp_path):
     async with create_pair(tmp_path) as (phone, laptop):
         time_limit = timedelta(milliseconds=50)
@@ -205,6 +264,10 @@ async def test_ends_waits_at_their_time_limit(tmp_path):
         watcher.get_progress()
         for call in [
             phone.flush(time_limit),
+            phone.add_device(laptop.get_link_code(), time_limit=time_limit),
+            phone.remove_device(laptop.get_device_id(), time_limit=time_limit),
+            phone.leave_group(time_limit=time_limit),
+            phone.wait_until_safe_to_wipe(time_limit=time_limit),
             phone.wait_until_sent(1, time_limit),
             phone.wait_until_delivered(1, time_limit),
             laptop.wait_until_added(time_limit),

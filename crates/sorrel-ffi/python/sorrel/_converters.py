@@ -43,7 +43,9 @@ def write_blobs(blobs: list[Any], builder: Any) -> None:
 def read_receipts(stream: Any) -> list[Any]:
     encoded = stream.read(stream.read_i32() * RECEIPT.size)
     return [
-        bindings.SendReceipt(sender=sender.decode(), seq=seq, state=BLOB_STATES[state], is_repeat=is_repeat)
+        bindings.SendReceipt(
+            sender=sender.decode(), seq=seq, state=BLOB_STATES[state], is_repeat=is_repeat
+        )
         for sender, seq, state, is_repeat in RECEIPT.iter_unpack(encoded)
     ]
 

@@ -11,6 +11,7 @@ mod fixtures;
 mod inspection;
 mod json_formats;
 mod lifecycle;
+#[allow(dead_code, reason = "only the cluster tests subscribe")]
 #[path = "../cluster/mailbox_client.rs"]
 mod mailbox_client;
 mod outage;
