@@ -313,6 +313,29 @@ async fn follower_without_terminal_reports_unreachable_relay() {
 }
 
 #[tokio::test]
+async fn runs_documented_sample() {
+    let guide = include_str!("../../../../docs/command-line.md");
+    let (_, sample) = guide.split_once("```sh\n").unwrap();
+    let (sample, _) = sample.split_once("```").unwrap();
+    // The trap stops the relay after a failure too.
+    let script =
+        format!("set -e; PATH=${{0%/*}}:$PATH; trap 'kill $! || true; wait' EXIT\n{sample}");
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = tokio::process::Command::new("sh");
+    command
+        .args(["-c", &script, EXECUTABLE])
+        .current_dir(&directory);
+
+    let output = run_with_timeout(command.output()).await.unwrap();
+
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success() && text.contains("Phone #1  buy oat milk"),
+        "{output:?}"
+    );
+}
+
+#[tokio::test]
 async fn runs_demo_and_cleans_up() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let mut command = tokio::process::Command::new(EXECUTABLE);
