@@ -1,13 +1,12 @@
-//! One shard and one cell, under every interleaving of writes, moves, wipes and map gossip.
+//! The replicas of one shard under every interleaving of moves, wipes and map gossip, without data.
 //!
-//! The map, its transition function and its quorum rules are the production code. The replica's
-//! rules are restated from `node/replica.rs`, `node/sync/responder.rs` and `node/transfers.rs`.
-//! Each step is durable, because a node answers only after its fsync. A wiped node is assumed to
-//! notice the wipe; the simulator tests that.
+//! The map, its transition function and its quorum rules are the production code. The rules of a
+//! join are restated from `node/sync/responder.rs` and `node/transfers.rs`. A wiped node is assumed
+//! to notice the wipe; the simulator tests that.
 //!
 //! The bulk copy of a move is left out, because it changes no epoch and only adds copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -16,90 +15,61 @@ use sorrel_relay::map::{ClusterMap, Epoch, Incarnation, MapChange, MovePhase, Sh
 use sorrel_relay::{ClusterConfig, MemberConfig};
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
-use stateright::{Model, Property};
-
-pub const IS_NEVER_LOST: &str = "a confirmed cell is on some disk";
-pub const IS_ALWAYS_READ: &str = "every majority read finds a confirmed cell";
-const CAN_COMPLETE: &str = "a cell is confirmed, and every move and wipe happens and ends";
 
 const SHARD: ShardId = ShardId(0);
 
 #[derive(Debug, Clone, Copy)]
-pub struct Replication {
-    pub replica_count: u32,
-    /// Nodes without the shard at the start.
-    pub spare_count: u32,
+pub struct Cluster {
+    replica_count: u32,
     /// Moves that start. Each may be cancelled in either phase.
-    pub move_count: u8,
+    move_count: u8,
     /// Disks that are wiped, at most a minority before the shard is stable again.
-    pub wipe_count: u8,
-    pub dropped_rule: Option<Rule>,
+    wipe_count: u8,
+    dropped_rule: Option<ClusterRule>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Rule {
-    /// A replica stores a write only in the epoch of its own map.
-    Fence,
+pub enum ClusterRule {
     /// The fence is on disk before a source answers, so no restart undoes it.
     DurableFence,
     /// A source answers only a joining replica of its own epoch.
     FencedSources,
-    /// A coordinator counts the votes of one epoch.
-    SingleEpochQuorum,
     /// A joining replica pulls from a majority of the old set.
     MajorityOfSources,
-    /// A wiped node does not vote until it has joined.
+    /// A wiped or rolled-back node does not vote until it has joined.
     NewIncarnation,
 }
 
-#[derive(Debug, Clone, PartialEq, Hash)]
-pub struct State {
-    /// The committed maps, from the oldest that a node still uses.
-    maps: Vec<Map>,
-    nodes: Vec<NodeState>,
-    /// Every vote so far. One may reach a coordinator arbitrarily late, and after a wipe.
-    votes: BTreeSet<(Epoch, NodeId)>,
-    is_confirmed: bool,
-    /// Proposals in flight, which may commit arbitrarily late.
-    proposals: BTreeSet<Proposal>,
-    /// The wiped nodes, until they are registered and the shard is stable.
-    damaged_nodes: BTreeSet<NodeId>,
-    /// The initial replicas are interchangeable, so moves and wipes pick them in ID order.
-    picked_replica_count: u32,
-    move_count: u8,
-    wipe_count: u8,
+/// One state of a [`Cluster`], as far as a protocol depends on it.
+pub struct View {
+    pub nodes: Vec<NodeView>,
+    pub quorum_size: usize,
+    /// Every set of `quorum_size` voters with one epoch, as indexes into `nodes`.
+    pub majorities: Vec<Vec<usize>>,
+    /// No node uses an earlier epoch.
+    pub oldest_epoch: Epoch,
+    pub latest_epoch: Epoch,
+    /// Every move and wipe has happened and ended.
+    pub is_finished: bool,
+    /// The possible steps, each with the index of its result in [`Cluster::list_views`].
+    pub transitions: Vec<(Step, u32)>,
 }
 
-/// A map that is compared by a digest of its content, without its version.
-#[derive(Debug, Clone)]
-struct Map {
-    content: Arc<ClusterMap>,
-    digest: u64,
-}
-
-#[derive(Debug, Clone, PartialEq, Hash)]
-struct NodeState {
-    map_index: usize,
-    incarnation: Incarnation,
-    has_cell: bool,
-    /// The sources of the join in progress that it has pulled from.
-    pulled_sources: BTreeSet<NodeId>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Proposal {
-    FinishJoin(NodeId, Epoch),
-    SetIncarnation(NodeId, Incarnation),
+/// What a node's own map says about it.
+pub struct NodeView {
+    pub epoch: Epoch,
+    pub is_holder: bool,
+    pub is_joining: bool,
+    pub is_voter: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Action {
-    /// The cell arrives from a coordinator whose map has this epoch.
-    Write(NodeId, Epoch),
+pub enum Step {
     /// The node installs the map that is this many versions newer than its own.
     InstallMap(NodeId, usize),
     /// A replica restarts with its previous map.
     ForgetMap(NodeId),
+    /// The last answer of a join's pull.
     Pull {
         joiner: NodeId,
         source: NodeId,
@@ -113,11 +83,90 @@ pub enum Action {
     Wipe(NodeId),
 }
 
-impl Model for Replication {
-    type State = State;
-    type Action = Action;
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Proposal {
+    FinishJoin(NodeId, Epoch),
+    SetIncarnation(NodeId, Incarnation),
+}
 
-    fn init_states(&self) -> Vec<State> {
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct State {
+    /// The committed maps, from the oldest that a node still uses.
+    maps: Vec<Map>,
+    nodes: Vec<NodeState>,
+    /// Proposals in flight, which may commit arbitrarily late.
+    proposals: BTreeSet<Proposal>,
+    /// The wiped nodes, until they are registered and the shard is stable.
+    damaged_nodes: BTreeSet<NodeId>,
+    /// The initial replicas are interchangeable, so moves and wipes pick them in ID order.
+    picked_replica_count: u32,
+    move_count: u8,
+    wipe_count: u8,
+}
+
+/// A map that is compared by a digest of its content, without its version.
+#[derive(Clone)]
+struct Map {
+    content: Arc<ClusterMap>,
+    digest: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct NodeState {
+    map_index: usize,
+    incarnation: Incarnation,
+    /// The sources of the join in progress that it has pulled from.
+    pulled_sources: BTreeSet<NodeId>,
+}
+
+impl Cluster {
+    pub fn new(replica_count: u32, move_count: u8, wipe_count: u8) -> Self {
+        Self {
+            replica_count,
+            move_count,
+            wipe_count,
+            dropped_rule: None,
+        }
+    }
+
+    pub fn drop_rule(self, rule: ClusterRule) -> Self {
+        Self {
+            dropped_rule: Some(rule),
+            ..self
+        }
+    }
+
+    /// Enumerates the reachable states, starting with the initial one. A protocol's states then
+    /// refer to them by index, which keeps the map's code out of the search.
+    pub fn list_views(&self) -> Vec<View> {
+        let mut states = vec![self.build_initial_state()];
+        let mut indexes = HashMap::from([(states[0].clone(), 0)]);
+        let mut views = Vec::new();
+        while let Some(state) = states.get(views.len()).cloned() {
+            let steps = self.list_steps(&state).into_iter();
+            let transitions = steps.filter_map(|step| {
+                let entry = indexes.entry(self.apply_step(&state, step)?);
+                let index = entry.or_insert_with_key(|next| {
+                    states.push(next.clone());
+                    states.len() as u32 - 1
+                });
+                Some((step, *index))
+            });
+            views.push(self.build_view(&state, transitions.collect()));
+        }
+        views
+    }
+
+    fn has_rule(&self, rule: ClusterRule) -> bool {
+        self.dropped_rule != Some(rule)
+    }
+
+    /// Returns the replicas, and one spare node if the shard moves.
+    fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.replica_count + u32::from(self.move_count > 0)).map(NodeId)
+    }
+
+    fn build_initial_state(&self) -> State {
         let build_member = |node_id| MemberConfig {
             node_id,
             address: String::new(),
@@ -134,73 +183,91 @@ impl Model for Replication {
         let node = NodeState {
             map_index: 0,
             incarnation: Incarnation::INITIAL,
-            has_cell: false,
             pulled_sources: BTreeSet::new(),
         };
-        vec![State {
+        State {
             maps: vec![Map::new(map)],
             nodes: self.list_nodes().map(|_| node.clone()).collect(),
-            votes: BTreeSet::new(),
-            is_confirmed: false,
             proposals: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
             picked_replica_count: 0,
             move_count: 0,
             wipe_count: 0,
-        }]
+        }
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+    fn build_view(&self, state: &State, transitions: Vec<(Step, u32)>) -> View {
         let latest = state.get_latest_map().get_shard(SHARD);
+        let build_node_view = |node_id| {
+            let entry = state.get_entry(node_id);
+            NodeView {
+                epoch: entry.epoch,
+                is_holder: entry.is_holder(node_id),
+                is_joining: entry.joining.contains(&node_id),
+                is_voter: state.is_source(node_id) && entry.replicas.contains(&node_id),
+            }
+        };
+        let nodes: Vec<_> = self.list_nodes().map(build_node_view).collect();
+        let quorum_size = latest.get_quorum_size();
+        let majorities = (nodes.iter().positions(|node| node.is_voter))
+            .combinations(quorum_size)
+            .filter(|indexes| indexes.iter().map(|index| nodes[*index].epoch).all_equal())
+            .collect();
+        View {
+            nodes,
+            quorum_size,
+            majorities,
+            oldest_epoch: state.maps[0].content.get_shard(SHARD).epoch,
+            latest_epoch: latest.epoch,
+            is_finished: (state.move_count, state.wipe_count) == (self.move_count, self.wipe_count)
+                && latest.epoch > Epoch(u64::from(self.move_count + self.wipe_count))
+                && latest.is_stable(),
+            transitions,
+        }
+    }
+
+    fn list_steps(&self, state: &State) -> Vec<Step> {
+        let mut steps = Vec::new();
         for node_id in self.list_nodes() {
-            let epochs = (1..=latest.epoch.0).map(Epoch);
-            actions.extend(epochs.map(|epoch| Action::Write(node_id, epoch)));
             let distances = 1..state.maps.len() - state.get_node(node_id).map_index;
-            actions.extend(distances.map(|distance| Action::InstallMap(node_id, distance)));
-            if !self.has_rule(Rule::DurableFence) {
-                actions.push(Action::ForgetMap(node_id));
+            steps.extend(distances.map(|distance| Step::InstallMap(node_id, distance)));
+            if !self.has_rule(ClusterRule::DurableFence) {
+                steps.push(Step::ForgetMap(node_id));
             }
             let joiner = node_id;
-            actions.extend(
-                self.list_nodes()
-                    .map(|source| Action::Pull { joiner, source }),
-            );
+            steps.extend((self.list_nodes()).map(|source| Step::Pull { joiner, source }));
             if (state.picked_replica_count + 1..self.replica_count).contains(&node_id.0) {
                 continue;
             }
             if state.move_count < self.move_count {
-                actions.extend(
-                    self.list_nodes()
-                        .map(|to| Action::Move { from: node_id, to }),
-                );
+                steps.extend((self.list_nodes()).map(|to| Step::Move { from: node_id, to }));
             }
             if state.wipe_count < self.wipe_count
                 && state.damaged_nodes.len() < self.replica_count as usize / 2
             {
-                actions.push(Action::Wipe(node_id));
+                steps.push(Step::Wipe(node_id));
             }
         }
-        actions.extend(state.proposals.iter().copied().map(Action::Commit));
-        actions.extend((latest.shard_move).map(|shard_move| Action::CancelMove(shard_move.to)));
+        steps.extend(state.proposals.iter().copied().map(Step::Commit));
+        let shard_move = state.get_latest_map().get_shard(SHARD).shard_move;
+        steps.extend(shard_move.map(|shard_move| Step::CancelMove(shard_move.to)));
+        steps
     }
 
-    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+    fn apply_step(&self, previous: &State, step: Step) -> Option<State> {
         let shard = SHARD;
-        let mut state = match action {
-            Action::Write(node_id, epoch) => self.apply_write(previous, node_id, epoch)?,
-            Action::InstallMap(node_id, distance) => previous.install_map(node_id, distance),
-            Action::ForgetMap(node_id) => previous.forget_map(node_id)?,
-            Action::Pull { joiner, source } => self.apply_pull(previous, joiner, source)?,
-            Action::Commit(proposal) => previous.commit_change(&proposal.to_change())?,
-            Action::Move { from, to } => previous.start_move(from, to)?,
-            Action::CancelMove(to) => {
-                previous.commit_change(&MapChange::CancelMove { shard, to })?
-            }
-            Action::Wipe(node_id) => self.apply_wipe(previous, node_id),
+        let mut state = match step {
+            Step::InstallMap(node_id, distance) => previous.install_map(node_id, distance),
+            Step::ForgetMap(node_id) => previous.forget_map(node_id)?,
+            Step::Pull { joiner, source } => self.apply_pull(previous, joiner, source)?,
+            Step::Commit(proposal) => previous.commit_change(&proposal.to_change())?,
+            Step::Move { from, to } => previous.start_move(from, to)?,
+            Step::CancelMove(to) => previous.commit_change(&MapChange::CancelMove { shard, to })?,
+            Step::Wipe(node_id) => self.apply_wipe(previous, node_id),
         };
-        match action {
-            Action::Commit(proposal) => state.proposals.retain(|other| *other != proposal),
-            Action::Move { from: node_id, .. } | Action::Wipe(node_id) => {
+        match step {
+            Step::Commit(proposal) => state.proposals.retain(|other| *other != proposal),
+            Step::Move { from: node_id, .. } | Step::Wipe(node_id) => {
                 let is_new =
                     node_id.0 == state.picked_replica_count && node_id.0 < self.replica_count;
                 state.picked_replica_count += u32::from(is_new);
@@ -209,76 +276,12 @@ impl Model for Replication {
         }
         let map = state.get_latest_map();
         if map.get_shard(SHARD).is_stable()
-            && self
-                .list_nodes()
-                .all(|node_id| state.is_registered_in(map, node_id))
+            && (self.list_nodes()).all(|node_id| state.is_registered_in(map, node_id))
         {
             state.damaged_nodes.clear();
         }
-        if self.dropped_rule.is_none() {
+        if self.has_rule(ClusterRule::DurableFence) {
             state.drop_unused_history();
-        }
-        Some(state)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(IS_NEVER_LOST, |_, state: &State| {
-                !state.is_confirmed || state.nodes.iter().any(|node| node.has_cell)
-            }),
-            Property::always(IS_ALWAYS_READ, |model: &Self, state: &State| {
-                let voters = model.list_nodes().filter(|id| state.is_voter(*id));
-                let lacking = voters.filter(|id| !state.get_node(*id).has_cell);
-                let counts_by_epoch = lacking.counts_by(|id| state.get_entry(id).epoch);
-                !state.is_confirmed
-                    || (counts_by_epoch.values()).all(|count| *count < model.get_quorum_size())
-            }),
-            Property::sometimes(CAN_COMPLETE, |model: &Self, state: &State| {
-                state.is_confirmed
-                    && (state.move_count, state.wipe_count) == (model.move_count, model.wipe_count)
-                    && state.get_latest_map().get_shard(SHARD).epoch
-                        > Epoch(u64::from(model.move_count + model.wipe_count))
-                    && state.get_latest_map().get_shard(SHARD).is_stable()
-            }),
-        ]
-    }
-}
-
-impl Replication {
-    fn has_rule(&self, rule: Rule) -> bool {
-        self.dropped_rule != Some(rule)
-    }
-
-    fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.replica_count + self.spare_count).map(NodeId)
-    }
-
-    fn get_quorum_size(&self) -> usize {
-        self.replica_count as usize / 2 + 1
-    }
-
-    /// Writes after the confirmation would only add copies, so they are left out.
-    fn apply_write(&self, state: &State, node_id: NodeId, epoch: Epoch) -> Option<State> {
-        let entry = state.get_entry(node_id);
-        let is_voter = state.is_voter(node_id);
-        let is_fenced = entry.epoch != epoch && self.has_rule(Rule::Fence);
-        if state.is_confirmed || is_fenced || !(is_voter || entry.joining.contains(&node_id)) {
-            return None;
-        }
-        let mut state = state.clone();
-        state.nodes[node_id.0 as usize].has_cell = true;
-        if is_voter {
-            let epoch = if self.has_rule(Rule::SingleEpochQuorum) {
-                epoch
-            } else {
-                Epoch(0)
-            };
-            state.votes.insert((epoch, node_id));
-            let votes = state.votes.iter().filter(|(other, _)| *other == epoch);
-            if votes.count() >= self.get_quorum_size() {
-                state.is_confirmed = true;
-                state.votes.clear();
-            }
         }
         Some(state)
     }
@@ -290,17 +293,15 @@ impl Replication {
             && entry.list_sources().contains(&source)
             && state.is_source(source)
             && (state.get_entry(source).epoch == entry.epoch
-                || !self.has_rule(Rule::FencedSources));
+                || !self.has_rule(ClusterRule::FencedSources));
         let mut next = is_allowed.then(|| state.clone())?;
         let node = &mut next.nodes[joiner.0 as usize];
-        node.has_cell |= state.get_node(source).has_cell;
         node.pulled_sources.insert(source);
         let pulled = (entry.list_sources()).filter(|id| node.pulled_sources.contains(id));
         if pulled.count() >= entry.get_required_source_count()
-            || !self.has_rule(Rule::MajorityOfSources)
+            || !self.has_rule(ClusterRule::MajorityOfSources)
         {
-            next.proposals
-                .insert(Proposal::FinishJoin(joiner, entry.epoch));
+            (next.proposals).insert(Proposal::FinishJoin(joiner, entry.epoch));
         }
         Some(next)
     }
@@ -310,11 +311,10 @@ impl Replication {
         state.wipe_count += 1;
         state.damaged_nodes.insert(node_id);
         let node = &mut state.nodes[node_id.0 as usize];
-        node.has_cell = false;
         // It acts on no map until one registers its new incarnation.
         node.map_index = state.maps.len() - 1;
         node.pulled_sources.clear();
-        if self.has_rule(Rule::NewIncarnation) {
+        if self.has_rule(ClusterRule::NewIncarnation) {
             node.incarnation = Incarnation(Incarnation::LOST.0 + u64::from(state.wipe_count));
             (state.proposals).insert(Proposal::SetIncarnation(node_id, node.incarnation));
         }
@@ -352,17 +352,12 @@ impl State {
         self.is_registered(node_id) && self.get_entry(node_id).list_sources().contains(&node_id)
     }
 
-    fn is_voter(&self, node_id: NodeId) -> bool {
-        self.is_source(node_id) && self.get_entry(node_id).replicas.contains(&node_id)
-    }
-
     fn install_map(&self, node_id: NodeId, distance: usize) -> Self {
         let map_index = self.get_node(node_id).map_index + distance;
         let entry = self.maps[map_index].content.get_shard(SHARD);
         let mut state = self.clone();
         let node = &mut state.nodes[node_id.0 as usize];
         node.map_index = map_index;
-        node.has_cell &= entry.is_holder(node_id);
         if entry.epoch != self.get_entry(node_id).epoch || !entry.joining.contains(&node_id) {
             node.pulled_sources.clear();
         }
@@ -398,14 +393,12 @@ impl State {
         Some(state)
     }
 
-    /// Forgets the maps, votes and proposals that can have no further effect under all rules, so
-    /// that equivalent states are equal.
+    /// Forgets the maps and proposals that can have no further effect, so that equivalent states
+    /// are equal.
     fn drop_unused_history(&mut self) {
         let first_index = self.nodes.iter().map(|node| node.map_index).min().unwrap();
         self.maps.drain(..first_index);
         (self.nodes.iter_mut()).for_each(|node| node.map_index -= first_index);
-        let oldest_epoch = self.maps[0].content.get_shard(SHARD).epoch;
-        self.votes.retain(|(epoch, _)| *epoch >= oldest_epoch);
         let mut proposals = std::mem::take(&mut self.proposals);
         proposals.retain(|proposal| match proposal {
             Proposal::FinishJoin(..) => self.commit_change(&proposal.to_change()).is_some(),
@@ -434,6 +427,8 @@ impl PartialEq for Map {
         self.digest == other.digest
     }
 }
+
+impl Eq for Map {}
 
 impl Hash for Map {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
