@@ -157,7 +157,10 @@ impl Session {
         now: Instant,
         rng: &mut impl CryptoRng,
     ) -> Tag {
-        let (tag, write_key) = (self.allocate_tag(), request.read_key.derive_write_key());
+        let (tag, write_key) = (
+            self.allocate_tag(),
+            request.authorization.derive_write_key(),
+        );
         if let Some((channel, connection)) = self.prepare_channel(&write_key, now, rng) {
             connection.subscribe(tag, channel, request, rng);
         }
@@ -228,6 +231,12 @@ impl Session {
         }
         if connection.has_timed_out(timers) {
             self.close(CloseReason::Timeout);
+        }
+    }
+
+    pub fn restart_connection_timeout(&mut self) {
+        if let Some(connection) = &mut self.connection {
+            connection.waiting_since = None;
         }
     }
 
