@@ -10,10 +10,10 @@ use zeroize::Zeroizing;
 
 use crate::identity::DeviceId;
 use crate::record::RecordId;
-use crate::storage::{Storage, StorageError};
+use crate::storage::{Storage, StorageError, StorageResult};
 
 /// Version of the key layout and of every stored value.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 
 const MAX_KEY_BYTES: usize = 64;
 
@@ -22,40 +22,61 @@ const MAX_KEY_BYTES: usize = 64;
 pub(crate) enum Table {
     /// Nothing: [`FORMAT_VERSION`].
     Version = 0,
-    /// Nothing: the seed and the configuration.
-    Profile = 1,
-    /// Nothing: counters and flags of the whole device.
-    Core = 2,
-    /// Nothing: all roster entries.
-    Roster = 3,
-    /// Nothing: control messages that wait for `caught_up`.
-    Deferred = 4,
-    /// Device ID: the state of that peer.
-    Peer = 5,
-    /// Author ID: the state of that stream.
-    Stream = 6,
-    /// Record ID: a record whose predecessors are all stored.
+    /// Nothing: the seeds and the configuration.
+    Identities = 1,
+    /// Record ID: a record whose predecessors are all stored or reported as lost.
     Record = 7,
     /// Record ID: a record that waits for a predecessor.
     Orphan = 8,
     /// Record ID: the blob.
     Payload = 9,
-    /// Inbox index: the record ID and the cursor.
+    /// Inbox index: the cursor, and a record ID or a loss.
     Inbox = 10,
-    /// Hash of an idempotency key: the sequence number.
+    /// Hash of an idempotency key: the blob ID.
     SendKey = 11,
     /// Sender ID and message ID: which fragments have arrived.
     Partial = 12,
     /// Sender ID, message ID and a fragment index: the fragments that one commit received.
     Fragment = 13,
-    /// Arrival index: a cell that no known key decrypts.
-    Undecryptable = 14,
-    /// Recipient ID and index: a parcel that this device deposited again.
-    Redeposit = 15,
-    /// Author ID, bucket and arrival index: records that wait for the end of a drain.
-    RecordSpool = 16,
-    /// Bucket and arrival index: fragments of small messages that wait for the end of a drain.
-    FragmentSpool = 17,
+    /// A [`Singleton`]: its value.
+    Singleton = 18,
+    /// Author ID: the state of that stream.
+    Stream = 19,
+    /// Epoch number: its secret, and the entry that began it.
+    Epoch = 20,
+    /// Session index: the session's random number and its last token counter.
+    TokenSession = 21,
+    /// Bucket and arrival index: fragments of small messages from a backlog.
+    Spool = 22,
+}
+
+/// Names the stored state of one component. Its size depends on the group, not on the blobs.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Singleton {
+    Clock = 0,
+    Timers = 1,
+    RelayKey = 2,
+    Roster = 3,
+    Changes = 4,
+    Reader = 5,
+    Reassembly = 6,
+    History = 7,
+    Outbox = 8,
+    Exchange = 9,
+    Links = 10,
+    Liveness = 11,
+    Repair = 12,
+    Transfers = 13,
+    Custody = 14,
+    Releases = 15,
+    Shares = 16,
+    EnteredEpoch = 17,
+}
+
+impl From<Singleton> for Key {
+    fn from(singleton: Singleton) -> Self {
+        Self::new(Table::Singleton).with_bytes(&[singleton as u8])
+    }
 }
 
 /// A storage key. Integers are big-endian, so keys sort by them.
@@ -114,11 +135,11 @@ impl Deref for Key {
 }
 
 /// Typed access to a [`Storage`].
-pub(crate) struct Database<S> {
-    pub storage: S,
+pub(crate) struct Database<S: ?Sized = dyn Storage> {
     pub is_in_transaction: bool,
     /// Whether the open transaction has written.
     pub has_writes: bool,
+    pub storage: S,
 }
 
 impl<S: Storage> Database<S> {
@@ -129,7 +150,9 @@ impl<S: Storage> Database<S> {
             has_writes: false,
         }
     }
+}
 
+impl<S: Storage + ?Sized> Database<S> {
     /// Starts a transaction unless one is open. Returns whether another process has committed.
     pub fn begin(&mut self) -> Result<bool, StorageError> {
         if self.is_in_transaction {
@@ -244,10 +267,7 @@ impl<T: DeserializeOwned> PagedScan<T> {
         Self::new(prefix, prefix.get_prefix_end())
     }
 
-    pub fn read_next<S: Storage>(
-        &mut self,
-        database: &mut Database<S>,
-    ) -> Result<Option<(Key, T)>, StorageError> {
+    pub fn read_next(&mut self, database: &mut Database) -> Result<Option<(Key, T)>, StorageError> {
         if let (0, Some(start)) = (self.page.len(), self.start) {
             // Pages grow, because most callers stop after a few entries.
             self.page_length = (self.page_length * 2).min(256);
@@ -262,12 +282,11 @@ impl<T: DeserializeOwned> PagedScan<T> {
 
 /// A cached stored value that is written back only when it has changed, because an unchanged write
 /// would still cost an fsync.
-#[derive(Default)]
 pub(crate) struct Cached<T> {
     /// Boxed, because a `BTreeMap` node has room for 11 values however small the group is.
     value: Box<T>,
     was_borrowed_mutably: bool,
-    stored_hash: Option<blake3::Hash>,
+    stored_hash: Option<[u8; 16]>,
 }
 
 impl<T: Serialize> Cached<T> {
@@ -283,27 +302,58 @@ impl<T: Serialize> Cached<T> {
     /// Wraps a value that was just read.
     pub fn from_stored(value: T) -> Self {
         Self {
-            stored_hash: Some(blake3::hash(&Zeroizing::new(codec::encode(&value)))),
+            stored_hash: Some(hash_value(&Zeroizing::new(codec::encode(&value)))),
             was_borrowed_mutably: false,
             value: Box::new(value),
         }
     }
 
-    pub fn save<S: Storage>(
-        &mut self,
-        database: &mut Database<S>,
-        key: Key,
-    ) -> Result<(), StorageError> {
+    pub fn save(&mut self, database: &mut Database, key: impl Into<Key>) -> StorageResult {
         if !std::mem::take(&mut self.was_borrowed_mutably) {
             return Ok(());
         }
-        // A peer's state has link keys, which must not outlive their erasure in freed memory.
+        // Link keys must not outlive their erasure in freed memory.
         let encoded = Zeroizing::new(codec::encode(&self.value));
-        let hash = blake3::hash(&encoded);
+        let hash = hash_value(&encoded);
         if self.stored_hash.replace(hash) == Some(hash) {
             return Ok(());
         }
-        database.put_bytes(key, Bytes::from_owner(encoded))
+        database.put_bytes(key.into(), Bytes::from_owner(encoded))
+    }
+}
+
+impl<T: Default + Serialize + DeserializeOwned> Cached<T> {
+    /// Loads or saves the value of `singleton`. An absent one is the default.
+    pub fn transfer(
+        &mut self,
+        database: &mut Database,
+        singleton: Singleton,
+        direction: Direction,
+    ) -> StorageResult {
+        match direction {
+            Direction::Load => {
+                *self = Self::from_stored(database.get(singleton.into())?.unwrap_or_default());
+                Ok(())
+            }
+            Direction::Save => self.save(database, singleton),
+        }
+    }
+}
+
+/// Which way a component's stored state moves between the database and its cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Load,
+    Save,
+}
+
+impl<T: Default> Default for Cached<T> {
+    fn default() -> Self {
+        Self {
+            value: Box::default(),
+            was_borrowed_mutably: false,
+            stored_hash: None,
+        }
     }
 }
 
@@ -320,6 +370,10 @@ impl<T> DerefMut for Cached<T> {
         self.was_borrowed_mutably = true;
         &mut self.value
     }
+}
+
+fn hash_value(encoded: &[u8]) -> [u8; 16] {
+    sorrel_wire::keys::derive_bytes("cached value", &[encoded])
 }
 
 fn decode_value<T: DeserializeOwned>(key: &[u8], value: &[u8]) -> Result<T, StorageError> {

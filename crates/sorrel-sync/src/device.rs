@@ -1,48 +1,16 @@
-//! [`Device`]: its construction, its transactions, and the order of the steps in a commit.
+//! [`Device`]: its construction, its transactions and its connection.
 //!
-//! Each submodule adds the methods of one part of the protocol.
+//! The submodules add the app's calls. `components` has the protocol.
 
 mod config;
-mod control;
-mod counters;
-mod custody;
-mod cutoffs;
-mod deferred;
 mod events;
-mod full_relay;
-mod holders;
-mod lanes;
-mod link_keys;
-mod liveness;
-mod lost_history;
-mod mailboxes;
-mod membership;
-mod orphans;
-mod outbox;
-mod own_blobs;
-mod pruning;
 mod reading;
-mod reassembly;
-mod receive;
-mod records;
-mod release;
-mod repair;
-mod reports;
-mod restore;
-mod roster_effects;
+mod roster_calls;
 mod sending;
-mod share_exchange;
 #[cfg(feature = "simulation")]
 pub(crate) mod simulation;
-mod spool;
-mod status_receive;
-mod status_send;
-#[cfg(test)]
-mod tests;
-mod transfer;
-mod undecryptable;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,21 +19,23 @@ use rand::{RngExt, SeedableRng};
 use sorrel_wire::MailboxId;
 
 pub use self::config::{DeviceConfig, RuntimeConfig};
-pub use self::counters::Counters;
 pub use self::events::Event;
-pub use self::own_blobs::OwnBlob;
+use self::events::Reported;
 pub use self::reading::{MemberStatus, Status};
-pub use self::sending::{BlobState, MAX_KEY_BYTES, SendReceipt};
+pub use self::sending::{MAX_KEY_BYTES, OwnBlob, SendReceipt};
+use crate::components::{AppRequests, Components, SyncState};
+use crate::context::Context;
+use crate::counters::Counters;
 use crate::database::{Database, FORMAT_VERSION, Key, Table};
 use crate::error::{CloseReason, DeviceError};
-use crate::identity::{DeviceId, Identity, LinkCode, RelayTag, Secret, derive_relay_tag};
-use crate::roster::Membership;
+use crate::identities::Profile;
+use crate::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
 use crate::session::Session;
-use crate::state::{Profile, State};
-use crate::storage::{Storage, StorageError};
-use crate::stream::BranchId;
-use crate::time::{Backoff, Clock, Instant, Timers, Timestamp};
-use crate::timing::{RECONNECT_BACKOFF, Timing};
+use crate::storage::{Storage, StorageResult};
+use crate::time::{Backoff, Timestamp};
+use crate::timers::Timers;
+use crate::timing::{DEFAULT_RELEASE_AFTER, RECONNECT_BACKOFF, Timing};
+use crate::transfers::MAX_PACKED_BYTES;
 
 /// One device of a group.
 ///
@@ -81,172 +51,167 @@ use crate::timing::{RECONNECT_BACKOFF, Timing};
 /// Several processes may each open a `Device` on one storage. Each notices the others' changes in
 /// its next transaction.
 pub struct Device<S> {
-    database: Database<S>,
-    identity: Identity,
+    components: Box<Components>,
+    /// What the components have to do before the next transaction uses them.
+    refresh: Refresh,
     relay_tag: RelayTag,
-    release_after: Duration,
-    state: State,
-    /// `state` has changes that were rolled back.
-    is_state_stale: bool,
-    rng: ChaCha12Rng,
-    clock: Clock,
-    /// As of the last successful commit of this process, or as stored when it opened.
-    committed_clock: Clock,
-    timers: Timers,
-    session: Session,
+    requests: AppRequests,
     reconnect_backoff: Backoff,
-    subscriptions: mailboxes::Subscriptions,
-    /// The keys of incoming cells, most recently used first. Empty until it is rebuilt.
-    keyring: Vec<link_keys::KeyringEntry>,
-    /// The uploads in progress, by recipient.
-    lanes: BTreeMap<DeviceId, Box<lanes::Lane>>,
-    full_relay_retry: full_relay::FullRelayRetry,
-    /// A connection has ended, so the requests that the lanes wait for will not be answered.
-    has_lost_requests: bool,
-    /// Own records through here may have been uploaded by an earlier process.
-    seq_at_open: u64,
-    gaps: repair::Gaps,
-    review_due: Option<Instant>,
-    should_flush_acknowledgments: bool,
-    should_check_restore: bool,
-    has_detected_restore: bool,
-    /// Undecryptable cells that do not count as invalid yet, because their key may be on its way.
-    unchecked_cell_count: u64,
-    /// Nothing was left to do after the last commit.
-    is_idle: bool,
-    reported: events::Reported,
+    /// As of the last successful commit.
+    committed: Committed,
     events: VecDeque<Event>,
-    counters: Counters,
-    #[cfg(feature = "simulation")]
-    simulation: simulation::Hooks,
+    context: Context<S>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Refresh {
+    None,
+    /// Another process has committed.
+    Reload,
+    /// A transaction was rolled back.
+    Rebuild,
+}
+
+struct Committed {
+    device_id: DeviceId,
+    reported: Reported,
+    sync_state: SyncState,
+    is_idle: bool,
 }
 
 impl<S: Storage> Device<S> {
     /// Creates a device and a new group in empty `storage`, and commits.
-    pub fn create(
-        storage: S,
-        config: DeviceConfig,
-        runtime: RuntimeConfig,
-        now: Timestamp,
-    ) -> Result<Self, DeviceError> {
-        let mut device = Self::load(storage, Some(config), &runtime, now)?;
-        device.create_group();
+    pub fn create(storage: S, config: DeviceConfig, runtime: RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
+        let mut device = Self::load(storage, Some((config, true)), &runtime, now)?;
         device.commit(now)?;
         Ok(device)
     }
 
     /// Creates a device that waits to be added to a group, and commits. A member adds its
     /// [link code](Self::get_link_code).
-    pub fn link(
-        storage: S,
-        config: DeviceConfig,
-        runtime: RuntimeConfig,
-        now: Timestamp,
-    ) -> Result<Self, DeviceError> {
-        let mut device = Self::load(storage, Some(config), &runtime, now)?;
+    pub fn link(storage: S, config: DeviceConfig, runtime: RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
+        let mut device = Self::load(storage, Some((config, false)), &runtime, now)?;
         device.commit(now)?;
         Ok(device)
     }
 
-    /// Opens the device in `storage`. It writes nothing, and resumes its outbox once it is connected.
+    /// Opens the device in `storage`. It writes only to upgrade an earlier format, and resumes its
+    /// outbox once it is connected.
     pub fn open(storage: S, runtime: RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
         let mut device = Self::load(storage, None, &runtime, now)?;
-        device.database.rollback();
-        device.has_lost_requests = true;
-        device.should_check_restore = runtime.may_be_restored;
+        device.context.database.rollback();
         Ok(device)
     }
 
     /// Returns the storage. The open transaction is rolled back, as in a crash.
     pub fn into_storage(mut self) -> S {
-        self.database.rollback();
-        self.database.storage
+        self.context.database.rollback();
+        self.context.database.storage
     }
 
     /// Returns the storage, for example to back it up.
     pub fn get_storage(&self) -> &S {
-        &self.database.storage
+        &self.context.database.storage
     }
 
-    /// Returns this device's ID.
+    /// Returns this device's ID. It changes with [`Event::Restored`].
     pub fn get_device_id(&self) -> DeviceId {
-        self.identity.device_id
+        self.committed.device_id
     }
 
-    /// Returns the code with which a member adds this device.
-    pub fn get_link_code(&self) -> LinkCode {
-        LinkCode {
-            card: self.identity.card.clone(),
+    /// Returns the code with which a member adds this device, until one has.
+    pub fn get_link_code(&self) -> Option<LinkCode> {
+        self.components.roster.get_epoch().is_none().then(|| LinkCode {
+            card: self.components.identities.get_current().card.clone(),
             relay_tag: self.relay_tag,
-        }
+        })
     }
 
-    /// Returns the ID of this device's current mailbox.
-    pub fn get_mailbox_id(&self) -> MailboxId {
-        let read_key = self
-            .identity
-            .derive_read_key(self.state.core.mailboxes.generation);
-        read_key.derive_write_key().derive_mailbox_id()
+    /// Returns the ID of this device's mailbox in the current epoch, if it is a member.
+    pub fn get_mailbox_id(&self) -> Option<MailboxId> {
+        Some(self.components.get_group()?.own_address.mailbox_id)
     }
 
     /// Returns the totals since this device was opened.
     pub fn get_counters(&self) -> Counters {
-        self.counters
+        self.context.counters
     }
 
     /// Reports that a connection to a gateway is open.
     pub fn handle_connected(&mut self) {
-        self.forget_connection();
-        self.session.connect();
+        self.forget_drain();
+        self.context.session.connect();
     }
 
     /// Reports that the connection has ended, or that an attempt to connect has failed. Returns the
     /// delay before the next attempt.
     pub fn handle_disconnected(&mut self) -> Duration {
-        self.forget_connection();
-        self.session.disconnect();
-        self.reconnect_backoff
-            .record_failure(self.timers.now, RECONNECT_BACKOFF, &mut self.rng)
+        self.forget_drain();
+        let context = &mut self.context;
+        context.session.disconnect();
+        self.reconnect_backoff.draw_delay(RECONNECT_BACKOFF, &mut context.rng)
     }
 
     /// Takes one binary WebSocket message from the gateway. The next commit processes it.
     pub fn handle_message(&mut self, message: &[u8]) {
-        self.counters.downloaded_bytes += message.len() as u64;
-        self.is_idle = false;
-        self.session.handle_message(message);
+        self.committed.is_idle = false;
+        self.context.counters.downloaded_bytes += message.len() as u64;
+        self.context.counters.cells_confirmed += self.context.session.handle_message(message) as u64;
     }
 
     /// Reports that bytes have moved in either direction, also within a message. The next commit
     /// restarts the connection timeout, so a slow link does not count as dead.
     pub fn handle_transfer_progress(&mut self) {
-        self.session.restart_connection_timeout();
+        self.context.session.restart_connection_timeout();
+    }
+
+    /// Discards the current drain. The device is [draining](SyncState::Draining), and not idle, until
+    /// the relay has answered a request that was sent after this call.
+    pub fn request_sync(&mut self) {
+        self.requests.should_sync = true;
+        self.forget_drain();
     }
 
     /// Makes delayed acknowledgments due in the next commit. A process that is about to exit calls
     /// it, and then waits for [`is_idle`](Self::is_idle).
     pub fn flush_acknowledgments(&mut self) {
-        (self.should_flush_acknowledgments, self.is_idle) = (true, false);
+        self.requests.should_flush = true;
+        self.committed.is_idle = false;
     }
 
     /// Processes the inputs and the expired timers, and makes the result durable.
     pub fn commit(&mut self, now: Timestamp) -> Result<(), DeviceError> {
-        self.transact(|device| {
-            device.timers = Timers::new(device.clock.advance(now));
-            device.run_protocol()?;
-            let (reported, events) = device.derive_events()?;
-            device.state.save(&mut device.database, device.clock)?;
-            device.database.commit()?;
-            (device.reported, device.committed_clock) = (reported, device.clock);
-            device.events.extend(events);
-            Ok(())
-        })
+        let (requests, mut reported) = (self.requests, self.committed.reported.clone());
+        let (sync_state, events) = self.transact(|components, context| {
+            context.timers.advance(now);
+            components.run(requests, context)?;
+            let sync_state = components.compute_sync_state(context)?;
+            let events = reported.derive_events(components, &sync_state, &mut context.database)?;
+            components.save(context)?;
+            context.database.commit()?;
+            Ok((sync_state, events))
+        })?;
+        let is_drained = sync_state != SyncState::Draining;
+        if is_drained {
+            self.reconnect_backoff = Backoff::default();
+        }
+        self.requests = AppRequests::default();
+        self.events.extend(events);
+        self.committed = Committed {
+            device_id: self.components.identities.get_current_id(),
+            reported,
+            sync_state,
+            is_idle: is_drained && !self.components.is_busy(&self.context),
+        };
+        Ok(())
     }
 
     /// Ends a transaction that had only reads, instead of [`commit`](Self::commit). It runs no
     /// protocol step, so the storage needs no write lock for it.
     pub fn finish_reads(&mut self) {
-        assert!(!(self.database.is_in_transaction && self.database.has_writes));
-        self.database.rollback();
+        let database = &mut self.context.database;
+        assert!(!(database.is_in_transaction && database.has_writes));
+        database.rollback();
     }
 
     /// Returns the next binary WebSocket message for the gateway.
@@ -254,8 +219,8 @@ impl<S: Storage> Device<S> {
     /// The device bounds what it has in flight, so the driver may queue them all. It must keep
     /// reading while it writes.
     pub fn poll_transmit(&mut self) -> Option<Bytes> {
-        let message = self.session.pop_message()?;
-        self.counters.uploaded_bytes += message.len() as u64;
+        let message = self.context.session.pop_message()?;
+        self.context.counters.uploaded_bytes += message.len() as u64;
         Some(message)
     }
 
@@ -267,203 +232,125 @@ impl<S: Storage> Device<S> {
     /// Returns a reason to drop the connection and call
     /// [`handle_disconnected`](Self::handle_disconnected).
     pub fn poll_close(&mut self) -> Option<CloseReason> {
-        self.session.close_reason.take()
+        self.context.session.take_close_reason()
     }
 
     /// Returns the delay from the last commit until the next is due. No timer runs while the device
     /// is disconnected.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        Some(
-            self.timers
-                .get_next_deadline()?
-                .duration_since(self.timers.now),
-        )
+        let delay = self.context.timers.get_next_delay();
+        delay.filter(|_| self.context.session.is_connected())
     }
 
-    /// Returns whether, after the last commit, the mailbox was drained and nothing was left to upload
-    /// apart from refused copies and delayed acknowledgments.
+    /// Returns how complete the inbox was after the last commit.
+    pub fn get_sync_state(&self) -> SyncState {
+        self.committed.sync_state.clone()
+    }
+
+    /// Returns whether, after the last commit, the mailboxes were drained and nothing was left to
+    /// upload apart from refused copies and delayed acknowledgments.
     pub fn is_idle(&self) -> bool {
-        self.is_idle
+        self.committed.is_idle
     }
 
-    /// Loads the device from `storage`, after writing a new one if `config` is given. The
-    /// transaction stays open.
-    fn load(
-        storage: S,
-        config: Option<DeviceConfig>,
-        runtime: &RuntimeConfig,
-        now: Timestamp,
-    ) -> Result<Self, DeviceError> {
-        let mut rng = ChaCha12Rng::from_seed(runtime.rng_seed);
-        let mut database = Database::new(storage);
-        let (profile, mut state) =
-            load_stored(&mut database, config, &mut rng).inspect_err(|_| database.rollback())?;
-        let identity = Identity::new(profile.seed, profile.name);
-        let seq_at_open = state.get_stream_mut(identity.device_id).branches[0]
-            .head
-            .seq;
-        let mut clock = state.core.clock;
-        Ok(Self {
-            database,
-            release_after: profile.release_after,
-            is_state_stale: false,
-            rng,
-            timers: Timers::new(clock.advance(now)),
-            clock,
-            relay_tag: derive_relay_tag(&runtime.relay_verifying_key),
-            committed_clock: state.core.clock,
+    /// Loads the device from `storage`, after writing a new one if `creation` has its configuration
+    /// and whether it founds a group. The transaction stays open.
+    fn load(storage: S, creation: Option<(DeviceConfig, bool)>, runtime: &RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
+        let mut context = Context {
+            rng: ChaCha12Rng::from_seed(runtime.rng_seed),
+            timers: Timers::default(),
+            timing: Timing { release_after: DEFAULT_RELEASE_AFTER, member_count: 0 },
             session: Session::new(runtime.relay_verifying_key, runtime.channel_lifetime),
-            reconnect_backoff: Backoff::default(),
-            subscriptions: mailboxes::Subscriptions::default(),
-            keyring: Vec::new(),
-            lanes: BTreeMap::new(),
-            full_relay_retry: full_relay::FullRelayRetry::default(),
-            has_lost_requests: false,
-            seq_at_open,
-            gaps: repair::Gaps::default(),
-            review_due: Some(Instant::default()),
-            should_flush_acknowledgments: false,
-            should_check_restore: false,
-            has_detected_restore: false,
-            unchecked_cell_count: 0,
-            is_idle: false,
-            reported: events::Reported::new(&state),
-            events: VecDeque::new(),
             counters: Counters::default(),
+            max_blob_bytes: runtime.max_assembled_blob_bytes.max(2 * MAX_PACKED_BYTES),
             #[cfg(feature = "simulation")]
-            simulation: simulation::Hooks::new(runtime),
-            identity,
-            state,
+            hooks: simulation::Hooks::default(),
+            database: Database::new(storage),
+        };
+        let components = load_components(creation, &mut context, now).inspect_err(|_| context.database.rollback())?;
+        let is_removed = components.roster.has_removed(&components.identities) && components.roster.is_finished();
+        Ok(Self {
+            refresh: Refresh::None,
+            relay_tag: derive_relay_tag(&runtime.relay_verifying_key),
+            requests: AppRequests::default(),
+            reconnect_backoff: Backoff::default(),
+            committed: Committed {
+                device_id: components.identities.get_current_id(),
+                reported: Reported::new(&components),
+                sync_state: if is_removed { SyncState::Removed } else { SyncState::Draining },
+                is_idle: false,
+            },
+            events: VecDeque::new(),
+            components: Box::new(components),
+            context,
         })
     }
 
     /// Runs `operation` in the open transaction, or in a new one. A storage error rolls it back.
     fn transact<T>(
         &mut self,
-        operation: impl FnOnce(&mut Self) -> Result<T, DeviceError>,
+        operation: impl FnOnce(&mut Components, &mut Context) -> Result<T, DeviceError>,
     ) -> Result<T, DeviceError> {
-        let result = self
-            .begin()
-            .map_err(DeviceError::from)
-            .and_then(|()| operation(self));
+        let result = match self.begin() {
+            Ok(()) => operation(&mut self.components, &mut self.context),
+            Err(error) => Err(error.into()),
+        };
         if let Err(DeviceError::Storage(_)) = result {
-            self.database.rollback();
-            self.is_state_stale = true;
-            self.lanes.clear();
-            self.session.close(CloseReason::StorageFailed);
-            self.session.inbound = Default::default();
-            self.forget_connection();
+            self.context.database.rollback();
+            self.context.session.close(CloseReason::StorageFailed);
+            self.context.session.discard_inputs();
+            self.refresh = Refresh::Rebuild;
+            self.forget_drain();
         }
         result
     }
 
-    fn begin(&mut self) -> Result<(), StorageError> {
-        self.is_state_stale |= self.database.begin()?;
-        if self.is_state_stale {
-            self.state = State::load(&mut self.database)?;
-            self.is_state_stale = false;
-            self.keyring.clear();
-            self.gaps.invalidate_ranges();
-            self.schedule_review();
+    fn begin(&mut self) -> StorageResult {
+        if self.context.database.begin()? {
+            self.refresh = self.refresh.max(Refresh::Reload);
         }
+        match self.refresh {
+            Refresh::None => {}
+            Refresh::Reload => self.components.reload(&mut self.context)?,
+            Refresh::Rebuild => *self.components = Components::load(&mut self.context)?,
+        }
+        self.refresh = Refresh::None;
         Ok(())
     }
 
-    fn forget_connection(&mut self) {
-        self.subscriptions.clear();
-        self.reported.forget_sync_state();
-        (self.has_lost_requests, self.is_idle) = (true, false);
-    }
-
-    /// The steps of a commit. Each step that starts a timer comes before the step that tests it.
-    fn run_protocol(&mut self) -> Result<(), StorageError> {
-        let inbound = std::mem::take(&mut self.session.inbound);
-        self.session.adapt_to_load(self.timers.now, &mut self.rng);
-        if self.session.is_established() {
-            self.store_relay_key();
-        }
-        self.apply_responses(inbound.responses)?;
-        self.receive_pushes(inbound.pushes)?;
-        // After the statuses: one that was deferred for long grants a lease that has already ended.
-        self.expire_key_leases();
-        let ack_delay = match self.should_flush_acknowledgments {
-            true => Duration::ZERO,
-            false => self.get_timing().get_relay_ack_delay(),
-        };
-        (self.session).send_due_acks(&self.timers, ack_delay, &mut self.rng);
-        self.update_subscriptions(&inbound.failed_subscriptions);
-        if self.is_drained() && self.is_member() {
-            self.run_restore_check()?;
-            self.plan_repair()?;
-            self.review_custody()?;
-        }
-        self.drive_lanes()?;
-        self.advance_blob_states();
-        self.session.check_liveness(&self.timers);
-        Ok(())
-    }
-
-    /// Keeps the newest relay key across restarts, so that no gateway can return to a retired one.
-    fn store_relay_key(&mut self) {
-        if let Some(stored_key) = self.state.core.relay_key {
-            // A stored key that does not verify is from an earlier relay URL.
-            self.session.channels.adopt_relay_key(stored_key).ok();
-        }
-        if self.session.channels.get_relay_key() != self.state.core.relay_key {
-            self.state.core.relay_key = self.session.channels.get_relay_key();
-        }
-    }
-
-    fn is_member(&self) -> bool {
-        self.state.roster.is_member(self.identity.device_id)
-    }
-
-    fn require_membership(&self) -> Result<(), DeviceError> {
-        match self.state.roster.get_membership(self.identity.device_id) {
-            Some(Membership::Member) => Ok(()),
-            Some(Membership::Removed | Membership::Void) => Err(DeviceError::Removed),
-            None => Err(DeviceError::NotInGroup),
-        }
-    }
-
-    /// Returns the branch that this device writes.
-    fn get_own_branch_id(&self) -> BranchId {
-        BranchId {
-            author: self.identity.device_id,
-            index: 0,
-        }
-    }
-
-    fn get_timing(&self) -> Timing {
-        Timing {
-            release_after: self.release_after,
-            member_count: self.state.roster.count_members(),
+    fn forget_drain(&mut self) {
+        self.committed.is_idle = false;
+        self.committed.reported.forget_sync_state();
+        if !matches!(self.committed.sync_state, SyncState::Removed | SyncState::Forked) {
+            self.committed.sync_state = SyncState::Draining;
         }
     }
 }
 
-fn load_stored<S: Storage>(
-    database: &mut Database<S>,
-    config: Option<DeviceConfig>,
-    rng: &mut ChaCha12Rng,
-) -> Result<(Profile, State), DeviceError> {
+fn load_components(creation: Option<(DeviceConfig, bool)>, context: &mut Context, now: Timestamp) -> Result<Components, DeviceError> {
+    let (database, version_key) = (&mut context.database, Key::new(Table::Version));
     database.begin()?;
-    let profile = match (database.get(Key::new(Table::Version))?, config) {
-        (Some(FORMAT_VERSION), None) => database.get_required(Key::new(Table::Profile))?,
+    match (database.get(version_key)?, &creation) {
+        (Some(FORMAT_VERSION), None) => {}
         (Some(version), None) => return Err(DeviceError::UnsupportedVersion { version }),
         (Some(_), Some(_)) => return Err(DeviceError::AlreadyInitialized),
         (None, None) => return Err(DeviceError::NotInitialized),
-        (None, Some(config)) => {
+        (None, Some((config, _))) => {
             config.validate()?;
             let profile = Profile {
-                seed: Secret(rng.random()),
-                name: config.name,
+                seeds: vec![Secret(context.rng.random())],
+                name: config.name.clone(),
                 release_after: config.release_after,
             };
-            database.put(Key::new(Table::Version), &FORMAT_VERSION)?;
-            database.put(Key::new(Table::Profile), &profile)?;
-            profile
+            database.put(version_key, &FORMAT_VERSION)?;
+            profile.save(database)?;
         }
-    };
-    Ok((profile, State::load(database)?))
+    }
+    context.timing.release_after = Profile::load(database)?.release_after;
+    let mut components = Components::load(context)?;
+    context.timers.advance(now);
+    if let Some((_, is_founder)) = creation {
+        components.initialize(is_founder, context)?;
+    }
+    Ok(components)
 }

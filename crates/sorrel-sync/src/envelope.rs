@@ -11,7 +11,7 @@ use sorrel_wire::{CELL_BYTES, Cell, CellId};
 
 use crate::identity::{DeviceId, Secret};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const HINT_BYTES: usize = 4;
 const PREFIX_BYTES: usize = NONCE_BYTES + HINT_BYTES;
 
@@ -24,19 +24,18 @@ pub(crate) const FRAGMENT_BYTES: usize = CELL_BYTES - PREFIX_BYTES - HEADER_BYTE
 /// Most fragments of one message: the largest blob and its header fit.
 pub(crate) const MAX_FRAGMENT_COUNT: usize = 18_000;
 
-/// Most fragments of a status or an introduction, which is decoded in memory: 4 MB, or a roster of
-/// about 15,000 entries.
+/// Most fragments of a status, which is decoded in memory.
 const MAX_CONTROL_FRAGMENT_COUNT: usize = 4096;
 
 /// The type of the message that a fragment belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum MessageKind {
-    /// A [`RecordBatch`](crate::message::RecordBatch) and its blobs.
-    Records = 0,
+    /// One record and its blob, from the device that has it in its outbox.
+    Original = 0,
     /// A [`Status`](crate::message::Status).
     Status = 1,
-    /// Roster entries, under the recipient's introduction key.
-    Introduction = 2,
+    /// Records and their blobs, from any holder.
+    Transfer = 2,
 }
 
 /// Says which part of which message a cell carries.
@@ -155,9 +154,9 @@ impl Fragment {
     pub fn parse(mut plaintext: Bytes) -> Option<Self> {
         let mut fields = plaintext.get(..HEADER_BYTES)?;
         let kind = match (fields.get_u8(), fields.get_u8()) {
-            (FORMAT_VERSION, 0) => MessageKind::Records,
+            (FORMAT_VERSION, 0) => MessageKind::Original,
             (FORMAT_VERSION, 1) => MessageKind::Status,
-            (FORMAT_VERSION, 2) => MessageKind::Introduction,
+            (FORMAT_VERSION, 2) => MessageKind::Transfer,
             _ => return None,
         };
         let header = FragmentHeader {
@@ -169,8 +168,8 @@ impl Fragment {
         let (data_bytes, report_bytes) = (fields.get_u16().into(), fields.get_u16().into());
         plaintext.advance(HEADER_BYTES);
         let max_count = match kind {
-            MessageKind::Records => MAX_FRAGMENT_COUNT,
-            MessageKind::Status | MessageKind::Introduction => MAX_CONTROL_FRAGMENT_COUNT,
+            MessageKind::Original | MessageKind::Transfer => MAX_FRAGMENT_COUNT,
+            MessageKind::Status => MAX_CONTROL_FRAGMENT_COUNT,
         };
         let is_consistent = header.index < header.count
             && usize::from(header.count) <= max_count
@@ -192,7 +191,7 @@ mod tests {
 
     fn seal_cell(key: &CellKey, index: u16) -> Cell {
         let header = FragmentHeader {
-            kind: MessageKind::Records,
+            kind: MessageKind::Original,
             message_id: 9,
             index,
             count: 2,
@@ -239,7 +238,7 @@ mod tests {
             let cell = sealer.seal(CellId([1; 16]), header, &[], &[], rng);
             Fragment::parse(key.open(&cell).unwrap()).is_some()
         };
-        assert!(is_accepted(MessageKind::Records));
-        assert!(!is_accepted(MessageKind::Status) && !is_accepted(MessageKind::Introduction));
+        assert!(is_accepted(MessageKind::Original) && is_accepted(MessageKind::Transfer));
+        assert!(!is_accepted(MessageKind::Status));
     }
 }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use sorrel_wire::channel::ChannelError;
 
 use crate::database::FORMAT_VERSION;
 use crate::device::MAX_KEY_BYTES;
 use crate::identity::{DeviceId, MAX_NAME_BYTES};
 use crate::record::MAX_BLOB_BYTES;
-use crate::roster::{MAX_ENTRIES_PER_AUTHOR, MAX_GROUP_DEVICES};
+use crate::roster::MAX_GROUP_DEVICES;
 use crate::storage::StorageError;
 use crate::timing::{MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
 
@@ -84,8 +85,8 @@ pub enum DeviceError {
     GroupFull,
 
     /// Make the change on another member.
-    #[error("this device has made max_roster_changes={MAX_ENTRIES_PER_AUTHOR}; use another member")]
-    TooManyRosterChanges,
+    #[error("this device was added without the right to change the roster; use another member")]
+    NotPermitted,
 
     /// The device was never a member.
     #[error("device_id={device_id} is not a member of this group")]
@@ -101,14 +102,64 @@ pub enum DeviceError {
         device_id: DeviceId,
     },
 
-    /// Remove it from another member.
-    #[error("a device cannot remove itself; remove it from another member")]
+    /// Leave the group instead.
+    #[error("a device cannot remove itself; let it leave, or remove it from another member")]
     SelfRemoval,
 
     /// The cursor is from another device, or from before this one was restored from a backup. Read
     /// the inbox from an earlier cursor and skip the blobs that are already known.
     #[error("the cursor is from another device, or this device was restored from an older backup")]
     UnknownCursor,
+}
+
+/// Why a roster change was not made.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The device to remove may be the only holder of blobs that this one lacks.
+    #[error("{}", describe_missing_blobs(*.missing_count))]
+    MissingBlobs {
+        /// The number of those blobs, or 0 if no member has said yet which blobs exist.
+        missing_count: u64,
+        /// The members that may have them and have not answered.
+        silent_members: Vec<DeviceId>,
+    },
+
+    /// No other member has acknowledged some blobs of the device that is to leave.
+    #[error(
+        "only this device is known to have blob_count={blob_count} blobs; let another member sync first, or force it to leave"
+    )]
+    ExclusiveBlobs {
+        /// The number of those blobs.
+        blob_count: u64,
+    },
+
+    /// A link code works once.
+    #[error("the link code was used before; link the device again from an empty directory")]
+    LinkCodeUsed,
+
+    /// Remove a device first.
+    #[error("the group already has max_group_devices={MAX_GROUP_DEVICES}; remove a device first")]
+    GroupFull,
+
+    /// A removed device cannot return.
+    #[error("the device was removed; link it again from an empty directory")]
+    DeviceWasRemoved,
+
+    /// A group keeps at least one member.
+    #[error("the last member cannot leave its group; delete its directory instead")]
+    LastMember,
+
+    /// Another member has removed this device.
+    #[error("this device was removed from its group")]
+    Removed,
+}
+
+fn describe_missing_blobs(missing_count: u64) -> String {
+    let cause = match missing_count {
+        0 => "no member has told this device yet which blobs exist".to_owned(),
+        _ => format!("this device lacks missing_count={missing_count} blobs"),
+    };
+    format!("{cause}; sync with the other members first, or force the removal")
 }
 
 /// Why the driver must drop the connection. It then reconnects as after any other disconnection.

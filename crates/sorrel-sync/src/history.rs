@@ -1,282 +1,257 @@
-//! Stored records, and the queries on a stream that read them.
+//! Every record that a device has or knows of, who else has it, and the inbox.
 
-use std::collections::VecDeque;
+mod arrival;
+mod gaps;
+mod inbox;
+mod records;
+mod stream;
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::database::{Database, Key, PagedScan, Table};
-use crate::identity::{DeviceId, Secret};
-use crate::message::{MAX_MISSING_HEADS, MAX_REPAIR_RANGES, PayloadCopy, RecordRange};
-use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader, RecordId};
-use crate::shares::Share;
-use crate::storage::{Storage, StorageError};
-use crate::stream::Stream;
+pub(crate) use self::arrival::{ArrivedRecord, parse_records};
+pub(crate) use self::gaps::FORK_STEP_LENGTH;
+use self::gaps::Gaps;
+pub use self::inbox::{Cursor, InboxContent, InboxEntry};
+pub(crate) use self::inbox::{InboxBounds, MAX_READ_BYTES, StoredContent};
+pub(crate) use self::records::{Origin, StoredRecord};
+pub(crate) use self::stream::{Branch, BranchId, Claim, Marks, Stream};
+use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
+use crate::identity::DeviceId;
+use crate::record::{MAX_SEQ, RecordId};
+use crate::roster::Roster;
+use crate::storage::StorageResult;
 
-/// Records in a repair request beyond which more ranges would not fit its window anyway.
-const MAX_REQUESTED_RECORDS: u64 = 32_768;
-
-/// A record without its blob, which is stored apart.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredRecord {
-    pub id: RecordId,
-    pub header: RecordHeader,
-    pub payload_hash: PayloadHash,
-    /// `None` once the blob is pruned.
-    pub payload_salt: Option<PayloadSalt>,
-    pub share: Option<Share>,
-    /// The custody secret of another author's record, once two shares have been combined.
-    pub secret: Option<Secret>,
-    pub origin: Origin,
-    /// The branch that it was appended to. Unused in an orphan.
-    pub branch_index: usize,
-    /// It arrived as the author's original copy, not as a repair.
-    pub is_original: bool,
-    /// It is skipped history, or entered the inbox as an orphan that follows skipped history.
-    pub is_delivered_or_skipped: bool,
+#[derive(Default)]
+pub(crate) struct History {
+    stored: Cached<StoredHistory>,
+    streams: BTreeMap<DeviceId, Cached<Stream>>,
+    /// Computed when they are needed, because that reads every orphan.
+    gaps: BTreeMap<DeviceId, Gaps>,
+    /// The streams that have gained records since [`Self::take_changed_authors`].
+    changed_authors: BTreeSet<DeviceId>,
 }
 
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Origin {
-    /// The app sent it from this storage, with this idempotency key.
-    Local(Option<String>),
-    /// Its author's key was unknown when it arrived.
-    Unverified,
-    Verified,
-    /// A verified orphan whose author was still a member after the drain that brought it.
-    Accepted,
-    /// Its author is removed, and it precedes a head that the removal keeps.
-    Kept,
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredHistory {
+    inbox: InboxBounds,
+    /// This device has founded the group, or a member has told it all that was sent before it joined.
+    has_heads: bool,
+    has_lost_history: bool,
 }
 
-/// Reads the records on the path of one branch, in order.
-pub(crate) struct BranchReader {
-    scan: PagedScan<StoredRecord>,
-    branch_index: usize,
-}
-
-impl StoredRecord {
-    /// Returns an unverified record without a custody share.
-    pub fn new(
-        header: RecordHeader,
-        payload_hash: PayloadHash,
-        payload_salt: Option<PayloadSalt>,
-    ) -> Self {
-        Self {
-            id: header.compute_id(&payload_hash),
-            header,
-            payload_hash,
-            payload_salt,
-            share: None,
-            secret: None,
-            origin: Origin::Unverified,
-            branch_index: 0,
-            is_original: false,
-            is_delivered_or_skipped: false,
+impl History {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        if direction == Direction::Load {
+            let streams = database.scan_prefix::<Stream>(Key::new(Table::Stream), u32::MAX as usize)?;
+            let cache = |(_, stream): (_, Stream)| (stream.author, Cached::from_stored(stream));
+            self.streams = streams.into_iter().map(cache).collect();
+            self.gaps.clear();
         }
-    }
-
-    pub fn has_payload(&self) -> bool {
-        self.payload_salt.is_some()
-    }
-
-    /// Returns what a copy of this record says about its blob.
-    pub fn get_payload_copy(&self) -> PayloadCopy {
-        (self.payload_salt).map_or(
-            PayloadCopy::Pruned(self.payload_hash),
-            PayloadCopy::Attached,
-        )
-    }
-
-    pub fn get_key(&self, table: Table) -> Key {
-        Key::new(table).with_record(self.id)
-    }
-}
-
-impl BranchReader {
-    /// Reads the records with `after_seq < seq <= through_seq`.
-    pub fn new(author: DeviceId, branch_index: usize, after_seq: u64, through_seq: u64) -> Self {
-        let prefix = Key::new(Table::Record).with_device(author);
-        let [start, end] =
-            [after_seq, through_seq].map(|seq| prefix.with_integer(seq.saturating_add(1)));
-        Self {
-            scan: PagedScan::new(start, end),
-            branch_index,
+        for (&author, stream) in &mut self.streams {
+            stream.save(database, Key::new(Table::Stream).with_device(author))?;
         }
+        self.stored.transfer(database, Singleton::History, direction)
     }
 
-    pub fn read_next<S: Storage>(
-        &mut self,
-        stream: &Stream,
-        database: &mut Database<S>,
-    ) -> Result<Option<StoredRecord>, StorageError> {
-        while let Some((_, record)) = self.scan.read_next(database)? {
-            if record.branch_index == stream.find_owner(self.branch_index, record.id.position.seq) {
-                return Ok(Some(record));
-            }
-        }
-        Ok(None)
-    }
-}
-
-impl Stream {
-    /// Returns the branch that `position` is on, if that record is applied.
-    pub fn find_branch<S: Storage>(
-        &self,
-        database: &mut Database<S>,
-        position: Position,
-    ) -> Result<Option<usize>, StorageError> {
-        if position == Position::default() {
-            return Ok(Some(0));
-        }
-        let head_index = self
-            .branches
-            .iter()
-            .position(|branch| branch.head == position);
-        if head_index.is_some() || position.seq >= self.get_highest_seq() {
-            return Ok(head_index);
-        }
-        let record = self.get_record(database, Table::Record, position)?;
-        Ok(record.map(|record| record.branch_index))
+    pub fn get_inbox(&self) -> &InboxBounds {
+        &self.stored.inbox
     }
 
-    /// Reads the record `seq` on the path of branch `index`, which must reach it.
-    pub fn read_record<S: Storage>(
-        &self,
-        database: &mut Database<S>,
-        index: usize,
-        seq: u64,
-    ) -> Result<StoredRecord, StorageError> {
-        let record =
-            BranchReader::new(self.author, index, seq - 1, seq).read_next(self, database)?;
-        record.ok_or_else(|| StorageError::Corrupt(format!("missing record with seq={seq}")))
+    pub fn has_heads(&self) -> bool {
+        self.stored.has_heads
     }
 
-    pub fn get_orphan<S: Storage>(
-        &self,
-        database: &mut Database<S>,
-        position: Position,
-    ) -> Result<Option<StoredRecord>, StorageError> {
-        if self.orphan_count == 0 || position.seq > self.highest_orphan_seq {
-            return Ok(None);
-        }
-        self.get_record(database, Table::Orphan, position)
+    pub fn has_lost_history(&self) -> bool {
+        self.stored.has_lost_history
     }
 
-    /// Scans the orphans with a sequence number above `after_seq`, in order.
-    pub fn scan_orphans(&self, after_seq: u64) -> PagedScan<StoredRecord> {
-        let prefix = Key::new(Table::Orphan).with_device(self.author);
-        let start = prefix.with_integer(after_seq.saturating_add(1));
-        PagedScan::new(start, prefix.get_prefix_end())
-    }
-
-    /// Returns whether `orphan` lacks nothing but its parent to be applied.
-    pub fn is_valid_orphan(&self, orphan: &StoredRecord) -> bool {
-        orphan.origin == Origin::Kept || orphan.origin == Origin::Accepted && self.cutoffs.is_none()
-    }
-
-    /// Lists positions of a member's stream that this device knows of and has not applied: the
-    /// highest, which keeps most in a cutoff, and the lowest, which a member is most likely to have.
-    pub fn list_unapplied_positions<S: Storage>(
-        &self,
-        database: &mut Database<S>,
-    ) -> Result<Vec<Position>, StorageError> {
-        if self.cutoffs.is_some() {
-            return Ok(Vec::new());
+    /// Records that this device knows all that any member knows of the time before it joined.
+    pub fn accept_heads(&mut self, has_lost_history: bool, database: &mut Database) -> StorageResult {
+        let stored = &mut *self.stored;
+        if has_lost_history {
+            stored.inbox.append(database, StoredContent::LostHistory)?;
         }
-        let mut positions = self.list_missing_heads();
-        if self.orphan_count > 0 {
-            let mut read_orphan = |after_seq| -> Result<_, StorageError> {
-                let entry = self.scan_orphans(after_seq).read_next(database)?;
-                Ok(entry.filter(|(_, orphan)| self.is_valid_orphan(orphan)))
-            };
-            let (first, last) = (read_orphan(0)?, read_orphan(self.highest_orphan_seq - 1)?);
-            positions.extend(first.map(|(_, orphan)| orphan.header.parent));
-            positions.extend(last.map(|(_, orphan)| orphan.id.position));
-        }
-        positions.sort_unstable();
-        positions.dedup();
-        let highest = positions.pop();
-        positions.truncate(MAX_MISSING_HEADS - 1);
-        positions.extend(highest);
-        Ok(positions)
-    }
-
-    /// Appends the lowest ranges of missing records to `ranges`.
-    ///
-    /// Below a fork it is unknown where the missing branch leaves the stored one, so such a range
-    /// goes back by `fork_step` records.
-    pub fn list_missing_ranges<S: Storage>(
-        &self,
-        database: &mut Database<S>,
-        fork_step: u64,
-        ranges: &mut VecDeque<RecordRange>,
-    ) -> Result<(), StorageError> {
-        let mut missing_heads = self.list_missing_heads();
-        missing_heads.sort_unstable_by(|first, second| second.cmp(first));
-        missing_heads.dedup();
-        let highest_applied_seq = self.get_highest_seq();
-        let mut covered_seq = highest_applied_seq;
-        let mut requested_count = 0;
-        let mut push_range = |last: Position, covered_seq: u64| {
-            let is_below_fork = last.seq <= covered_seq;
-            let after_seq = if is_below_fork {
-                last.seq.saturating_sub(fork_step)
-            } else {
-                covered_seq
-            };
-            let has_room =
-                ranges.len() < MAX_REPAIR_RANGES && requested_count < MAX_REQUESTED_RECORDS;
-            if has_room && ranges.back().is_none_or(|range| range.last != last) {
-                let author = self.author;
-                ranges.push_back(RecordRange {
-                    author,
-                    after_seq,
-                    last,
-                });
-                requested_count += last.seq - after_seq;
-            }
-            has_room
-        };
-
-        // Orphans of a removed author matter only below a head that its removal keeps.
-        let highest_missing_seq = missing_heads.first().map_or(0, |head| head.seq);
-        let is_relevant = |seq: u64| self.cutoffs.is_none() || seq <= highest_missing_seq;
-        let mut orphans = self.scan_orphans(0);
-        let mut previous = None;
-        while let Some((_, orphan)) = orphans.read_next(database)?
-            && is_relevant(orphan.id.position.seq)
-        {
-            let parent = orphan.header.parent;
-            let has_parent = previous == Some(parent)
-                || self.find_branch(database, parent)?.is_some()
-                || self.get_orphan(database, parent)?.is_some();
-            if !has_parent && !push_range(parent, covered_seq) {
-                return Ok(());
-            }
-            previous = Some(orphan.id.position);
-            covered_seq = covered_seq.max(orphan.id.position.seq);
-        }
-
-        // The range to the highest head usually brings the lower ones too. One that it does not
-        // bring is on another branch, and is asked for once the stream has grown past it.
-        let mut has_higher_range = false;
-        for head in missing_heads {
-            let is_covered = has_higher_range && head.seq > highest_applied_seq;
-            if !is_covered && self.get_orphan(database, head)?.is_none() {
-                push_range(head, covered_seq);
-                has_higher_range = true;
-            }
-        }
+        stored.has_heads = true;
+        stored.has_lost_history |= has_lost_history;
         Ok(())
     }
 
-    fn get_record<S: Storage>(
-        &self,
-        database: &mut Database<S>,
-        table: Table,
-        position: Position,
-    ) -> Result<Option<StoredRecord>, StorageError> {
-        let author = self.author;
-        database.get(Key::new(table).with_record(RecordId { author, position }))
+    /// For a copy, whose original has taken cells from their mailbox.
+    pub fn forget_heads(&mut self) {
+        self.stored.has_heads = false;
+    }
+
+    pub fn get_stream(&self, author: DeviceId) -> Option<&Stream> {
+        self.streams.get(&author).map(|stream| &**stream)
+    }
+
+    /// Returns the stream of a branch that exists. Streams are never deleted.
+    pub fn get_stream_of(&self, id: BranchId) -> &Stream {
+        &self.streams[&id.author]
+    }
+
+    pub fn find_branch(&self, id: BranchId) -> Option<&Branch> {
+        self.get_stream(id.author)?.branches.get(id.index)
+    }
+
+    pub fn get_head_seq(&self, id: BranchId) -> u64 {
+        self.find_branch(id).map_or(0, |branch| branch.head.seq)
+    }
+
+    pub fn get_marks(&self, id: BranchId, device_id: DeviceId) -> Marks {
+        let branch = self.find_branch(id);
+        branch.map_or(Marks::default(), |branch| branch.get_marks(device_id))
+    }
+
+    /// Iterates over every branch that has a head.
+    pub fn iterate_branches(&self) -> impl Iterator<Item = (BranchId, &Branch)> {
+        self.streams.values().flat_map(|stream| stream.iterate_branches())
+    }
+
+    pub fn iterate_authors(&self) -> impl Iterator<Item = DeviceId> {
+        self.streams.keys().copied()
+    }
+
+    /// Returns the branch that the record `id` is on, if it is applied.
+    pub fn locate_record(&self, id: RecordId, database: &mut Database) -> StorageResult<Option<BranchId>> {
+        let Some(stream) = self.get_stream(id.author) else {
+            return Ok(None);
+        };
+        let (author, index) = (id.author, stream.find_branch(id.position, database)?);
+        Ok(index.map(|index| BranchId { author, index }))
+    }
+
+    pub fn count_missing_records(&self) -> u64 {
+        self.streams.values().map(|stream| stream.count_missing_records()).sum()
+    }
+
+    /// Counts the stored blobs that `device_id` has not acknowledged.
+    pub fn count_unacknowledged(&self, device_id: DeviceId) -> u64 {
+        let branches = self.iterate_branches();
+        let counts = branches.map(|(_, branch)| branch.count_blobs_after(branch.get_marks(device_id).acknowledged));
+        counts.sum::<u64>() + self.count_orphans()
+    }
+
+    pub fn count_orphans(&self) -> u64 {
+        self.streams.values().map(|stream| stream.orphan_count).sum()
+    }
+
+    /// Returns the gaps of every stream that has any.
+    pub fn list_gaps(&mut self, database: &mut Database) -> StorageResult<&BTreeMap<DeviceId, Gaps>> {
+        for (&author, stream) in &self.streams {
+            if let Entry::Vacant(entry) = self.gaps.entry(author)
+                && stream.count_missing_records() > 0
+            {
+                entry.insert(Gaps::compute(stream, database)?);
+            }
+        }
+        Ok(&self.gaps)
+    }
+
+    pub fn take_changed_authors(&mut self) -> BTreeSet<DeviceId> {
+        std::mem::take(&mut self.changed_authors)
+    }
+
+    /// Records that a peer has named the record `id`. Returns its branch if it is applied, and
+    /// otherwise counts it as missing.
+    pub fn record_claim(
+        &mut self,
+        id: RecordId,
+        device_id: DeviceId,
+        is_acknowledged: bool,
+        database: &mut Database,
+    ) -> StorageResult<Option<BranchId>> {
+        if !(1..=MAX_SEQ).contains(&id.position.seq) {
+            return Ok(None);
+        }
+        let branch_id = self.locate_record(id, database)?;
+        if branch_id.is_none() {
+            self.gaps.remove(&id.author);
+            self.get_stream_mut(id.author).add_claim(Claim {
+                position: id.position,
+                device_id,
+                is_acknowledged,
+            });
+        }
+        Ok(branch_id)
+    }
+
+    /// Returns whether any mark rose.
+    pub fn raise_marks(&mut self, id: BranchId, device_id: DeviceId, marks: Marks) -> bool {
+        self.get_stream_mut(id.author).raise_marks(id.index, device_id, marks)
+    }
+
+    pub fn forget_marks(&mut self, device_id: DeviceId) {
+        for branch in self.streams.values_mut().flat_map(|stream| &mut stream.branches) {
+            branch.marks.remove(&device_id);
+        }
+    }
+
+    /// Deletes the inbox entries up to `through`, and then the blobs that are out of the inbox, up to
+    /// each branch's `get_prunable_seq`. Returns the number of those blobs.
+    ///
+    /// A pruned record keeps its header, so that positions stay resolvable.
+    pub fn prune(
+        &mut self,
+        through: Cursor,
+        get_prunable_seq: impl Fn(BranchId, &Branch) -> u64,
+        database: &mut Database,
+    ) -> StorageResult<u64> {
+        let streams = &mut self.streams;
+        self.stored.inbox.prune(database, through, |database, id| {
+            let record = StoredRecord::load(Table::Record, id, database)?;
+            if let Some((record, stream)) = record.zip(streams.get_mut(&id.author)) {
+                stream.branches[record.branch_index].consumed_seq = id.position.seq;
+            }
+            Ok(())
+        })?;
+        let mut pruned_count = 0;
+        for id in Vec::from_iter(self.iterate_branches().map(|(id, _)| id)) {
+            let stream = self.get_stream_of(id);
+            let branch = &stream.branches[id.index];
+            let mut pruned_seq = branch.pruned_seq;
+            let mut reader = stream.read_branch(id.index, pruned_seq, get_prunable_seq(id, branch));
+            while let Some(mut record) = reader.read_next(stream, database)?
+                && (record.is_local() || record.id.position.seq <= branch.consumed_seq)
+            {
+                pruned_seq = record.id.position.seq;
+                pruned_count += u64::from(record.has_payload());
+                (record.payload_salt, record.share, record.secret) = (None, None, None);
+                database.delete(record.get_key(Table::Payload))?;
+                record.save(Table::Record, database)?;
+            }
+            self.get_stream_mut(id.author).branches[id.index].pruned_seq = pruned_seq;
+        }
+        Ok(pruned_count)
+    }
+
+    /// Returns the stream of `author`, which is created if need be.
+    fn get_stream_mut(&mut self, author: DeviceId) -> &mut Stream {
+        let entry = self.streams.entry(author);
+        entry.or_insert_with(|| Cached::new(Stream::new(author)))
+    }
+
+    fn record_change(&mut self, author: DeviceId) {
+        self.gaps.remove(&author);
+        self.changed_authors.insert(author);
+    }
+
+    /// Turns the claims that the stream of `author` has reached into marks.
+    fn resolve_claims(&mut self, author: DeviceId, roster: &Roster, database: &mut Database) -> StorageResult {
+        let stream = self.get_stream_mut(author);
+        for claim in std::mem::take(&mut stream.claims) {
+            match stream.find_branch(claim.position, database)? {
+                None => stream.claims.push(claim),
+                Some(index) if claim.is_acknowledged && roster.is_member(claim.device_id) => {
+                    let marks = Marks::from_acknowledged(claim.position.seq);
+                    stream.raise_marks(index, claim.device_id, marks);
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
     }
 }

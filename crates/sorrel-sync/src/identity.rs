@@ -4,11 +4,15 @@ use std::fmt;
 use std::str::FromStr;
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::Sha512;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use data_encoding::{BASE32_NOPAD_VISUAL, HEXLOWER_PERMISSIVE};
 use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
-use sorrel_wire::signature::{SigningKey, VerifyingKey};
-use sorrel_wire::{ReadKey, WriteKey, codec, define_opaque_bytes};
+use sorrel_wire::signature::{Signature, SigningKey, VerifyingKey};
+use sorrel_wire::{ReadKey, ReadProof, WriteKey, WriteSecret, codec, define_opaque_bytes};
 
 /// Longest device name, in bytes of UTF-8.
 pub const MAX_NAME_BYTES: usize = 128;
@@ -22,8 +26,8 @@ pub struct DeviceId(pub [u8; 16]);
 
 /// What a new device shows, so that a member can add it to a group.
 ///
-/// Whoever knows the code can add the device to their own group until it has joined one, so pass
-/// it over a private channel. Parsing ignores whitespace, hyphens and letter case.
+/// The first group that uses the code gets the device, so pass it over a private channel.
+/// Parsing ignores whitespace, hyphens and letter case.
 #[derive(Clone)]
 pub struct LinkCode {
     pub(crate) card: Card,
@@ -67,9 +71,9 @@ define_opaque_bytes! {
 pub(crate) struct Card {
     pub verifying_key: VerifyingKey,
     pub agreement_key: [u8; 32],
-    /// Writes to the home mailbox: generation 0, which the device never stops reading.
+    /// Writes to the device's first mailbox of format version 1. The device ID covers it.
     pub home_write_key: WriteKey,
-    /// Encrypts roster entries for the device while it does not know the sender.
+    /// Determines the slots in which a group reserves and welcomes the device.
     pub introduction_secret: Secret,
     pub name: String,
 }
@@ -85,12 +89,9 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn new(seed: Secret, name: String) -> Self {
         let signing_key = SigningKey::from_seed(&seed.derive("signing key", &[]).0);
-        let agreement_key = derive_agreement_key(&seed).compute_public_key();
         let card = Card {
             verifying_key: signing_key.get_verifying_key(),
-            agreement_key: (agreement_key.ok())
-                .and_then(|key| key.as_ref().try_into().ok())
-                .expect("an X25519 private key has a public key of 32 bytes"),
+            agreement_key: derive_agreement_key(&seed).get_public_key(),
             home_write_key: derive_read_key(&seed, 0).derive_write_key(),
             introduction_secret: seed.derive("introduction", &[]),
             name,
@@ -103,10 +104,27 @@ impl Identity {
         }
     }
 
-    /// Derives the read key of this device's mailbox of `generation`. A device that was restored
-    /// from a backup can therefore read mailboxes that it moved to after the backup.
-    pub fn derive_read_key(&self, generation: u32) -> ReadKey {
-        derive_read_key(&self.seed, generation)
+    /// Proves the ownership of the mailbox that `blinding` and `write_secret` determine.
+    pub fn prove_ownership(&self, blinding: &Secret, write_secret: WriteSecret) -> ReadProof {
+        let mut key = ExpandedSecretKey::from(&self.seed.derive("signing key", &[]).0);
+        key.scalar += Scalar::from_bytes_mod_order(blinding.0);
+        // A nonce that repeated under two public keys would reveal the private key.
+        key.hash_prefix = self.seed.derive("blinded nonce key", &blinding.0).0;
+        let reader_key = ed25519_dalek::VerifyingKey::from(&key);
+        let signature = raw_sign::<Sha512>(&key, &write_secret.derive_proof_digest(), &reader_key);
+        ReadProof {
+            write_secret,
+            reader_key: VerifyingKey(reader_key.to_bytes()),
+            signature: Signature([*signature.r_bytes(), *signature.s_bytes()]),
+        }
+    }
+
+    pub fn get_seed(&self) -> &Secret {
+        &self.seed
+    }
+
+    pub fn get_agreement_key(&self) -> AgreementKey {
+        derive_agreement_key(&self.seed)
     }
 
     /// Derives a secret that only this device can compute.
@@ -114,18 +132,39 @@ impl Identity {
         self.seed.derive(label, input)
     }
 
-    /// Computes the secret that this device shares with the owner of `card`. Returns `None` for a
-    /// low-order public key.
-    pub fn derive_shared_secret(&self, card: &Card) -> Option<Secret> {
-        let public_key = UnparsedPublicKey::new(&X25519, &card.agreement_key);
-        let private_key = derive_agreement_key(&self.seed);
+    /// Computes the secret that this device shares with the owner of `card`.
+    pub fn derive_shared_secret(&self, card: &Card) -> Secret {
         // The IDs keep a card that copies another's `agreement_key` from sharing its secrets.
         let mut device_ids = [self.device_id.0, card.derive_device_id().0];
         device_ids.sort_unstable();
-        let device_ids = device_ids.as_flattened();
-        let derive =
-            |shared: &[u8]| Ok(Secret(derive_bytes("identity link", &[device_ids, shared])));
-        agreement::agree(&private_key, public_key, (), derive).ok()
+        let shared = self.get_agreement_key().agree(&card.agreement_key);
+        Secret(derive_bytes(
+            "identity link",
+            &[device_ids.as_flattened(), &shared.0],
+        ))
+    }
+}
+
+/// An X25519 private key.
+pub(crate) struct AgreementKey(PrivateKey);
+
+impl AgreementKey {
+    pub fn new(secret: &Secret) -> Self {
+        let key = PrivateKey::from_private_key(&X25519, &secret.0);
+        Self(key.expect("X25519 private keys have 32 bytes"))
+    }
+
+    pub fn get_public_key(&self) -> [u8; 32] {
+        let key = self.0.compute_public_key().ok();
+        key.and_then(|key| key.as_ref().try_into().ok())
+            .expect("an X25519 private key has a public key of 32 bytes")
+    }
+
+    /// A low-order `public_key` gives zeros, which exposes only what is sent to its owner.
+    pub fn agree(&self, public_key: &[u8; 32]) -> Secret {
+        let public_key = UnparsedPublicKey::new(&X25519, public_key);
+        let copy = |shared: &[u8]| shared.try_into().map_err(drop);
+        Secret(agreement::agree(&self.0, public_key, (), copy).unwrap_or_default())
     }
 }
 
@@ -139,6 +178,14 @@ impl Card {
     /// Hashes every field, so that one ID has one card whatever the order of the roster's entries.
     pub fn derive_device_id(&self) -> DeviceId {
         DeviceId(derive_bytes("device id", &[&codec::encode(self)]))
+    }
+
+    /// Derives the public key of [`Identity::prove_ownership`]. Without `blinding`, it cannot be tied
+    /// to this card or to another blinded key.
+    pub fn derive_reader_key(&self, blinding: &Secret) -> VerifyingKey {
+        let point = CompressedEdwardsY(self.verifying_key.0).decompress();
+        let offset = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(blinding.0));
+        VerifyingKey((point.unwrap_or_default() + offset).compress().0)
     }
 }
 
@@ -224,13 +271,12 @@ fn compute_checksum(content: &[u8]) -> [u8; LINK_CODE_CHECKSUM_BYTES] {
     derive_bytes("link code", &[content])
 }
 
-fn derive_read_key(seed: &Secret, generation: u32) -> ReadKey {
+pub(crate) fn derive_read_key(seed: &Secret, generation: u32) -> ReadKey {
     ReadKey(seed.derive("read key", &generation.to_be_bytes()).0)
 }
 
-fn derive_agreement_key(seed: &Secret) -> PrivateKey {
-    PrivateKey::from_private_key(&X25519, &seed.derive("agreement key", &[]).0)
-        .expect("X25519 private keys have 32 bytes")
+fn derive_agreement_key(seed: &Secret) -> AgreementKey {
+    AgreementKey::new(&seed.derive("agreement key", &[]))
 }
 
 #[cfg(test)]
@@ -252,6 +298,20 @@ pub(crate) mod tests {
         let text = expected.to_lowercase();
         let pasted = format!("\u{feff} {}\r\n{}\n", &text[..70], &text[70..]);
         assert_eq!(pasted.parse::<LinkCode>().unwrap().to_string(), expected);
+    }
+
+    #[test]
+    fn only_the_owner_proves_a_mailbox_that_its_card_determines() {
+        let [owner, other] = [1, 2].map(create_identity);
+        let (blinding, write_secret) = (Secret([3; 32]), WriteSecret([4; 32]));
+        let expected = write_secret.derive_write_key(&owner.card.derive_reader_key(&blinding));
+        let [proof, other_proof] = [&owner, &other].map(|identity| {
+            let proof = identity.prove_ownership(&blinding, write_secret.clone());
+            sorrel_wire::ReadAuthorization::Proof(proof)
+        });
+        assert!(proof.is_valid());
+        assert_eq!(proof.derive_write_key(), expected);
+        assert_ne!(other_proof.derive_write_key(), expected);
     }
 
     #[test]

@@ -3,41 +3,59 @@
 //! A [`Device`] turns an unordered, lossy, blind relay into exactly-once delivery in per-sender
 //! order. It reads no clock, socket or random source: a driver supplies time, gateway messages, a
 //! seed and a [`Storage`]. The real client, the load generator and the deterministic simulator all
-//! drive this code. `docs/protocol.md` describes the protocol.
+//! drive this code. `docs/protocol.md` describes the protocol, and `components` wires its parts.
 
+mod changes;
+mod components;
+mod context;
+mod counters;
+mod custody;
 mod database;
 mod device;
 mod envelope;
 mod error;
+mod exchange;
+mod group;
 mod history;
+mod identities;
 mod identity;
-mod inbox;
-mod link;
+mod links;
+mod liveness;
+mod membership;
 mod message;
-mod parcel;
-mod peer;
+mod outbox;
+mod outgoing;
+mod reader;
+mod reassembly;
 mod record;
+mod repair;
+mod replay;
+mod request;
 mod roster;
 mod session;
 mod shares;
-mod state;
 mod storage;
-mod stream;
 mod time;
+mod timers;
 mod timing;
+mod transfers;
 mod upload;
 
+pub use changes::ChangeState;
+pub use components::SyncState;
+pub use counters::Counters;
 #[cfg(feature = "simulation")]
-pub use device::simulation::{AppliedRecord, CellTrace, Forgery, SeededBug};
+pub use device::simulation::{AppliedRecord, CellTrace, EpochWriteKeys, Forgery};
 pub use device::{
-    BlobState, Counters, Device, DeviceConfig, Event, MAX_KEY_BYTES, MemberStatus, OwnBlob,
-    RuntimeConfig, SendReceipt, Status,
+    Device, DeviceConfig, Event, MAX_KEY_BYTES, MemberStatus, OwnBlob, RuntimeConfig, SendReceipt,
+    Status,
 };
-pub use error::{CloseReason, DeviceError};
+pub use error::{CloseReason, DeviceError, Rejection};
+pub use history::{Cursor, InboxContent, InboxEntry};
 pub use identity::{DeviceId, LinkCode, MAX_NAME_BYTES, ParseError};
-pub use inbox::{Cursor, InboxEntry};
-pub use record::{MAX_BLOB_BYTES, Position, RecordHash, RecordId};
-pub use roster::MAX_GROUP_DEVICES;
+pub use outbox::BlobState;
+pub use record::{BlobId, MAX_BLOB_BYTES, Position, RecordHash, RecordId};
+pub use roster::{ChangeId, MAX_GROUP_DEVICES};
 pub use storage::{MemoryStorage, Storage, StorageError};
 pub use time::Timestamp;
 pub use timing::DEFAULT_RELEASE_AFTER;

@@ -41,6 +41,17 @@ pub struct RecordId {
     pub position: Position,
 }
 
+/// Identifies a blob that was sent from this storage.
+///
+/// A copy of a device continues under a new ID, whose numbers start at 1 again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobId {
+    /// The ID that this device had when the blob was queued.
+    pub sender: DeviceId,
+    /// Counts that sender's blobs from 1.
+    pub seq: u64,
+}
+
 /// Salted hash of a blob. It replaces the blob in a pruned record, so the chain stays verifiable.
 pub(crate) type PayloadHash = [u8; 32];
 
@@ -86,6 +97,12 @@ impl RecordHeader {
             author: self.author,
             position,
         }
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        self.payload_bytes as usize <= MAX_BLOB_BYTES
+            && self.parent.seq < MAX_SEQ
+            && (self.parent.seq > 0 || self.parent == Position::default())
     }
 
     pub fn verify(&self, payload_hash: &PayloadHash, author_key: &VerifyingKey) -> bool {

@@ -1,243 +1,342 @@
-//! The roster: a grow-only set of signed entries, from which every device computes the same members.
+//! The roster log as far as this device has read it: its epochs, their members and their mailboxes.
 
-mod admission;
-#[cfg(test)]
-mod churn_tests;
 mod entry;
-#[cfg(test)]
-mod tests;
-mod validity;
+mod slot;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-pub(crate) use admission::Candidate;
-pub(crate) use entry::{Change, Cutoff, Entry, EntryId, MAX_CUTOFF_HEADS};
 use serde::{Deserialize, Serialize};
+use sorrel_wire::slot::SlotValue;
+use sorrel_wire::{ReadProof, WriteSecret};
 
-use crate::identity::{Card, DeviceId};
+pub use self::entry::ChangeId;
+pub(crate) use self::entry::{Change, Entry, GroupId, Member, Members, SealedWelcome, Welcome};
+pub(crate) use self::slot::Slot;
+use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
+use crate::identities::Identities;
+use crate::identity::{Card, DeviceId, Identity, MAX_NAME_BYTES, Secret};
+use crate::session::Address;
+use crate::storage::StorageResult;
 
-/// Most members of a group. Concurrent additions can exceed it; a later addition is then refused.
+/// Most members of a group.
 pub const MAX_GROUP_DEVICES: usize = 50;
 
-/// Most entries by one author. It bounds what a removed device can make the others store.
-pub(crate) const MAX_ENTRIES_PER_AUTHOR: usize = 1024;
+#[derive(Default)]
+pub(crate) struct Roster(Cached<StoredRoster>);
 
-/// Identifies a set of entries, whatever their order: the sum of their IDs.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RosterDigest([u8; 16]);
-
-/// A device's relation to the group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Membership {
-    Member,
-    Removed,
-    /// Only void entries add it.
-    Void,
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredRoster {
+    group_id: GroupId,
+    /// `None` until the device is in a group.
+    position: Option<LogPosition>,
+    /// The oldest epoch that this device knows.
+    first_epoch: u64,
+    /// The previous epoch's mailboxes are sealed, and a new member has its welcome.
+    is_finished: bool,
+    /// A device that has left knows the secret, so the epoch is replaced before it is used.
+    is_secret_exposed: bool,
+    is_forked: bool,
+    /// Every member of the known epochs.
+    listings: BTreeMap<DeviceId, Listing>,
+    /// Authors that were removed before those epochs. Members pass their cards on.
+    former_cards: BTreeMap<DeviceId, Card>,
 }
 
-/// The entries in the order of their arrival, and what follows from them.
-#[derive(Clone, Default)]
-pub(crate) struct Roster {
-    entries: Vec<Entry>,
-    entry_ids: Vec<EntryId>,
-    is_valid: Vec<bool>,
-    /// The digest of the first `index + 1` entries.
-    prefix_digests: Vec<RosterDigest>,
-    devices: BTreeMap<DeviceId, ListedDevice>,
-    member_count: usize,
+/// Names the slot of the next entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub epoch: u64,
+    attempt: u32,
 }
 
-#[derive(Clone)]
-struct ListedDevice {
-    /// The entry that has the device's card.
-    entry_index: usize,
-    membership: Membership,
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub member: Member,
+    pub first_epoch: u64,
+    /// The first epoch without it.
+    pub end_epoch: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub number: u64,
+    /// Zeros in the epoch that has removed this device.
+    secret: Secret,
+    /// The entry that began it, and its attempt number. `None` in the oldest known epoch.
+    pub entry: Option<(u32, Entry)>,
 }
 
 impl Roster {
-    /// Rebuilds a roster from entries that were verified before they were stored.
-    pub fn from_stored(entries: Vec<Entry>) -> Self {
-        let mut roster = Self::default();
-        for entry in entries {
-            roster.push_entry(entry.compute_id(), entry);
-        }
-        roster.evaluate_members();
-        roster
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.0.transfer(database, Singleton::Roster, direction)
     }
 
-    /// Adds those of `candidates` that are new and correctly signed by a listed device. An author's
-    /// card must come before its entries. Returns whether any was added.
-    pub fn merge_entries(&mut self, candidates: impl IntoIterator<Item = Entry>) -> bool {
-        let previous_length = self.entries.len();
-        for entry in candidates {
-            let entry_id = entry.compute_id();
-            if !self.entry_ids.contains(&entry_id) && self.is_acceptable(&entry) {
-                self.push_entry(entry_id, entry);
-            }
-        }
-        let has_changed = self.entries.len() > previous_length;
-        if has_changed {
-            self.evaluate_members();
-        }
-        has_changed
+    pub fn get_position(&self) -> Option<LogPosition> {
+        self.0.position
     }
 
-    /// Like [`Self::merge_entries`], for entries that may come before the cards of their authors.
-    pub fn merge_unordered_entries(&mut self, entries: &[Entry]) -> bool {
-        let mut has_changed = false;
-        while self.merge_entries(entries.iter().cloned()) {
-            has_changed = true;
-        }
-        has_changed
+    pub fn get_epoch(&self) -> Option<u64> {
+        Some(self.0.position?.epoch)
     }
 
-    pub fn get_entries(&self) -> &[Entry] {
-        &self.entries
+    pub fn get_first_epoch(&self) -> u64 {
+        self.0.first_epoch
     }
 
-    pub fn iterate_valid_entries(&self) -> impl Iterator<Item = (EntryId, &Entry)> {
-        let indexes = (0..self.entries.len()).filter(|&index| self.is_valid[index]);
-        indexes.map(|index| (self.entry_ids[index], &self.entries[index]))
+    pub fn get_group_id(&self) -> GroupId {
+        self.0.group_id
     }
 
-    pub fn list_valid_ids(&self) -> BTreeSet<EntryId> {
-        self.iterate_valid_entries().map(|(id, _)| id).collect()
+    pub fn is_finished(&self) -> bool {
+        self.0.is_finished
     }
 
-    pub fn get_digest(&self) -> RosterDigest {
-        self.prefix_digests.last().copied().unwrap_or_default()
+    pub fn is_secret_exposed(&self) -> bool {
+        self.0.is_secret_exposed
     }
 
-    /// Returns the number of leading entries that have `digest`, if this roster ever had it.
-    pub fn find_prefix_length(&self, digest: RosterDigest) -> Option<usize> {
-        let index = self
-            .prefix_digests
-            .iter()
-            .rposition(|&known| known == digest)?;
-        Some(index + 1)
+    pub fn is_forked(&self) -> bool {
+        self.0.is_forked
+    }
+
+    pub fn mark_finished(&mut self) {
+        self.0.is_finished = true;
+    }
+
+    pub fn mark_forked(&mut self) {
+        self.0.is_forked = true;
+    }
+
+    pub fn get_listing(&self, device_id: DeviceId) -> Option<&Listing> {
+        self.0.listings.get(&device_id)
     }
 
     pub fn get_card(&self, device_id: DeviceId) -> Option<&Card> {
-        self.entries[self.devices.get(&device_id)?.entry_index].get_card()
+        let card = self.get_listing(device_id).map(|listing| &listing.member.card);
+        card.or_else(|| self.0.former_cards.get(&device_id))
     }
 
-    /// Returns the device that added `device_id`.
-    pub fn get_adder(&self, device_id: DeviceId) -> Option<DeviceId> {
-        Some(self.entries[self.devices.get(&device_id)?.entry_index].author)
+    /// Returns the ID under which `device_id` and its copies count as one holder.
+    pub fn get_holder_id(&self, device_id: DeviceId) -> DeviceId {
+        self.get_listing(device_id)
+            .map_or(device_id, |listing| listing.member.holder_id)
     }
 
-    /// Returns a rank that is lower for a device that this one learned of earlier.
-    pub fn get_seniority(&self, device_id: DeviceId) -> Option<usize> {
-        Some(self.devices.get(&device_id)?.entry_index)
-    }
-
-    pub fn get_membership(&self, device_id: DeviceId) -> Option<Membership> {
-        Some(self.devices.get(&device_id)?.membership)
+    /// Returns whether a copy of `device_id` has joined, so that its storage may be gone.
+    pub fn has_copy(&self, device_id: DeviceId) -> bool {
+        let mut listings = self.0.listings.values();
+        listings.any(|listing| listing.member.previous_id == Some(device_id))
     }
 
     pub fn is_member(&self, device_id: DeviceId) -> bool {
-        self.get_membership(device_id) == Some(Membership::Member)
+        self.get_listing(device_id)
+            .is_some_and(|listing| listing.end_epoch.is_none())
     }
 
-    pub fn count_members(&self) -> usize {
-        self.member_count
+    pub fn was_member(&self, device_id: DeviceId, epoch: u64) -> bool {
+        self.get_listing(device_id)
+            .is_some_and(|listing| listing.includes(epoch))
     }
 
-    /// Iterates over every listed device in ID order. Devices with equal digests see equal indexes.
-    pub fn iterate_devices(&self) -> impl Iterator<Item = (DeviceId, Membership)> {
-        (self.devices.iter()).map(|(&device_id, device)| (device_id, device.membership))
+    /// Iterates over the members of `epoch` in ID order, so equal epochs give equal indexes.
+    pub fn iterate_members_of(&self, epoch: u64) -> impl Iterator<Item = (DeviceId, &Member)> {
+        self.iterate_listings()
+            .filter(move |(_, listing)| listing.includes(epoch))
+            .map(|(device_id, listing)| (device_id, &listing.member))
     }
 
-    pub fn iterate_members(&self) -> impl Iterator<Item = DeviceId> {
-        self.iterate_devices()
-            .filter(|&(_, membership)| membership == Membership::Member)
-            .map(|(device_id, _)| device_id)
+    pub fn iterate_members(&self) -> impl Iterator<Item = (DeviceId, &Member)> {
+        self.iterate_members_of(u64::MAX)
     }
 
-    /// Lists the members that a removal by the member `author` would have excluded, had a cycle not
-    /// voided it: its target, the devices that the target added afterwards, and those that they added.
-    pub fn list_targets_of_void_removals(&self, author: DeviceId) -> BTreeSet<DeviceId> {
-        let removals = (self.entries.iter())
-            .filter(|entry| entry.author == author && entry.get_removed_id().is_some())
-            .filter_map(Entry::get_cutoff)
-            .filter(|cutoff| self.is_member(author) && self.is_member(cutoff.target));
-        let mut targets = BTreeSet::new();
-        for cutoff in removals {
-            let mut excluded_ids = BTreeSet::from([cutoff.target]);
-            // An author's card comes before its entries, so one pass finds every descendant.
-            for (entry_id, entry) in self.entry_ids.iter().zip(&self.entries) {
-                if let Change::Add(card) = &entry.change
-                    && excluded_ids.contains(&entry.author)
-                    && !cutoff.entry_ids.contains(entry_id)
-                    && card.derive_device_id() != author
-                    && self.get_adder(card.derive_device_id()) == Some(entry.author)
-                {
-                    excluded_ids.insert(card.derive_device_id());
-                }
-            }
-            targets.extend(excluded_ids.into_iter().filter(|&id| self.is_member(id)));
+    pub fn iterate_listings(&self) -> impl Iterator<Item = (DeviceId, &Listing)> {
+        let listings = self.0.listings.iter();
+        listings.map(|(&device_id, listing)| (device_id, listing))
+    }
+
+    /// Returns the identity under which this device reads and writes the log: a copy acts as its
+    /// original until its own entry applies.
+    pub fn find_acting_identity<'a>(&self, identities: &'a Identities) -> Option<&'a Identity> {
+        identities.find_newest(|device_id| self.get_listing(device_id).is_some())
+    }
+
+    pub fn has_removed(&self, identities: &Identities) -> bool {
+        self.find_acting_identity(identities)
+            .is_some_and(|identity| !self.is_member(identity.device_id))
+    }
+
+    /// Returns whether the card is new.
+    pub fn add_former_card(&mut self, card: Card) -> bool {
+        let device_id = card.derive_device_id();
+        let is_new = self.get_card(device_id).is_none() && card.name.len() <= MAX_NAME_BYTES;
+        if is_new {
+            self.0.former_cards.insert(device_id, card);
         }
-        targets
+        is_new
     }
 
-    pub fn has_room_for(&self, author: DeviceId) -> bool {
-        let authored = self.entries.iter().filter(|entry| entry.author == author);
-        authored.count() < MAX_ENTRIES_PER_AUTHOR
-    }
-
-    fn is_acceptable(&self, entry: &Entry) -> bool {
-        let author_card = match &entry.change {
-            Change::Create(card) => {
-                let is_first = self.entries.is_empty() && card.derive_device_id() == entry.author;
-                is_first.then_some(card)
-            }
-            _ => self.get_card(entry.author),
+    /// Starts the log at an epoch that is finished: a new group's, or that of a welcome.
+    pub fn start(&mut self, welcome: Welcome, database: &mut Database) -> StorageResult {
+        self.0.group_id = welcome.group_id;
+        self.0.first_epoch = welcome.epoch;
+        self.0.is_finished = true;
+        let members = welcome.members.into_iter();
+        let members = members.map(|member| (member.card.derive_device_id(), member));
+        let epoch = Epoch {
+            number: welcome.epoch,
+            secret: welcome.secret,
+            entry: None,
         };
-        entry.is_within_limits()
-            && self.has_room_for(entry.author)
-            && author_card.is_some_and(|card| entry.verify(card))
+        self.push_epoch(&epoch, members.collect(), database)
     }
 
-    fn push_entry(&mut self, entry_id: EntryId, entry: Entry) {
-        if let Some(card) = entry.get_card() {
-            let device = ListedDevice {
-                entry_index: self.entries.len(),
-                membership: Membership::Void,
-            };
-            self.devices
-                .entry(card.derive_device_id())
-                .or_insert(device);
-        }
-        let sum = u128::from_le_bytes(self.get_digest().0);
-        let sum = sum.wrapping_add(u128::from_le_bytes(entry_id.0));
-        self.prefix_digests.push(RosterDigest(sum.to_le_bytes()));
-        self.entry_ids.push(entry_id);
-        self.entries.push(entry);
+    pub fn get_next_slot(&self, database: &mut Database) -> StorageResult<Slot> {
+        let position = self.0.position.expect("the device is in a group");
+        Ok(Epoch::load(position.epoch, database)?.get_slot(position.attempt))
     }
 
-    fn evaluate_members(&mut self) {
-        self.is_valid = validity::evaluate_entries(&self.entries, &self.entry_ids);
-        let removed_ids: BTreeSet<_> = (self.iterate_valid_entries())
-            .filter_map(|(_, entry)| entry.get_removed_id())
-            .collect();
-        for device in self.devices.values_mut() {
-            device.membership = Membership::Void;
-        }
-        // In reverse, so that the entry of a device that was added twice is the first valid one.
-        for (entry_index, entry) in self.entries.iter().enumerate().rev() {
-            if let (true, Some(card)) = (self.is_valid[entry_index], entry.get_card()) {
-                let device_id = card.derive_device_id();
-                let membership = match removed_ids.contains(&device_id) {
-                    true => Membership::Removed,
-                    false => Membership::Member,
-                };
-                let device = ListedDevice {
-                    entry_index,
-                    membership,
-                };
-                self.devices.insert(device_id, device);
+    /// Returns the value with which `author` claims the next slot, or `None` if it may not make the
+    /// change.
+    pub fn propose(
+        &self,
+        author: &Identity,
+        change: (ChangeId, Change),
+        next_secret: &Secret,
+        slot: &Slot,
+    ) -> Option<SlotValue> {
+        let members = change.1.apply(author.device_id, self.copy_members(u64::MAX))?;
+        Some(slot.seal(&Entry::sign(author, change, slot, next_secret, &members)))
+    }
+
+    /// Applies the value of the next slot, and returns its entry. An invalid one only advances the
+    /// attempt number.
+    pub fn apply_value(
+        &mut self,
+        value: &SlotValue,
+        identities: &Identities,
+        database: &mut Database,
+    ) -> StorageResult<Option<Entry>> {
+        let position = self.0.position.expect("the device is in a group");
+        let slot = self.get_next_slot(database)?;
+        let Some((entry, members, secret)) = self.open_entry(&slot, value, identities) else {
+            let attempt = position.attempt + 1;
+            self.0.position = Some(LogPosition { attempt, ..position });
+            return Ok(None);
+        };
+        let is_leave = matches!(entry.body.change, Change::Leave);
+        let is_own = identities.find_newest(|id| id == entry.body.author).is_some();
+        // The members finish a removal. Only a device that leaves seals for them.
+        self.0.is_finished = secret.is_none() && !(is_leave && is_own);
+        self.0.is_secret_exposed = is_leave;
+        let epoch = Epoch {
+            number: position.epoch + 1,
+            secret: secret.unwrap_or(Secret([0; 32])),
+            entry: Some((position.attempt, entry.clone())),
+        };
+        self.push_epoch(&epoch, members, database)?;
+        Ok(Some(entry))
+    }
+
+    /// Returns the slot and the value of the welcome that finishes `epoch`, if it has added a device.
+    pub fn build_welcome(&self, epoch: &Epoch) -> Option<(Slot, SlotValue)> {
+        let Change::Add { card, .. } = &epoch.entry.as_ref()?.1.body.change else {
+            return None;
+        };
+        let members = self.iterate_members_of(epoch.number);
+        let welcome = Welcome {
+            group_id: self.0.group_id,
+            epoch: epoch.number,
+            secret: epoch.secret.clone(),
+            members: members.map(|(_, member)| member.clone()).collect(),
+        };
+        let slot = Slot::for_welcome(card);
+        let value = slot.seal(&welcome.seal(card));
+        Some((slot, value))
+    }
+
+    pub fn derive_address(&self, epoch: &Epoch, device_id: DeviceId) -> Address {
+        let (blinding, write_secret) = epoch.derive_mailbox_secrets(device_id);
+        let card = self.get_card(device_id).expect("the owner is listed");
+        let write_key = write_secret.derive_write_key(&card.derive_reader_key(&blinding));
+        Address::new(write_key, Some(epoch.number))
+    }
+
+    /// Returns the entry, its members, and its secret unless it removes this device.
+    fn open_entry(
+        &self,
+        slot: &Slot,
+        value: &SlotValue,
+        identities: &Identities,
+    ) -> Option<(Entry, Members, Option<Secret>)> {
+        let entry: Entry = slot.open(value)?;
+        let members = entry.verify(slot, self.copy_members(u64::MAX))?;
+        let candidates = [identities.get_current(), self.find_acting_identity(identities)?];
+        let mut candidates = candidates.into_iter();
+        let secret = match candidates.find(|identity| members.contains_key(&identity.device_id)) {
+            Some(identity) => Some(entry.open_secret(identity, &members)?),
+            None => None,
+        };
+        Some((entry, members, secret))
+    }
+
+    fn push_epoch(&mut self, epoch: &Epoch, members: Members, database: &mut Database) -> StorageResult {
+        let stored = &mut *self.0;
+        stored.position = Some(LogPosition {
+            epoch: epoch.number,
+            attempt: 0,
+        });
+        for (device_id, listing) in &mut stored.listings {
+            if !members.contains_key(device_id) {
+                listing.end_epoch.get_or_insert(epoch.number);
             }
         }
-        self.member_count = self.iterate_members().count();
+        for (device_id, member) in members {
+            let listing = stored.listings.get(&device_id);
+            if listing.is_none_or(|listing| listing.end_epoch.is_some()) {
+                let listing = Listing {
+                    member,
+                    first_epoch: epoch.number,
+                    end_epoch: None,
+                };
+                stored.listings.insert(device_id, listing);
+            }
+        }
+        database.put(Epoch::get_key(epoch.number), epoch)
+    }
+
+    pub fn copy_members(&self, epoch: u64) -> Members {
+        let members = self.iterate_members_of(epoch);
+        members.map(|(id, member)| (id, member.clone())).collect()
+    }
+}
+
+impl Listing {
+    fn includes(&self, epoch: u64) -> bool {
+        self.first_epoch <= epoch && self.end_epoch.is_none_or(|end_epoch| epoch < end_epoch)
+    }
+}
+
+impl Epoch {
+    pub fn load(number: u64, database: &mut Database) -> StorageResult<Self> {
+        database.get_required(Self::get_key(number))
+    }
+
+    /// Returns a slot for the entry that follows this epoch.
+    pub fn get_slot(&self, attempt: u32) -> Slot {
+        Slot::for_entry(&self.secret, attempt)
+    }
+
+    pub fn prove_ownership(&self, identity: &Identity) -> ReadProof {
+        let (blinding, write_secret) = self.derive_mailbox_secrets(identity.device_id);
+        identity.prove_ownership(&blinding, write_secret)
+    }
+
+    fn derive_mailbox_secrets(&self, device_id: DeviceId) -> (Secret, WriteSecret) {
+        let write_secret = WriteSecret(self.secret.derive("write secret", &device_id.0).0);
+        (self.secret.derive("reader blinding", &device_id.0), write_secret)
+    }
+
+    fn get_key(number: u64) -> Key {
+        Key::new(Table::Epoch).with_integer(number)
     }
 }

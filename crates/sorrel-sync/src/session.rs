@@ -1,13 +1,13 @@
-//! The device's side of the gateway protocol: requests, subscriptions and the response to overload.
+//! The device's side of the gateway protocol: requests, the subscription and the response to overload.
 //!
 //! Nothing here is stored. Frames are queued only during a commit, and a failed commit discards
 //! them, so no frame leaves before the state that it reflects is durable.
 
 mod channels;
 mod connection;
-mod pending_ack;
 mod upload_window;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,36 +17,39 @@ use sorrel_wire::channel::{Channel, ChannelError};
 use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayFrame, MAX_OPEN_REQUESTS, Tag, decode_frames,
 };
-use sorrel_wire::mailbox::{SubscribeRequest, WriteRequest, WriteResponse};
+use sorrel_wire::mailbox::{
+    Ack, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
+};
 use sorrel_wire::signature::VerifyingKey;
-use sorrel_wire::{Cell, CellId, WriteKey};
+use sorrel_wire::{MailboxId, WriteKey};
 
 use self::channels::Channels;
-use self::connection::Connection;
+use self::connection::{Answer, Connection};
 use self::upload_window::UploadWindow;
 use crate::error::CloseReason;
-use crate::identity::DeviceId;
-use crate::time::{Backoff, Instant, Timers};
+use crate::time::{Backoff, Instant};
+use crate::timers::{Timer, Timers};
 use crate::timing::RECONNECT_BACKOFF;
 
 /// Requests that data uploads leave free for statuses and releases.
 const RESERVED_REQUEST_COUNT: usize = 16;
 
-/// What the relay has sent since the last commit. Credit and the request limit bound it.
-#[derive(Default)]
-pub(crate) struct Inbound {
-    pub responses: Vec<Response>,
-    /// The cells of each push, with its subscription.
-    pub pushes: Vec<(Tag, Vec<Cell>)>,
-    /// Subscriptions that the relay has ended.
-    pub failed_subscriptions: Vec<Tag>,
+/// A mailbox or a slot.
+#[derive(Clone)]
+pub(crate) struct Address {
+    pub write_key: WriteKey,
+    pub mailbox_id: MailboxId,
+    /// `None` for a slot.
+    pub epoch: Option<u64>,
 }
 
-pub(crate) struct Response {
-    pub tag: Tag,
-    /// The owner of the mailbox.
-    pub peer_id: DeviceId,
-    pub result: Result<WriteResponse, Failure>,
+/// The state of a write request. One that is lost or has failed may have been applied.
+pub(crate) enum Reply {
+    Pending,
+    /// Its connection has ended.
+    Lost,
+    Failed,
+    Answered(WriteResponse),
 }
 
 pub(crate) struct Session {
@@ -58,9 +61,26 @@ pub(crate) struct Session {
     overload_backoff: Backoff,
     /// The relay's retry-after, from an overload failure since the last commit.
     retry_after: Option<Duration>,
-    paused_until: Instant,
-    pub inbound: Inbound,
-    pub close_reason: Option<CloseReason>,
+    is_paused: bool,
+    /// What has arrived since the last commit. Credit and the request limit bound it.
+    replies: BTreeMap<Tag, Reply>,
+    pushes: Vec<(Tag, Push)>,
+    /// The newest epoch of which the relay has reported a sealed mailbox.
+    sealed_epoch: Option<u64>,
+    /// The mailboxes whose last update reported pressure or was refused.
+    pressured_mailboxes: BTreeSet<MailboxId>,
+    has_new_pressure: bool,
+    close_reason: Option<CloseReason>,
+}
+
+impl Address {
+    pub fn new(write_key: WriteKey, epoch: Option<u64>) -> Self {
+        Self {
+            mailbox_id: write_key.derive_mailbox_id(),
+            write_key,
+            epoch,
+        }
+    }
 }
 
 impl Session {
@@ -72,17 +92,22 @@ impl Session {
             upload_window: UploadWindow::default(),
             overload_backoff: Backoff::default(),
             retry_after: None,
-            paused_until: Instant::default(),
-            inbound: Inbound::default(),
+            is_paused: false,
+            replies: BTreeMap::new(),
+            pushes: Vec::new(),
+            sealed_epoch: None,
+            pressured_mailboxes: BTreeSet::new(),
+            has_new_pressure: false,
             close_reason: None,
         }
     }
 
     pub fn connect(&mut self) {
-        (self.connection, self.close_reason) = (Some(Connection::default()), None);
+        self.connection = Some(Connection::default());
+        self.close_reason = None;
     }
 
-    /// Forgets the connection. What it delivered stays in [`Self::inbound`].
+    /// Forgets the connection. What it has delivered stays for the next commit.
     pub fn disconnect(&mut self) {
         self.connection = None;
     }
@@ -94,6 +119,14 @@ impl Session {
         }
     }
 
+    pub fn take_close_reason(&mut self) -> Option<CloseReason> {
+        self.close_reason.take()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+
     /// Returns whether the connection can carry requests.
     pub fn is_established(&self) -> bool {
         self.is_connected_and(|connection| connection.has_relay_key)
@@ -103,168 +136,219 @@ impl Session {
         self.is_connected_and(|connection| connection.count_open_requests() > 0)
     }
 
-    pub fn is_caught_up(&self, tag: Tag) -> bool {
-        self.is_connected_and(|connection| connection.is_caught_up(tag))
+    pub fn is_subscribed(&self, tag: Tag) -> bool {
+        self.is_connected_and(|connection| connection.is_subscribed(tag))
     }
 
-    pub fn is_out_of_credit(&self, tag: Tag) -> bool {
-        self.is_connected_and(|connection| connection.is_out_of_credit(tag))
+    /// Returns whether a mailbox of `epoch` is sealed, so that the roster log has a later entry.
+    pub fn has_seen_seal(&self, epoch: u64) -> bool {
+        self.sealed_epoch >= Some(epoch)
     }
 
-    /// Returns whether a status, probe or release may be sent. After an overload failure, requests
-    /// go one at a time until one succeeds.
-    pub fn can_send_control(&self, timers: &Timers) -> bool {
+    pub fn is_under_pressure(&self, address: &Address) -> bool {
+        self.pressured_mailboxes.contains(&address.mailbox_id)
+    }
+
+    /// Returns whether an update since the last commit has reported pressure or was refused.
+    pub fn has_new_pressure(&self) -> bool {
+        self.has_new_pressure
+    }
+
+    /// After an overload failure, requests go one at a time until one succeeds.
+    pub fn can_send_control(&self) -> bool {
         let limit = if self.overload_backoff.has_failed() {
             1
         } else {
             MAX_OPEN_REQUESTS
         };
-        self.can_subscribe(timers)
+        self.can_subscribe()
             && self.is_connected_and(|connection| connection.count_open_requests() < limit)
     }
 
-    pub fn can_send_data(&self, timers: &Timers) -> bool {
-        self.can_send_control(timers)
+    pub fn can_send_data(&self) -> bool {
+        self.can_send_control()
             && self.is_connected_and(|connection| {
                 self.upload_window.has_room(connection.open_cell_count)
                     && connection.count_open_requests() < MAX_OPEN_REQUESTS - RESERVED_REQUEST_COUNT
             })
     }
 
-    pub fn can_subscribe(&self, timers: &Timers) -> bool {
-        self.is_established() && timers.is_due(self.paused_until)
+    pub fn can_subscribe(&self) -> bool {
+        self.is_established() && !self.is_paused
     }
 
-    /// Sends a write request for the mailbox of `peer_id`. One [`Response`] answers it, unless the
-    /// connection ends first.
     pub fn send_write(
         &mut self,
-        peer_id: DeviceId,
-        request: &WriteRequest,
+        address: &Address,
+        operation: WriteOperation,
+        is_reserved: bool,
         now: Instant,
         rng: &mut impl CryptoRng,
     ) -> Tag {
         let tag = self.allocate_tag();
-        if let Some((channel, connection)) = self.prepare_channel(&request.write_key, now, rng) {
-            connection.send_write(tag, channel, peer_id, request, now, rng);
+        if let Some((channel, connection)) = self.prepare_channel(address.mailbox_id, now, rng) {
+            let write_key = address.write_key.clone();
+            let request = WriteRequest {
+                write_key,
+                operation,
+            };
+            let sealed = channel.seal(sorrel_wire::channel::Context::Write, &request, rng);
+            let cell_count = match &request.operation {
+                WriteOperation::Update { append, .. } => append.len(),
+                _ => 0,
+            };
+            connection.send_write(tag, (channel, sealed), address, cell_count, is_reserved, now);
         }
         tag
     }
 
+    /// A reply that no component takes in the commit after its arrival counts as lost.
+    pub fn take_reply(&mut self, tag: Tag) -> Reply {
+        match self.replies.remove(&tag) {
+            Some(reply) => reply,
+            None if self.is_connected_and(|connection| connection.has_request(tag)) => {
+                Reply::Pending
+            }
+            None => Reply::Lost,
+        }
+    }
+
+    /// Opens the connection's one subscription, to a mailbox of `epoch`, and ends the previous one.
     pub fn subscribe(
         &mut self,
         request: &SubscribeRequest,
+        epoch: Option<u64>,
         now: Instant,
         rng: &mut impl CryptoRng,
     ) -> Tag {
-        let (tag, write_key) = (self.allocate_tag(), request.read_key.derive_write_key());
-        if let Some((channel, connection)) = self.prepare_channel(&write_key, now, rng) {
-            connection.subscribe(tag, channel, request, rng);
+        let tag = self.allocate_tag();
+        let mailbox_id = request.authorization.derive_write_key().derive_mailbox_id();
+        if let Some((channel, connection)) = self.prepare_channel(mailbox_id, now, rng) {
+            connection.subscribe(tag, channel, request, epoch, rng);
         }
         tag
     }
 
-    pub fn unsubscribe(&mut self, tag: Tag, rng: &mut impl CryptoRng) {
+    pub fn unsubscribe(&mut self) {
         if let Some(connection) = &mut self.connection {
-            connection.unsubscribe(tag, rng);
+            connection.unsubscribe();
         }
     }
 
-    /// Adds `cell_ids` and `credit_cells` to the next ack, if their subscription is still open.
-    pub fn queue_ack(&mut self, tag: Tag, cell_ids: &[CellId], credit_cells: usize) {
+    pub fn take_pushes(&mut self, tag: Tag) -> Vec<Push> {
+        let pushes = self.pushes.drain(..);
+        pushes
+            .filter_map(|(push_tag, push)| (push_tag == tag).then_some(push))
+            .collect()
+    }
+
+    /// Does nothing if the subscription `tag` has ended.
+    pub fn send_ack(&mut self, tag: Tag, ack: &Ack, rng: &mut impl CryptoRng) {
         if let Some(connection) = &mut self.connection {
-            connection.queue_ack(tag, cell_ids, credit_cells);
+            connection.send_ack(tag, ack, rng);
         }
     }
 
-    /// Sends the acks that have waited for `max_delay` or must not wait.
-    pub fn send_due_acks(
-        &mut self,
-        timers: &Timers,
-        max_delay: Duration,
-        rng: &mut impl CryptoRng,
-    ) {
+    /// The pong follows everything that the gateway has queued for this connection by then.
+    pub fn send_ping(&mut self) {
         if let Some(connection) = &mut self.connection {
-            connection.send_due_acks(timers, max_delay, rng);
+            connection.send_ping();
         }
     }
 
-    pub fn handle_message(&mut self, message: &[u8]) {
-        for frame in decode_frames(message) {
-            let result = match frame {
-                Ok(frame) => self.handle_frame(frame),
-                Err(error) => Err(ChannelError::from(error).into()),
-            };
-            if let Err(reason) = result {
-                return self.close(reason);
-            }
-        }
-    }
-
-    /// Adapts the upload window to the responses since the last commit, and starts the pause that an
-    /// overload failure asked for.
-    pub fn adapt_to_load(&mut self, now: Instant, rng: &mut impl CryptoRng) {
-        if let Some(connection) = &mut self.connection {
-            connection.report_latencies(now, &mut self.upload_window);
-        }
-        if let Some(retry_after) = self.retry_after.take()
-            && now >= self.paused_until
-        {
-            self.upload_window.record_overload();
-            let delay = self
-                .overload_backoff
-                .record_failure(now, RECONNECT_BACKOFF, rng);
-            self.paused_until = now + retry_after + delay;
-        }
-    }
-
-    /// Pings an idle connection and closes a dead one. Runs last in a commit.
-    pub fn check_liveness(&mut self, timers: &Timers) {
-        let Some(connection) = &mut self.connection else {
-            return;
-        };
-        if connection.send_due_ping(timers) {
-            self.channels.remove_expired(timers.now);
-        }
-        if connection.has_timed_out(timers) {
-            self.close(CloseReason::Timeout);
-        }
+    pub fn is_ping_open(&self) -> bool {
+        self.is_connected_and(|connection| connection.open_ping_count > 0)
     }
 
     pub fn restart_connection_timeout(&mut self) {
         if let Some(connection) = &mut self.connection {
-            connection.waiting_since = None;
+            connection.has_progressed = true;
         }
+    }
+
+    /// Returns the number of appended cells that `message` confirms.
+    pub fn handle_message(&mut self, message: &[u8]) -> usize {
+        let mut confirmed_cell_count = 0;
+        for frame in decode_frames(message) {
+            let frame = frame.map_err(|error| ChannelError::from(error).into());
+            match frame.and_then(|frame| self.handle_frame(frame)) {
+                Ok(cell_count) => confirmed_cell_count += cell_count,
+                Err(reason) => {
+                    self.close(reason);
+                    break;
+                }
+            }
+        }
+        confirmed_cell_count
+    }
+
+    /// Adapts the upload window to the responses since the last commit, and starts the pause that an
+    /// overload failure has asked for.
+    pub fn begin_commit(&mut self, timers: &mut Timers, rng: &mut impl CryptoRng) {
+        if let Some(connection) = &mut self.connection {
+            connection.report_latencies(timers.get_now(), &mut self.upload_window);
+        }
+        timers.take_expired(Timer::OverloadPause);
+        if let Some(retry_after) = self.retry_after.take()
+            && !timers.is_set(Timer::OverloadPause)
+        {
+            self.upload_window.record_overload();
+            let backoff = &mut self.overload_backoff;
+            let delay = backoff.record_failure(RECONNECT_BACKOFF, timers, rng);
+            timers.start(Timer::OverloadPause, retry_after + delay);
+        }
+        self.is_paused = timers.is_set(Timer::OverloadPause);
+    }
+
+    /// Pings an idle connection and closes a dead one.
+    pub fn end_commit(&mut self, timers: &mut Timers) {
+        self.discard_inputs();
+        if let Some(connection) = &mut self.connection {
+            if connection.send_due_ping(timers) {
+                self.channels.remove_expired(timers.get_now());
+            }
+            if connection.has_timed_out(timers) {
+                self.close(CloseReason::Timeout);
+            }
+        }
+    }
+
+    pub fn discard_inputs(&mut self) {
+        self.replies.clear();
+        self.pushes.clear();
+        self.has_new_pressure = false;
     }
 
     pub fn pop_message(&mut self) -> Option<Bytes> {
         self.connection.as_mut()?.pop_message()
     }
 
-    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), CloseReason> {
+    /// Returns the number of appended cells that `frame` confirms.
+    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<usize, CloseReason> {
         let Some(connection) = &mut self.connection else {
-            return Ok(());
+            return Ok(0);
         };
-        connection.waiting_since = None;
+        connection.has_progressed = true;
         match frame {
-            GatewayFrame::Pong => connection.is_ping_open = false,
+            GatewayFrame::Pong => {
+                connection.open_ping_count = connection.open_ping_count.saturating_sub(1);
+            }
             GatewayFrame::RelayKey(signed_key) => {
                 connection.has_relay_key = true;
                 self.channels.adopt_relay_key(signed_key)?;
             }
             GatewayFrame::Forward(DownstreamFrame { tag, body }) => match body {
                 DownstreamBody::Response(sealed) => {
-                    if let Some(response) = connection.open_response(tag, sealed)? {
-                        self.inbound.responses.push(response);
-                        self.overload_backoff = Backoff::default();
-                    }
+                    let answer = connection.open_response(tag, sealed)?;
+                    return Ok(answer.map_or(0, |answer| self.handle_answer(tag, answer)));
                 }
                 DownstreamBody::Push(sealed) => {
-                    if let Some(push) = connection.open_push(tag, sealed)? {
+                    if let Some((epoch, push)) = connection.open_push(tag, sealed)? {
                         if push.is_caught_up {
                             self.overload_backoff = Backoff::default();
                         }
-                        self.inbound.pushes.push((tag, push.cells));
+                        self.sealed_epoch = self.sealed_epoch.max(epoch.filter(|_| push.is_sealed));
+                        self.pushes.push((tag, push));
                     }
                 }
                 DownstreamBody::Failure(Failure::UnknownKeyEpoch) => {
@@ -275,11 +359,31 @@ impl Session {
                         let retry_after = Duration::from_millis(retry_after_ms.into());
                         self.retry_after = Some(retry_after.min(RECONNECT_BACKOFF.longest * 10));
                     }
-                    connection.handle_failure(tag, failure, &mut self.inbound);
+                    if connection.handle_failure(tag) {
+                        self.replies.insert(tag, Reply::Failed);
+                    }
                 }
             },
         }
-        Ok(())
+        Ok(0)
+    }
+
+    fn handle_answer(&mut self, tag: Tag, answer: Answer) -> usize {
+        self.overload_backoff = Backoff::default();
+        let is_confirmed = matches!(answer.response, WriteResponse::Confirmed { .. });
+        match answer.response {
+            WriteResponse::Sealed => self.sealed_epoch = self.sealed_epoch.max(answer.epoch),
+            WriteResponse::Confirmed {
+                is_under_pressure: false,
+            } => drop(self.pressured_mailboxes.remove(&answer.mailbox_id)),
+            WriteResponse::Confirmed { .. } | WriteResponse::Refused(_) => {
+                self.pressured_mailboxes.insert(answer.mailbox_id);
+                self.has_new_pressure = true;
+            }
+            WriteResponse::Probed(_) | WriteResponse::Slot(_) => {}
+        }
+        self.replies.insert(tag, Reply::Answered(answer.response));
+        if is_confirmed { answer.cell_count } else { 0 }
     }
 
     fn is_connected_and(&self, predicate: impl FnOnce(&Connection) -> bool) -> bool {
@@ -291,14 +395,14 @@ impl Session {
         Tag(self.next_tag)
     }
 
-    /// Returns the channel for the mailbox of `write_key`, unless the connection has ended.
+    /// Returns the channel for `mailbox_id`, unless the connection has ended.
     fn prepare_channel(
         &mut self,
-        write_key: &WriteKey,
+        mailbox_id: MailboxId,
         now: Instant,
         rng: &mut impl CryptoRng,
     ) -> Option<(Arc<Channel>, &mut Connection)> {
-        let channel = (self.channels).get_or_initiate(write_key.derive_mailbox_id(), now, rng);
+        let channel = self.channels.get_or_initiate(mailbox_id, now, rng);
         if channel.is_none() {
             self.close(CloseReason::InvalidRelayKey);
         }

@@ -10,7 +10,7 @@ pub use memory::MemoryStorage;
 ///
 /// Keys have at most 64 bytes and contain no secrets; values have up to 16 MiB. Reads and writes
 /// happen only between [`begin`](Self::begin) and the end of that transaction.
-pub trait Storage {
+pub trait Storage: 'static {
     /// Starts an exclusive transaction. Returns whether another process has committed since this
     /// handle's previous transaction.
     fn begin(&mut self) -> Result<bool, StorageError>;
@@ -38,6 +38,8 @@ pub trait Storage {
         limit: usize,
     ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError>;
 }
+
+pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 
 /// A failure of [`Storage`].
 #[derive(Debug, thiserror::Error)]

@@ -1,11 +1,12 @@
 //! Time: the wall clock that drivers supply, and the monotonic clock that timers use.
 
-use std::cell::Cell;
 use std::ops::Add;
 use std::time::{Duration, SystemTime};
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
+
+use crate::timers::{Timer, Timers};
 
 /// Wall-clock milliseconds since the Unix epoch. It may jump in either direction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,88 +61,15 @@ impl Clock {
         self.latest
     }
 
-    /// Returns whether the wall clock has gone back by more than a routine correction since this
-    /// clock was `earlier`. The time that has really passed is then unknown.
-    pub fn has_jumped_back_since(self, earlier: Self) -> bool {
-        const MAX_CORRECTION_MS: u64 = 1000;
-        self.offset_ms > earlier.offset_ms + MAX_CORRECTION_MS
-    }
-}
-
-/// The current time, and the earliest deadline that was tested and has not passed.
-///
-/// Every commit tests each deadline that it waits for, so no timer is ever registered or cancelled.
-#[derive(Debug, Default)]
-pub(crate) struct Timers {
-    pub now: Instant,
-    next_deadline: Cell<Option<Instant>>,
-}
-
-impl Timers {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            now,
-            next_deadline: Cell::new(None),
-        }
+    /// Adopts the jumps that another process on the same storage has seen, so that both read the
+    /// same time.
+    pub fn merge(&mut self, stored: Self) {
+        self.offset_ms = self.offset_ms.max(stored.offset_ms);
+        self.latest = self.latest.max(stored.latest);
     }
 
-    /// Returns whether `deadline` has passed. If not, the device wakes for it.
-    pub fn is_due(&self, deadline: Instant) -> bool {
-        if deadline > self.now {
-            self.wake_at(deadline);
-        }
-        deadline <= self.now
-    }
-
-    /// Like [`Self::is_due`], for a timer that may be unset.
-    pub fn has_expired(&self, timer: Option<Instant>) -> bool {
-        timer.is_some_and(|deadline| self.is_due(deadline))
-    }
-
-    /// Sets `timer` to expire after `delay`, unless it expires earlier already.
-    pub fn start(&self, timer: &mut Option<Instant>, delay: Duration) {
-        let deadline = self.now + delay;
-        *timer = Some(timer.map_or(deadline, |current| current.min(deadline)));
-    }
-
-    pub fn wake_at(&self, deadline: Instant) {
-        let earliest = self.next_deadline.get().unwrap_or(deadline).min(deadline);
-        self.next_deadline.set(Some(earliest));
-    }
-
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.next_deadline.get()
-    }
-}
-
-/// Measures a timeout whose effect is irreversible. Each period starts when the last is seen to have
-/// ended, so a clock jump of any length takes only one.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct PeriodCounter {
-    period_started_at: Instant,
-    pub elapsed_periods: u32,
-}
-
-impl PeriodCounter {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            period_started_at: now,
-            elapsed_periods: 0,
-        }
-    }
-
-    pub fn has_period_ended(self, timers: &Timers, period: Duration) -> bool {
-        timers.is_due(self.period_started_at + period)
-    }
-
-    /// Starts the next period if the current one has ended. Returns `elapsed_periods`.
-    pub fn advance(&mut self, timers: &Timers, period: Duration) -> u32 {
-        if self.has_period_ended(timers, period) {
-            self.period_started_at = timers.now;
-            self.elapsed_periods += 1;
-            timers.wake_at(timers.now + period);
-        }
-        self.elapsed_periods
+    pub fn get_latest(self) -> Instant {
+        self.latest
     }
 }
 
@@ -160,19 +88,25 @@ pub(crate) struct BackoffLimits {
 }
 
 impl Backoff {
-    /// Records a failure at `now` and returns the delay before the next attempt.
+    /// Records a failure, wakes the device for the next attempt, and returns the delay before it.
     pub fn record_failure(
         &mut self,
-        now: Instant,
         limits: BackoffLimits,
+        timers: &mut Timers,
         rng: &mut impl Rng,
     ) -> Duration {
+        let delay = self.draw_delay(limits, rng);
+        self.retry_at = timers.get_now() + delay;
+        timers.start(Timer::Retry(self.retry_at), delay);
+        delay
+    }
+
+    /// Like [`Self::record_failure`], for a caller that waits by itself.
+    pub fn draw_delay(&mut self, limits: BackoffLimits, rng: &mut impl Rng) -> Duration {
         let factor = 2u32.saturating_pow(self.failure_count);
         let bound = limits.first.saturating_mul(factor).min(limits.longest);
-        let delay = bound.mul_f64(rng.random());
         self.failure_count = self.failure_count.saturating_add(1);
-        self.retry_at = now + delay;
-        delay
+        bound.mul_f64(rng.random()).max(Duration::from_millis(1))
     }
 
     /// Allows an attempt now. If it fails, the delays keep growing.
@@ -180,12 +114,16 @@ impl Backoff {
         self.retry_at = Instant::default();
     }
 
+    pub fn get_retry_time(&self) -> Instant {
+        self.retry_at
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failure_count > 0
     }
 
     pub fn is_ready(&self, timers: &Timers) -> bool {
-        timers.is_due(self.retry_at)
+        self.retry_at <= timers.get_now()
     }
 }
 

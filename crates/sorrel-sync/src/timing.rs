@@ -42,8 +42,23 @@ pub(crate) const FULL_RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Time for cells in flight to close a gap, or to explain an undecryptable cell.
+/// Between two reads of the welcome slot by a device that waits to be added.
+pub(crate) const WELCOME_BACKOFF: BackoffLimits = BackoffLimits {
+    first: Duration::from_millis(20),
+    longest: Duration::from_secs(4),
+};
+
+/// Between two repair requests to a holder whose answers bring nothing.
+pub(crate) const REPAIR_BACKOFF: BackoffLimits = BackoffLimits {
+    first: REPLY_TIMEOUT,
+    longest: HOUR,
+};
+
+/// Time for cells in flight to close a gap.
 pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Longest time for which an author's new blobs postpone a repair request.
+pub(crate) const MAX_REPAIR_POSTPONEMENT: Duration = Duration::from_secs(30);
 
 /// Time for an online peer to answer, before a second peer is asked too.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,18 +67,14 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// since the request is asked too.
 pub(crate) const FIRST_REPLY_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// Delay of a custody review that something waits for. It merges the triggers of a burst.
+pub(crate) const URGENT_REVIEW_DELAY: Duration = Duration::from_millis(50);
+
+/// The credit of a subscription covers the cells that the link carries in this time.
+pub(crate) const CREDIT_INTERVAL: Duration = Duration::from_secs(4);
+
 /// Age of a link key at which traffic on the link starts a new key exchange.
 pub(crate) const REKEY_INTERVAL: Duration = DAY.saturating_mul(30);
-
-/// Periods of `release_after` for which a superseded link key is kept after its last use. That is
-/// two more than [`Timing::get_key_lease`], because a forward clock jump ends one early.
-pub(crate) const KEY_RETENTION_PERIODS: u32 = 5;
-
-/// Periods of `release_after` without an answer after which a peer stops counting as a holder.
-pub(crate) const HOLDER_TIMEOUT_PERIODS: u32 = 3;
-
-/// Number of restore checks that may run back to back.
-pub(crate) const RESTORE_CHECK_BURST: u32 = 8;
 
 /// The delays that depend on the configuration and the group size.
 #[derive(Debug, Clone, Copy)]
@@ -123,7 +134,13 @@ impl Timing {
 
     /// Silence after which a peer stops counting as a holder.
     pub fn get_holder_timeout(self) -> Duration {
-        self.release_after * HOLDER_TIMEOUT_PERIODS
+        self.release_after * 3
+    }
+
+    /// Silence of `holder_count` other holders after which one of them is polled. It grows with
+    /// their number, so the whole group spends about one exchange per `release_after`.
+    pub fn get_holder_check_interval(self, holder_count: usize) -> Duration {
+        self.release_after * (holder_count as u32 + 1)
     }
 
     /// Time for which a peer counts as online after a cell from it.
@@ -131,15 +148,14 @@ impl Timing {
         Duration::from_secs(10).min(self.release_after / 2)
     }
 
-    /// Least mean interval of actions that a fault or a peer could trigger repeatedly: restore
-    /// checks and key exchanges.
+    /// Least interval of actions that a fault or a peer could trigger repeatedly.
     pub fn get_rate_limit_interval(self) -> Duration {
         HOUR.min(self.release_after / 8)
     }
 
-    /// Time after its last use of a link key for which a peer may use it again.
-    pub fn get_key_lease(self) -> Duration {
-        self.release_after * (KEY_RETENTION_PERIODS - 2)
+    /// Time for which a superseded link key still decrypts cells that were in flight.
+    pub fn get_key_retention(self) -> Duration {
+        self.release_after
     }
 
     /// After a refusal. Any cell from the recipient ends the delay.

@@ -6,6 +6,7 @@ use sorrel_wire::signature::VerifyingKey;
 
 use crate::error::DeviceError;
 use crate::identity::MAX_NAME_BYTES;
+use crate::record::MAX_BLOB_BYTES;
 use crate::timing::{DEFAULT_RELEASE_AFTER, MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
 
 /// Settings that are stored with a device when it is created.
@@ -29,16 +30,9 @@ pub struct RuntimeConfig {
     /// Fresh randomness from the operating system. A repeated seed repeats nonces, so only a
     /// simulation may pass a fixed one.
     pub rng_seed: [u8; 32],
-    /// Whether the storage may have been replaced by an older copy since it was last open. If so,
-    /// opening polls every member, at a limited rate, to find blobs that the copy lacks.
-    pub may_be_restored: bool,
-    /// A deliberate fault, to show that the simulator's checks catch it.
-    #[cfg(feature = "simulation")]
-    pub seeded_bug: Option<super::simulation::SeededBug>,
-    /// Sees every decrypted cell and every reassembled message before it is parsed. The fuzz
-    /// targets use it to play a dishonest member.
-    #[cfg(feature = "simulation")]
-    pub edit_plaintext: Option<fn(&mut Vec<u8>)>,
+    /// The largest blob that this process holds in memory. A larger one stays stored in fragments, or
+    /// in the outbox, for a process with a higher limit. Values below 512 KiB count as that.
+    pub max_assembled_blob_bytes: usize,
 }
 
 impl Default for DeviceConfig {
@@ -64,17 +58,13 @@ impl DeviceConfig {
 }
 
 impl RuntimeConfig {
-    /// Returns the default settings: channels last an hour, and the storage may have been restored.
+    /// Returns the default settings: channels last an hour, and every blob is assembled.
     pub fn new(relay_verifying_key: VerifyingKey, rng_seed: [u8; 32]) -> Self {
         Self {
             relay_verifying_key,
             channel_lifetime: Duration::from_secs(60 * 60),
             rng_seed,
-            may_be_restored: true,
-            #[cfg(feature = "simulation")]
-            seeded_bug: None,
-            #[cfg(feature = "simulation")]
-            edit_plaintext: None,
+            max_assembled_blob_bytes: MAX_BLOB_BYTES,
         }
     }
 }

@@ -1,16 +1,17 @@
-//! What the app reads from a device.
-
-use std::time::Duration;
+//! What the app reads from a device, and deletes once it has read it.
 
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Device;
+use crate::components::Components;
+use crate::database::Database;
 use crate::error::DeviceError;
+use crate::history::{Branch, Cursor, InboxEntry};
 use crate::identity::DeviceId;
-use crate::inbox::{Cursor, InboxEntry};
+use crate::roster::Member;
 use crate::storage::Storage;
 
-/// A snapshot of a device.
+/// A snapshot of a device. Its own blobs include those of its earlier IDs.
 #[derive(Debug, Clone)]
 pub struct Status {
     /// This device.
@@ -21,15 +22,21 @@ pub struct Status {
     pub queued_count: u64,
     /// Own blobs that are sent and not delivered.
     pub sent_count: u64,
-    /// Own blobs that are delivered.
+    /// Own blobs that every member has acknowledged.
     pub delivered_count: u64,
     /// Blobs that are known to exist and have not arrived.
     pub missing_count: u64,
+    /// The members that may have them, or that could say which blobs exist, and have not answered.
+    pub silent_members: Vec<DeviceId>,
+    /// Stored blobs of any sender that no other member has acknowledged. Wiping this device could lose
+    /// them.
+    pub exclusive_count: u64,
     /// Entries in the inbox.
     pub inbox_count: u64,
-    /// Own blobs in any state, pruned ones included. It grows without a send when peers return
-    /// blobs to a device that was restored from a backup.
+    /// Own blobs in any state, pruned ones included.
     pub own_blob_count: u64,
+    /// Roster changes that are neither committed nor rejected.
+    pub pending_change_count: usize,
 }
 
 /// One member, and the state of this device's blobs for that recipient.
@@ -39,92 +46,119 @@ pub struct MemberStatus {
     pub device_id: DeviceId,
     /// The name that it was created with. It may contain control characters.
     pub name: String,
-    /// Blobs whose copy the relay has not confirmed.
+    /// Whether it may add and remove devices.
+    pub may_change_roster: bool,
+    /// The device of which it is a restored backup or a clone.
+    pub previous_id: Option<DeviceId>,
+    /// Own blobs whose copy the relay has not confirmed.
     pub queued_count: u64,
-    /// Blobs that wait for it, in its mailbox or with holders.
+    /// Own blobs that wait for it, in its mailbox or with holders.
     pub sent_count: u64,
-    /// Blobs that it has acknowledged, or that were sent before it was added.
+    /// Own blobs that it has acknowledged.
     pub delivered_count: u64,
-    /// Why the relay refused its queued copies or, if it has none, a roster change or acknowledgment.
+    /// Stored blobs of any sender that it has not acknowledged.
+    pub unacknowledged_count: u64,
+    /// Why the relay refuses its queued copies, the history that it has asked for, or a status.
     pub refusal: Option<RefusalReason>,
 }
 
 impl<S: Storage> Device<S> {
     /// Returns up to `limit` entries after `after`, fewer once they total 4 MiB. An empty result
     /// means that there are no more.
-    pub fn read_inbox(
-        &mut self,
-        after: Option<Cursor>,
-        limit: usize,
-    ) -> Result<Vec<InboxEntry>, DeviceError> {
-        self.transact(|device| {
-            let after = device.validate_cursor(after)?;
-            Ok(device
-                .state
-                .core
-                .inbox
-                .read(&mut device.database, after, limit)?)
+    pub fn read_inbox(&mut self, after: Option<Cursor>, limit: usize) -> Result<Vec<InboxEntry>, DeviceError> {
+        self.transact(|components, context| {
+            let after = validate_cursor(after, components, &mut context.database)?;
+            Ok(components.history.get_inbox().read(&mut context.database, after, limit)?)
         })
+    }
+
+    /// Deletes the inbox entries up to `through`, and the blobs that are out of the inbox and that
+    /// every member has acknowledged, own ones included. Returns the number of blobs deleted.
+    ///
+    /// A blob that a member lacks is kept for repair, and a later call deletes it. A later member gets
+    /// a loss report for the blobs that every member has pruned.
+    pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
+        self.transact(|components, context| {
+            let through = validate_cursor(through, components, &mut context.database)?;
+            let Components { identities, roster, outbox, history, .. } = components;
+            let own_id = identities.get_current_id();
+            let queued_seqs = Vec::from_iter(outbox.get_streams().iter().filter_map(|stream| {
+                (stream.sent_seq < stream.get_head_seq(history)).then_some((stream.get_branch_id(), stream.sent_seq))
+            }));
+            let get_prunable_seq = |id, branch: &Branch| {
+                let member_ids = roster.iterate_members().map(|(id, _)| id).filter(|&id| id != own_id);
+                let acknowledged_seq = branch.find_least_mark(member_ids, |marks| marks.acknowledged);
+                let queued = queued_seqs.iter().find(|queued| queued.0 == id);
+                queued.map_or(acknowledged_seq, |&(_, sent_seq)| acknowledged_seq.min(sent_seq))
+            };
+            Ok(history.prune(through, get_prunable_seq, &mut context.database)?)
+        })
+    }
+
+    /// Returns the name of a current or former member.
+    pub fn get_device_name(&mut self, device_id: DeviceId) -> Result<Option<String>, DeviceError> {
+        self.transact(|components, _| Ok(components.roster.get_card(device_id).map(|card| card.name.clone())))
     }
 
     /// Returns a snapshot of the members, the outbox and the inbox.
     pub fn get_status(&mut self) -> Result<Status, DeviceError> {
-        self.transact(|device| {
-            let (state, head_seq) = (&device.state, device.get_own_head_seq());
-            let members = state
-                .roster
-                .iterate_members()
-                .filter_map(|member_id| device.get_member_status(member_id));
+        self.transact(|components, context| {
+            let silent_members = components.list_silent_members(&mut context.database)?;
+            let history = &components.history;
+            let [head_count, sent_count, delivered_count] = sum_streams(components, |stream| {
+                [stream.sent_seq, stream.find_acknowledged_seq(history).min(stream.sent_seq)]
+            });
+            let members = components.roster.iterate_members();
             Ok(Status {
-                device_id: device.identity.device_id,
-                members: members.collect(),
-                queued_count: head_seq - state.core.sent_seq,
-                sent_count: state.core.sent_seq - state.core.delivered_seq,
-                delivered_count: state.core.delivered_seq,
-                missing_count: state
-                    .streams
-                    .values()
-                    .map(|stream| stream.count_awaited_records())
-                    .sum(),
-                inbox_count: state.core.inbox.count_stored(),
-                own_blob_count: device.count_own_blobs(),
+                device_id: components.identities.get_current_id(),
+                members: members.map(|(id, member)| build_member_status(id, member, components)).collect(),
+                queued_count: head_count - sent_count,
+                sent_count: sent_count - delivered_count,
+                delivered_count,
+                missing_count: history.count_missing_records().max(components.reassembly.count_unassembled()),
+                silent_members,
+                exclusive_count: components.count_exclusive_blobs(),
+                inbox_count: history.get_inbox().count_stored(),
+                own_blob_count: head_count,
+                pending_change_count: components.changes.count_pending(),
             })
         })
     }
+}
 
-    pub(super) fn validate_cursor(
-        &mut self,
-        cursor: Option<Cursor>,
-    ) -> Result<Cursor, DeviceError> {
-        let cursor = cursor.unwrap_or_default();
-        if self.state.core.inbox.contains(&mut self.database, cursor)? {
-            return Ok(cursor);
-        }
-        self.request_restore_check(Duration::ZERO);
-        Err(DeviceError::UnknownCursor)
-    }
+fn validate_cursor(cursor: Option<Cursor>, components: &Components, database: &mut Database) -> Result<Cursor, DeviceError> {
+    let cursor = cursor.unwrap_or_default();
+    let is_known = components.history.get_inbox().contains(database, cursor)?;
+    is_known.then_some(cursor).ok_or(DeviceError::UnknownCursor)
+}
 
-    fn get_member_status(&self, device_id: DeviceId) -> Option<MemberStatus> {
-        let head_seq = self.get_own_head_seq();
-        let (sent_seq, delivered_seq, refusal) = match self.state.peers.get(&device_id) {
-            Some(peer) if !peer.is_recipient() => return None,
-            Some(peer) => (
-                (self.get_outbox_seq(device_id)).max(peer.outbox.owed_after_seq),
-                self.get_delivered_seq(device_id),
-                peer.outbox.refusal,
-            ),
-            None => (head_seq, head_seq, None),
-        };
-        Some(MemberStatus {
-            device_id,
-            name: self.state.roster.get_card(device_id)?.name.clone(),
-            queued_count: head_seq - sent_seq,
-            sent_count: sent_seq - delivered_seq,
-            delivered_count: delivered_seq,
-            refusal: match sent_seq < head_seq {
-                true => refusal,
-                false => (self.lanes.get(&device_id)).and_then(|lane| lane.control.refusal),
-            },
-        })
+/// Sums the head of each own stream, and its two `get_seqs`.
+fn sum_streams(components: &Components, get_seqs: impl Fn(&crate::outbox::OwnStream) -> [u64; 2]) -> [u64; 3] {
+    components.outbox.get_streams().iter().fold([0; 3], |sums, stream| {
+        let head_seq = stream.get_head_seq(&components.history);
+        let [first, second] = get_seqs(stream).map(|seq| seq.min(head_seq));
+        [sums[0] + head_seq, sums[1] + first, sums[2] + second]
+    })
+}
+
+fn build_member_status(device_id: DeviceId, member: &Member, components: &Components) -> MemberStatus {
+    let (history, is_own) = (&components.history, device_id == components.identities.get_current_id());
+    let [head_count, uploaded_count, delivered_count] = sum_streams(components, |stream| {
+        let acknowledged_seq = history.get_marks(stream.get_branch_id(), device_id).acknowledged;
+        if is_own { [u64::MAX; 2] } else { [stream.get_uploaded_seq(device_id, history), acknowledged_seq] }
+    });
+    let copy_refusal = components.outbox.get_stored_refusal(device_id).filter(|_| uploaded_count < head_count);
+    MemberStatus {
+        device_id,
+        name: member.card.name.clone(),
+        may_change_roster: member.may_change_roster,
+        previous_id: member.previous_id,
+        queued_count: head_count - uploaded_count,
+        sent_count: uploaded_count - delivered_count,
+        delivered_count,
+        unacknowledged_count: if is_own { 0 } else { history.count_unacknowledged(device_id) },
+        refusal: copy_refusal
+            .or(components.transfers.get_refusal(device_id))
+            .or(components.exchange.get_refusal(device_id)),
     }
 }

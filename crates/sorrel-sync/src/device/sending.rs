@@ -1,33 +1,29 @@
-//! The app's sends: each becomes a record of the own stream, and then `sent` and `delivered`.
+//! The app's own blobs: each becomes a record of the own stream, and then `sent` and `delivered`.
+
+use std::fmt;
 
 use bytes::Bytes;
 use sorrel_wire::keys::derive_bytes;
 
 use super::Device;
+use super::roster_calls::require_membership;
+use crate::components::Components;
 use crate::database::{Key, Table};
 use crate::error::DeviceError;
-use crate::history::{Origin, StoredRecord};
-use crate::record::{MAX_BLOB_BYTES, RecordHeader, compute_payload_hash, derive_payload_salt};
-use crate::storage::{Storage, StorageError};
+use crate::history::{BranchId, MAX_READ_BYTES, Origin};
+use crate::identity::DeviceId;
+use crate::outbox::BlobState;
+use crate::record::{BlobId, MAX_BLOB_BYTES};
+use crate::storage::Storage;
 
 /// Longest idempotency key, in bytes of UTF-8.
 pub const MAX_KEY_BYTES: usize = 1024;
 
-/// How far one of the device's own blobs has come. It never moves back.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum BlobState {
-    /// It is in the outbox.
-    Queued,
-    /// Every recipient's copy of it and of all its predecessors is confirmed by the relay or
-    /// acknowledged.
-    Sent,
-    /// Every recipient has acknowledged it.
-    Delivered,
-}
-
 /// The result of [`Device::send`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SendReceipt {
+    /// The ID that this device had when the blob was queued.
+    pub sender: DeviceId,
     /// The blob's sequence number.
     pub seq: u64,
     /// Its current state.
@@ -36,99 +32,114 @@ pub struct SendReceipt {
     pub is_repeat: bool,
 }
 
+/// A blob that was sent from this storage.
+#[derive(Clone, PartialEq, Eq)]
+pub struct OwnBlob {
+    /// The ID that this device had when the blob was queued.
+    pub sender: DeviceId,
+    /// Counts that sender's blobs from 1.
+    pub seq: u64,
+    /// The blob.
+    pub data: Bytes,
+}
+
 impl<S: Storage> Device<S> {
     /// Queues `data` for every other member. With a `key` that was used before, it sends nothing and
     /// reports the earlier blob.
     pub fn send(&mut self, key: Option<&str>, data: Bytes) -> Result<SendReceipt, DeviceError> {
         if data.len() > MAX_BLOB_BYTES {
-            return Err(DeviceError::BlobTooLarge {
-                blob_bytes: data.len(),
-            });
+            return Err(DeviceError::BlobTooLarge { blob_bytes: data.len() });
         }
         if let Some(key) = key.filter(|key| key.len() > MAX_KEY_BYTES) {
-            return Err(DeviceError::KeyTooLong {
-                key_bytes: key.len(),
-            });
+            return Err(DeviceError::KeyTooLong { key_bytes: key.len() });
         }
-        self.transact(|device| {
-            let index_key = key.map(|key| device.derive_send_key(key));
-            if let Some(seq) = index_key
-                .map(|key| device.database.get(key))
-                .transpose()?
-                .flatten()
-            {
-                return Ok(SendReceipt {
-                    seq,
-                    state: device.compute_blob_state(seq),
-                    is_repeat: true,
-                });
+        let receipt = self.transact(|components, context| {
+            let index_key = key.map(|key| derive_send_key(components, key));
+            let known_id = index_key.map(|key| context.database.get::<BlobId>(key));
+            if let Some(id @ BlobId { sender, seq }) = known_id.transpose()?.flatten() {
+                let state = find_state(components, id).unwrap_or(BlobState::Queued);
+                return Ok(SendReceipt { sender, seq, state, is_repeat: true });
             }
-            device.require_membership()?;
-            let seq = device.append_own_record(key, data)?;
+            require_membership(components)?;
+            let Components { identities, history, roster, .. } = components;
+            let origin = Origin::Local { key: key.map(str::to_owned), epoch: roster.get_epoch().unwrap_or(0) };
+            let seq = history.append_own_record(identities.get_current(), origin, data, roster, context)?;
+            let sender = identities.get_current_id();
+            components.outbox.record_send(BlobId { sender, seq });
+            Components::schedule_review(context);
             if let Some(index_key) = index_key {
-                device.database.put(index_key, &seq)?;
+                context.database.put(index_key, &BlobId { sender, seq })?;
             }
-            device.is_idle = false;
-            Ok(SendReceipt {
-                seq,
-                state: BlobState::Queued,
-                is_repeat: false,
-            })
+            Ok(SendReceipt { sender, seq, state: BlobState::Queued, is_repeat: false })
+        })?;
+        self.committed.is_idle &= receipt.is_repeat;
+        Ok(receipt)
+    }
+
+    /// Returns the state of an own blob, or `None` if there is none with this `id`.
+    pub fn get_blob_state(&mut self, id: BlobId) -> Result<Option<BlobState>, DeviceError> {
+        self.transact(|components, _| Ok(find_state(components, id)))
+    }
+
+    /// Returns the own blob `seq` of the newest ID that has one.
+    pub fn find_own_blob(&mut self, seq: u64) -> Result<Option<BlobId>, DeviceError> {
+        self.transact(|components, _| {
+            let streams = components.outbox.get_streams().iter().rev();
+            let mut ids = streams.map(|stream| BlobId { sender: stream.sender, seq });
+            Ok(ids.find(|&id| find_state(components, id).is_some()))
         })
     }
 
-    /// Returns the state of the own blob `seq`, or `None` if there is none.
-    pub fn get_blob_state(&mut self, seq: u64) -> Result<Option<BlobState>, DeviceError> {
-        self.transact(|device| {
-            let exists = (1..=device.get_own_head_seq()).contains(&seq);
-            Ok(exists.then(|| device.compute_blob_state(seq)))
+    /// Returns the unpruned blobs that were sent from this storage after the blob `after`, in order,
+    /// until they total 4 MiB or number `limit`. An empty result means that there are no more.
+    ///
+    /// The inbox omits them, so an app whose own state is lost needs them to rebuild it.
+    pub fn read_own_blobs(&mut self, after: Option<BlobId>, limit: usize) -> Result<Vec<OwnBlob>, DeviceError> {
+        self.transact(|components, context| {
+            let (mut blobs, mut read_bytes) = (Vec::new(), 0);
+            let own_streams = components.outbox.get_streams();
+            let start = own_streams.iter().position(|own| after.is_some_and(|id| id.sender == own.sender));
+            for own in &own_streams[start.unwrap_or(0)..] {
+                let Some(stream) = components.history.get_stream(own.sender) else {
+                    continue;
+                };
+                let after_seq = after.filter(|id| id.sender == own.sender).map_or(0, |id| id.seq);
+                let after_seq = after_seq.max(stream.branches[0].pruned_seq);
+                let mut reader = stream.read_branch(0, after_seq, own.get_head_seq(&components.history));
+                while blobs.len() < limit
+                    && read_bytes < MAX_READ_BYTES
+                    && let Some(record) = reader.read_next(stream, &mut context.database)?
+                {
+                    if record.is_local() && record.has_payload() {
+                        let data = record.load_payload(&mut context.database)?;
+                        read_bytes += data.len();
+                        blobs.push(OwnBlob { sender: own.sender, seq: record.id.position.seq, data });
+                    }
+                }
+            }
+            Ok(blobs)
         })
     }
+}
 
-    pub(super) fn advance_blob_states(&mut self) {
-        let head_seq = self.get_own_head_seq();
-        if self.state.core.delivered_seq == head_seq || !self.is_member() {
-            return;
-        }
-        let (mut sent_seq, mut delivered_seq) = (head_seq, head_seq);
-        for (peer_id, _) in self.state.iterate_recipients() {
-            sent_seq = sent_seq.min(self.get_outbox_seq(peer_id));
-            delivered_seq = delivered_seq.min(self.get_delivered_seq(peer_id));
-        }
-        let core = &self.state.core;
-        if sent_seq > core.sent_seq || delivered_seq > core.delivered_seq {
-            let core = &mut *self.state.core;
-            core.sent_seq = core.sent_seq.max(sent_seq);
-            core.delivered_seq = core.delivered_seq.max(delivered_seq);
-        }
+impl fmt::Debug for OwnBlob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("OwnBlob")
+            .field("sender", &self.sender)
+            .field("seq", &self.seq)
+            .field("data_bytes", &self.data.len())
+            .finish()
     }
+}
 
-    fn append_own_record(&mut self, key: Option<&str>, data: Bytes) -> Result<u64, StorageError> {
-        let parent = self.state.get_branch(self.get_own_branch_id()).head;
-        let salt = derive_payload_salt(&self.identity, parent, &data);
-        let payload_hash = compute_payload_hash(&salt, &data);
-        let header = RecordHeader::sign(&self.identity, parent, data.len() as u32, &payload_hash);
-        let record = StoredRecord {
-            origin: Origin::Local(key.map(str::to_owned)),
-            ..StoredRecord::new(header, payload_hash, Some(salt))
-        };
-        self.database
-            .put_bytes(record.get_key(Table::Payload), data)?;
-        self.apply_record(record, 0)?;
-        Ok(parent.seq + 1)
-    }
+fn find_state(components: &Components, id: BlobId) -> Option<BlobState> {
+    let (stream, history) = (components.outbox.find_stream(BranchId::first(id.sender))?, &components.history);
+    (1..=stream.get_head_seq(history)).contains(&id.seq).then(|| stream.get_state(id.seq, history))
+}
 
-    /// The hash is keyed, because storage keys may be visible in an encrypted store.
-    fn derive_send_key(&self, key: &str) -> Key {
-        let secret = self.identity.derive_secret("send key", key.as_bytes());
-        Key::new(Table::SendKey).with_bytes(&derive_bytes::<16>("send key index", &[&secret.0]))
-    }
-
-    fn compute_blob_state(&self, seq: u64) -> BlobState {
-        match seq {
-            _ if seq <= self.state.core.delivered_seq => BlobState::Delivered,
-            _ if seq <= self.state.core.sent_seq => BlobState::Sent,
-            _ => BlobState::Queued,
-        }
-    }
+/// The hash is keyed, because storage keys may be visible in an encrypted store.
+fn derive_send_key(components: &Components, key: &str) -> Key {
+    let secret = components.identities.get_all()[0].derive_secret("send key", key.as_bytes());
+    Key::new(Table::SendKey).with_bytes(&derive_bytes::<16>("send key index", &[&secret.0]))
 }

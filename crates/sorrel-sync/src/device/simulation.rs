@@ -1,29 +1,22 @@
-//! Introspection and seeded bugs, with which the deterministic simulator checks the protocol.
+//! Introspection, with which the deterministic simulator and the fuzz targets check the protocol.
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_wire::{Cell, CellId, MailboxId};
+use sorrel_wire::{Cell, CellId, MailboxId, WriteKey};
 
-use super::outbox::encode_original;
-use super::{Device, RuntimeConfig};
-use crate::database::{Key, Table};
-use crate::envelope::{CellKey, CellSealer, MessageKind};
+use super::Device;
+use crate::context::Context;
+use crate::database::Table;
+use crate::envelope::MessageKind;
 use crate::error::DeviceError;
-use crate::history::StoredRecord;
+use crate::history::{BranchId, StoredRecord};
 use crate::identity::{DeviceId, Secret};
-use crate::message::PayloadCopy;
-use crate::parcel::{Parcel, ParcelKeys};
-use crate::record::{RecordHeader, RecordId, compute_payload_hash};
+use crate::outbox::encode_original;
+use crate::outgoing::{MessageKeys, OutgoingMessage};
+use crate::record::{BlobId, RecordHeader, RecordId, compute_payload_hash};
+use crate::roster::Epoch;
+use crate::session::Address;
 use crate::storage::Storage;
-
-/// A deliberate fault that the simulator's checks must catch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SeededBug {
-    /// Counts every other member as a holder, whatever it has acknowledged.
-    ReleaseOnOneHolder,
-    /// Prunes records that a member has not acknowledged.
-    PruneEarly,
-}
 
 /// The defect of a record that decrypts under its recipient's link key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,125 +45,114 @@ pub struct CellTrace {
     pub record: Option<RecordId>,
 }
 
-pub(super) struct Hooks {
-    seeded_bug: Option<SeededBug>,
-    edit_plaintext: Option<fn(&mut Vec<u8>)>,
+/// What a member of one epoch can write to.
+pub struct EpochWriteKeys {
+    /// Each member's mailbox.
+    pub mailboxes: Vec<(DeviceId, WriteKey)>,
+    /// The slot of the entry that follows the epoch.
+    pub next_slot: WriteKey,
+}
+
+#[derive(Default)]
+pub(crate) struct Hooks {
+    plaintext_editor: Option<fn(&mut Vec<u8>)>,
     /// `None` until the first [`Device::take_cell_traces`], so other users pay nothing.
     traces: Option<Vec<CellTrace>>,
 }
 
 impl Hooks {
-    pub fn new(runtime: &RuntimeConfig) -> Self {
-        Self {
-            seeded_bug: runtime.seeded_bug,
-            edit_plaintext: runtime.edit_plaintext,
-            traces: None,
-        }
-    }
-
-    pub fn trace_parcel(
-        &mut self,
-        keys: &ParcelKeys,
-        mailbox_id: &MailboxId,
-        record: Option<RecordId>,
-    ) {
+    pub fn trace_message(&mut self, keys: &MessageKeys, address: &Address, record: Option<RecordId>) {
         if let Some(traces) = &mut self.traces {
-            let cell_ids = (0..keys.cell_count).map(|index| keys.derive_cell_id(index, mailbox_id));
+            let cell_ids = (0..keys.cell_count).map(|index| keys.derive_cell_id(index, address));
             traces.extend(cell_ids.map(|cell_id| CellTrace { cell_id, record }));
         }
     }
 
-    pub fn distort_plaintext(&self, plaintext: Bytes) -> Bytes {
-        let Some(edit_plaintext) = self.edit_plaintext else {
+    pub fn edit_plaintext(&self, plaintext: Bytes) -> Bytes {
+        let Some(edit) = self.plaintext_editor else {
             return plaintext;
         };
         let mut buffer = plaintext.into();
-        edit_plaintext(&mut buffer);
+        edit(&mut buffer);
         buffer.into()
-    }
-
-    pub fn distort_held_seq(&self, held_seq: u64, head_seq: u64) -> u64 {
-        if self.seeded_bug == Some(SeededBug::ReleaseOnOneHolder) {
-            head_seq
-        } else {
-            held_seq
-        }
-    }
-
-    pub fn distort_prunable_seq(&self, prunable_seq: u64, head_seq: u64) -> u64 {
-        if self.seeded_bug == Some(SeededBug::PruneEarly) {
-            head_seq
-        } else {
-            prunable_seq
-        }
     }
 }
 
 impl<S: Storage> Device<S> {
+    /// Lets `edit` see every decrypted cell and every reassembled message before it is parsed, as if a
+    /// dishonest member had sent the result.
+    pub fn set_plaintext_editor(&mut self, edit: fn(&mut Vec<u8>)) {
+        self.context.hooks.plaintext_editor = Some(edit);
+    }
+
     /// Returns the traces since the last call. The first call starts tracing.
     pub fn take_cell_traces(&mut self) -> Vec<CellTrace> {
-        self.simulation
-            .traces
-            .replace(Vec::new())
-            .unwrap_or_default()
+        self.context.hooks.traces.replace(Vec::new()).unwrap_or_default()
     }
 
     /// Returns whether the record and its blob are stored, applied or not.
     pub fn holds_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
-        self.transact(|device| {
-            let mut has_payload = device.is_spooled(id)?;
-            for table in [Table::Record, Table::Orphan] {
-                let record: Option<StoredRecord> =
-                    device.database.get(Key::new(table).with_record(id))?;
-                has_payload |= record.is_some_and(|record| record.has_payload());
-            }
-            Ok(has_payload)
-        })
+        self.transact(|_, context| Ok(StoredRecord::load_held(id, &mut context.database)?.is_some()))
     }
 
     /// Returns the state of a record that is part of its stream, or `None` for any other.
-    pub fn find_applied_record(
-        &mut self,
-        id: RecordId,
-    ) -> Result<Option<AppliedRecord>, DeviceError> {
-        self.transact(|device| {
-            let record: Option<StoredRecord> = device
-                .database
-                .get(Key::new(Table::Record).with_record(id))?;
-            Ok(record.map(|record| match record.has_payload() {
-                true => AppliedRecord::WithBlob,
-                false => AppliedRecord::Pruned,
-            }))
+    pub fn find_applied_record(&mut self, id: RecordId) -> Result<Option<AppliedRecord>, DeviceError> {
+        self.transact(|_, context| {
+            let record = StoredRecord::load(Table::Record, id, &mut context.database)?;
+            Ok(record.map(|record| if record.has_payload() { AppliedRecord::WithBlob } else { AppliedRecord::Pruned }))
         })
     }
 
-    /// Iterates over the devices in the roster as of the last commit, each with whether this device
-    /// treats it as a member.
+    /// Returns the newest epoch that the device knows.
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.components.roster.get_epoch()
+    }
+
+    /// Iterates over the devices of all known epochs, each with whether it is still a member.
     pub fn iterate_known_devices(&self) -> impl Iterator<Item = (DeviceId, bool)> {
-        self.state.roster.iterate_devices().map(|(device_id, _)| {
-            let peer = self.state.peers.get(&device_id);
-            let is_member = self.state.roster.is_member(device_id);
-            (
-                device_id,
-                is_member && peer.is_none_or(|peer| peer.is_recipient()),
-            )
+        let listings = self.components.roster.iterate_listings();
+        listings.map(|(device_id, listing)| (device_id, listing.end_epoch.is_none()))
+    }
+
+    /// Lists the epoch, the owner and the ID of every mailbox of the epochs that had this device.
+    pub fn list_mailbox_ids(&mut self) -> Result<Vec<(u64, DeviceId, MailboxId)>, DeviceError> {
+        let epochs = self.transact(|components, _| {
+            let (roster, is_removed) = (&components.roster, components.roster.has_removed(&components.identities));
+            Ok(roster.get_first_epoch()..roster.get_epoch().map_or(0, |epoch| epoch + u64::from(!is_removed)))
+        })?;
+        let mut mailbox_ids = Vec::new();
+        for epoch in epochs {
+            let keys = self.derive_write_keys(epoch)?.mailboxes.into_iter();
+            mailbox_ids.extend(keys.map(|(device_id, key)| (epoch, device_id, key.derive_mailbox_id())));
+        }
+        Ok(mailbox_ids)
+    }
+
+    /// Returns the keys with which a member could seal the mailboxes of `epoch`, or claim its slot.
+    pub fn derive_write_keys(&mut self, epoch: u64) -> Result<EpochWriteKeys, DeviceError> {
+        self.transact(|components, context| {
+            let (roster, stored) = (&components.roster, Epoch::load(epoch, &mut context.database)?);
+            let slot = match roster.get_epoch() == Some(epoch) {
+                true => roster.get_next_slot(&mut context.database)?,
+                false => stored.get_slot(0),
+            };
+            let members = roster.iterate_members_of(epoch);
+            Ok(EpochWriteKeys {
+                mailboxes: members.map(|(id, _)| (id, roster.derive_address(&stored, id).write_key)).collect(),
+                next_slot: slot.get_address().write_key,
+            })
         })
     }
 
-    /// Returns whether the roster has an entry, valid or not, in which `author` removes `target`.
-    pub fn has_removal_entry(&self, author: DeviceId, target: DeviceId) -> bool {
-        let mut entries = self.state.roster.get_entries().iter();
-        entries.any(|entry| entry.author == author && entry.get_removed_id() == Some(target))
-    }
-
-    /// Returns the record of the own blob `seq`.
-    pub fn get_blob_record_id(&mut self, seq: u64) -> Result<Option<RecordId>, DeviceError> {
-        self.transact(|device| {
-            if !(1..=device.get_own_head_seq()).contains(&seq) {
+    /// Returns the record of an own blob.
+    pub fn get_blob_record_id(&mut self, id: BlobId) -> Result<Option<RecordId>, DeviceError> {
+        self.transact(|components, context| {
+            let branch_id = BranchId::first(id.sender);
+            if !(1..=components.history.get_head_seq(branch_id)).contains(&id.seq) {
                 return Ok(None);
             }
-            let stream = &device.state.streams[&device.identity.device_id];
-            Ok(Some(stream.read_record(&mut device.database, 0, seq)?.id))
+            let stream = components.history.get_stream_of(branch_id);
+            Ok(Some(stream.read_id(0, id.seq, &mut context.database)?))
         })
     }
 
@@ -178,22 +160,20 @@ impl<S: Storage> Device<S> {
     /// own blob.
     pub fn forge_cell(&mut self, recipient: DeviceId, forgery: Forgery) -> Cell {
         const PAYLOAD: &[u8] = b"forged";
-        let link_secret = self.state.peers[&recipient].link.get_sending_secret();
-        let mut sealer = CellSealer::new(CellKey::new(link_secret, recipient));
+        let (components, context): (_, &mut Context) = (&mut *self.components, &mut self.context);
+        let identity = components.identities.get_current();
+        let mut sealer = components.links.create_data_sealer(identity, recipient, &components.roster);
         let mut payload_hash = compute_payload_hash(&[0; 16], PAYLOAD);
         match forgery {
             Forgery::UnknownVersion => sealer.version += 1,
             Forgery::BadSignature => payload_hash[0] ^= 1,
         }
-        let parent = self.state.get_branch(self.get_own_branch_id()).head;
-        let header =
-            RecordHeader::sign(&self.identity, parent, PAYLOAD.len() as u32, &payload_hash);
-        let segments = vec![
-            encode_original(header, PayloadCopy::Attached([0; 16]), Secret([0; 32])).into(),
-            PAYLOAD.into(),
-        ];
-        let parcel = Parcel::new(MessageKind::Records, Secret(self.rng.random()), segments);
-        let (_, mailbox_id) = self.get_mailbox_of(recipient);
-        parcel.seal_cell(0, &mailbox_id, &sealer, &mut self.rng)
+        let branch = components.history.find_branch(BranchId::first(identity.device_id));
+        let parent = branch.map(|branch| branch.head).unwrap_or_default();
+        let header = RecordHeader::sign(identity, parent, PAYLOAD.len() as u32, &payload_hash);
+        let segments = vec![encode_original(header, [0; 16], Secret([0; 32])).into(), PAYLOAD.into()];
+        let message = OutgoingMessage::new(MessageKind::Original, Secret(context.rng.random()), segments);
+        let group = components.get_group().expect("the device is a member");
+        message.seal_cell(0, group.get_address(recipient), &sealer, &mut context.rng)
     }
 }

@@ -1,61 +1,78 @@
-//! One gateway connection: its open requests and subscriptions, whose payloads it seals and opens.
+//! One gateway connection: its open requests and its subscription, whose payloads it opens.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rand::CryptoRng;
-use sorrel_wire::CellId;
+use sorrel_wire::MailboxId;
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
-use sorrel_wire::frame::{DeviceFrame, Failure, MessageQueue, Tag, UpstreamBody, UpstreamFrame};
-use sorrel_wire::mailbox::{Push, SubscribeRequest, WriteOperation, WriteRequest};
+use sorrel_wire::frame::{DeviceFrame, MessageQueue, Tag, UpstreamBody, UpstreamFrame};
+use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteResponse};
 
-use super::pending_ack::PendingAck;
+use super::Address;
 use super::upload_window::UploadWindow;
-use super::{Inbound, Response};
 use crate::error::CloseReason;
-use crate::identity::DeviceId;
-use crate::time::{Instant, Timers};
+use crate::time::Instant;
+use crate::timers::{Timer, Timers};
 use crate::timing::{CONNECTION_TIMEOUT, PING_INTERVAL};
 
-#[derive(Default)]
 pub(super) struct Connection {
     pub has_relay_key: bool,
     requests: BTreeMap<Tag, OpenRequest>,
     pub open_cell_count: usize,
-    subscriptions: BTreeMap<Tag, Subscription>,
+    pub open_ping_count: usize,
+    subscription: Option<Subscription>,
     /// The cell count and send time of each request that has succeeded since the last commit.
     answered: Vec<(usize, Instant)>,
-    outgoing: Outgoing,
-    /// Since when an answer is due and nothing has arrived.
-    pub waiting_since: Option<Instant>,
-    pub is_ping_open: bool,
+    messages: MessageQueue,
+    /// Since the last commit, the connection has opened or queued a frame.
+    has_sent: bool,
+    /// Since the last commit, the connection has opened or moved bytes.
+    pub has_progressed: bool,
 }
 
-#[derive(Default)]
-struct Outgoing {
-    messages: MessageQueue,
-    /// `None` if a frame was queued since liveness was last checked.
-    last_sent_at: Option<Instant>,
+/// A response, and what its request was.
+pub(super) struct Answer {
+    pub response: WriteResponse,
+    pub mailbox_id: MailboxId,
+    pub epoch: Option<u64>,
+    pub cell_count: usize,
 }
 
 struct OpenRequest {
     channel: Arc<Channel>,
     nonce: Nonce,
-    peer_id: DeviceId,
+    mailbox_id: MailboxId,
+    epoch: Option<u64>,
     cell_count: usize,
     sent_at: Instant,
 }
 
 struct Subscription {
+    tag: Tag,
+    epoch: Option<u64>,
     channel: Arc<Channel>,
     nonce: Nonce,
     push_chain: PushChain,
     credit_cells: usize,
-    is_caught_up: bool,
-    pending_ack: PendingAck,
+}
+
+impl Default for Connection {
+    fn default() -> Self {
+        Self {
+            has_relay_key: false,
+            requests: BTreeMap::new(),
+            open_cell_count: 0,
+            open_ping_count: 0,
+            subscription: None,
+            answered: Vec::new(),
+            messages: MessageQueue::default(),
+            has_sent: true,
+            has_progressed: true,
+        }
+    }
 }
 
 impl Connection {
@@ -63,39 +80,42 @@ impl Connection {
         self.requests.len()
     }
 
-    pub fn is_caught_up(&self, tag: Tag) -> bool {
-        (self.subscriptions.get(&tag)).is_some_and(|subscription| subscription.is_caught_up)
+    pub fn has_request(&self, tag: Tag) -> bool {
+        self.requests.contains_key(&tag)
     }
 
-    pub fn is_out_of_credit(&self, tag: Tag) -> bool {
-        (self.subscriptions.get(&tag)).is_some_and(|subscription| subscription.credit_cells == 0)
+    pub fn is_subscribed(&self, tag: Tag) -> bool {
+        self.subscription
+            .as_ref()
+            .is_some_and(|subscription| subscription.tag == tag)
     }
 
     pub fn send_write(
         &mut self,
         tag: Tag,
-        channel: Arc<Channel>,
-        peer_id: DeviceId,
-        request: &WriteRequest,
+        (channel, sealed): (Arc<Channel>, Sealed),
+        address: &Address,
+        cell_count: usize,
+        is_reserved: bool,
         now: Instant,
-        rng: &mut impl CryptoRng,
     ) {
-        let cell_count = match &request.operation {
-            WriteOperation::Update { append, .. } => append.len(),
-            WriteOperation::Probe { .. } => 0,
-        };
         let header = channel.get_header();
-        let sealed = channel.seal(Context::Write, request, rng);
-        let open_request = OpenRequest {
+        let request = OpenRequest {
             channel,
             nonce: sealed.nonce,
-            peer_id,
+            mailbox_id: address.mailbox_id,
+            epoch: address.epoch,
             cell_count,
             sent_at: now,
         };
-        self.requests.insert(tag, open_request);
+        self.requests.insert(tag, request);
         self.open_cell_count += cell_count;
-        (self.outgoing).queue_frame(tag, UpstreamBody::Write(header, sealed));
+        let body = if is_reserved {
+            UpstreamBody::ReservedWrite(header, sealed)
+        } else {
+            UpstreamBody::Write(header, sealed)
+        };
+        self.queue_frame(tag, body);
     }
 
     pub fn subscribe(
@@ -103,114 +123,114 @@ impl Connection {
         tag: Tag,
         channel: Arc<Channel>,
         request: &SubscribeRequest,
+        epoch: Option<u64>,
         rng: &mut impl CryptoRng,
     ) {
+        self.unsubscribe();
         let header = channel.get_header();
         let sealed = channel.seal(Context::Subscribe, request, rng);
-        let subscription = Subscription {
+        self.subscription = Some(Subscription {
+            tag,
+            epoch,
             channel,
             nonce: sealed.nonce,
             push_chain: PushChain::new(sealed.nonce),
             credit_cells: request.credit_cells as usize,
-            is_caught_up: false,
-            pending_ack: PendingAck::default(),
-        };
-        self.subscriptions.insert(tag, subscription);
-        (self.outgoing).queue_frame(tag, UpstreamBody::Subscribe(header, sealed));
+        });
+        self.queue_frame(tag, UpstreamBody::Subscribe(header, sealed));
     }
 
-    pub fn unsubscribe(&mut self, tag: Tag, rng: &mut impl CryptoRng) {
-        if let Some(mut subscription) = self.subscriptions.remove(&tag) {
-            self.outgoing.queue_acks(tag, &mut subscription, rng);
-            self.outgoing.queue_frame(tag, UpstreamBody::Unsubscribe);
+    pub fn unsubscribe(&mut self) {
+        if let Some(subscription) = self.subscription.take() {
+            self.queue_frame(subscription.tag, UpstreamBody::Unsubscribe);
         }
     }
 
-    pub fn queue_ack(&mut self, tag: Tag, cell_ids: &[CellId], credit_cells: usize) {
-        if let Some(subscription) = self.subscriptions.get_mut(&tag) {
-            subscription.pending_ack.add_cells(cell_ids, credit_cells);
+    pub fn send_ack(&mut self, tag: Tag, ack: &Ack, rng: &mut impl CryptoRng) {
+        if let Some(subscription) = self.find_subscription(tag) {
+            subscription.credit_cells += ack.credit_cells as usize;
+            let request_nonce = subscription.nonce;
+            let sealed = subscription
+                .channel
+                .seal(Context::Ack { request_nonce }, ack, rng);
+            self.queue_frame(tag, UpstreamBody::Ack(sealed));
         }
     }
 
-    pub fn send_due_acks(
-        &mut self,
-        timers: &Timers,
-        max_delay: Duration,
-        rng: &mut impl CryptoRng,
-    ) {
-        for (&tag, subscription) in &mut self.subscriptions {
-            if subscription.pending_ack.is_due(timers, max_delay) {
-                self.outgoing.queue_acks(tag, subscription, rng);
-            }
-        }
+    pub fn send_ping(&mut self) {
+        self.messages.push_frame(&DeviceFrame::Ping);
+        self.open_ping_count += 1;
+        self.has_sent = true;
     }
 
     /// Returns whether a ping was due.
-    pub fn send_due_ping(&mut self, timers: &Timers) -> bool {
-        let last_sent_at = *self.outgoing.last_sent_at.get_or_insert(timers.now);
-        let is_due = timers.is_due(last_sent_at + PING_INTERVAL);
+    pub fn send_due_ping(&mut self, timers: &mut Timers) -> bool {
+        let is_due = !self.has_sent && timers.is_expired(Timer::Ping);
         if is_due {
-            self.outgoing.messages.push_frame(&DeviceFrame::Ping);
-            (self.outgoing.last_sent_at, self.is_ping_open) = (Some(timers.now), true);
-            timers.wake_at(timers.now + PING_INTERVAL);
+            self.send_ping();
+        }
+        if std::mem::take(&mut self.has_sent) {
+            timers.restart(Timer::Ping, PING_INTERVAL);
         }
         is_due
     }
 
-    pub fn has_timed_out(&mut self, timers: &Timers) -> bool {
-        (self.is_ping_open || !self.has_relay_key || !self.requests.is_empty())
-            && timers.is_due(*self.waiting_since.get_or_insert(timers.now) + CONNECTION_TIMEOUT)
+    /// Returns whether an answer has been due for too long, with no bytes moving.
+    pub fn has_timed_out(&mut self, timers: &mut Timers) -> bool {
+        let is_waiting =
+            self.open_ping_count > 0 || !self.has_relay_key || !self.requests.is_empty();
+        if std::mem::take(&mut self.has_progressed) || !is_waiting {
+            timers.stop(Timer::ConnectionTimeout);
+        }
+        if is_waiting {
+            timers.start(Timer::ConnectionTimeout, CONNECTION_TIMEOUT);
+        }
+        timers.is_expired(Timer::ConnectionTimeout)
     }
 
     pub fn pop_message(&mut self) -> Option<Bytes> {
-        self.outgoing.messages.pop_message()
+        self.messages.pop_message()
     }
 
     /// Returns `None` if `tag` is not an open request.
-    pub fn open_response(
-        &mut self,
-        tag: Tag,
-        sealed: Sealed,
-    ) -> Result<Option<Response>, CloseReason> {
+    pub fn open_response(&mut self, tag: Tag, sealed: Sealed) -> Result<Option<Answer>, CloseReason> {
         let Some(request) = self.take_request(tag) else {
             return Ok(None);
         };
         let request_nonce = request.nonce;
-        let response = (request.channel).open(Context::Response { request_nonce }, sealed)?;
+        let context = Context::Response { request_nonce };
+        let response = request.channel.open(context, sealed)?;
         self.answered.push((request.cell_count, request.sent_at));
-        Ok(Some(Response {
-            tag,
-            peer_id: request.peer_id,
-            result: Ok(response),
+        Ok(Some(Answer {
+            response,
+            mailbox_id: request.mailbox_id,
+            epoch: request.epoch,
+            cell_count: request.cell_count,
         }))
     }
 
-    /// Returns `None` if `tag` is not an open subscription.
-    pub fn open_push(&mut self, tag: Tag, sealed: Sealed) -> Result<Option<Push>, CloseReason> {
-        let Some(subscription) = self.subscriptions.get_mut(&tag) else {
+    /// Returns the push and the epoch of its mailbox, or `None` if `tag` is not the subscription.
+    pub fn open_push(
+        &mut self,
+        tag: Tag,
+        sealed: Sealed,
+    ) -> Result<Option<(Option<u64>, Push)>, CloseReason> {
+        let Some(subscription) = self.find_subscription(tag) else {
             return Ok(None);
         };
-        let push = (subscription.push_chain).open_push(&subscription.channel, sealed)?;
+        let push = subscription
+            .push_chain
+            .open_push(&subscription.channel, sealed)?;
         let credit_cells = subscription.credit_cells.checked_sub(push.cells.len());
         subscription.credit_cells = credit_cells.ok_or(CloseReason::CreditExceeded)?;
-        if !subscription.is_caught_up {
-            subscription.pending_ack.mark_urgent();
-        }
-        subscription.is_caught_up |= push.is_caught_up;
-        Ok(Some(push))
+        Ok(Some((subscription.epoch, push)))
     }
 
-    /// Ends the request or subscription `tag`, and adds that to `inbound`.
-    pub fn handle_failure(&mut self, tag: Tag, failure: Failure, inbound: &mut Inbound) {
-        if let Some(OpenRequest { peer_id, .. }) = self.take_request(tag) {
-            inbound.responses.push(Response {
-                tag,
-                peer_id,
-                result: Err(failure),
-            });
-        } else if self.subscriptions.remove(&tag).is_some() {
-            inbound.failed_subscriptions.push(tag);
-        }
+    /// Ends the request or subscription `tag`. Returns whether it was an open request.
+    pub fn handle_failure(&mut self, tag: Tag) -> bool {
+        self.subscription
+            .take_if(|subscription| subscription.tag == tag);
+        self.take_request(tag).is_some()
     }
 
     /// Passes the responses since the last call to `window`.
@@ -223,27 +243,21 @@ impl Connection {
         }
     }
 
+    fn find_subscription(&mut self, tag: Tag) -> Option<&mut Subscription> {
+        self.subscription
+            .as_mut()
+            .filter(|subscription| subscription.tag == tag)
+    }
+
     fn take_request(&mut self, tag: Tag) -> Option<OpenRequest> {
         let request = self.requests.remove(&tag)?;
         self.open_cell_count -= request.cell_count;
         Some(request)
     }
-}
 
-impl Outgoing {
     fn queue_frame(&mut self, tag: Tag, body: UpstreamBody) {
-        (self.messages).push_frame(&DeviceFrame::Forward(UpstreamFrame { tag, body }));
-        self.last_sent_at = None;
-    }
-
-    fn queue_acks(&mut self, tag: Tag, subscription: &mut Subscription, rng: &mut impl CryptoRng) {
-        for ack in subscription.pending_ack.take_acks() {
-            subscription.credit_cells += ack.credit_cells as usize;
-            let context = Context::Ack {
-                request_nonce: subscription.nonce,
-            };
-            let sealed = subscription.channel.seal(context, &ack, rng);
-            self.queue_frame(tag, UpstreamBody::Ack(sealed));
-        }
+        let frame = DeviceFrame::Forward(UpstreamFrame { tag, body });
+        self.messages.push_frame(&frame);
+        self.has_sent = true;
     }
 }

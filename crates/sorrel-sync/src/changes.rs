@@ -1,0 +1,256 @@
+//! The app's roster changes, from their request to their result.
+//!
+//! A change is checked after a fresh drain, and again after each slot that it loses. It is rejected
+//! only once no claim of it can still win.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::mailbox::WriteOperation;
+
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::error::Rejection;
+use crate::identity::{Card, DeviceId};
+use crate::membership::get_slot_value;
+use crate::request::Requests;
+use crate::roster::{Change, ChangeId, GroupId, LogPosition, MAX_GROUP_DEVICES, Roster, Slot};
+use crate::storage::StorageResult;
+
+/// Most results that stay readable.
+const MAX_FINISHED_COUNT: usize = 64;
+
+/// How far a roster change has come.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ChangeState {
+    /// It is stored, and continues whenever the device is connected.
+    Pending,
+    /// It is in the log, the old mailboxes are sealed, and every member's new one has this device's
+    /// heads.
+    Committed,
+    /// It was not made, and never will be.
+    Rejected(Rejection),
+}
+
+pub(crate) type ChangeResult = Result<(), Rejection>;
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    stored: Cached<StoredChanges>,
+    check: Option<Check>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredChanges {
+    queued: VecDeque<QueuedChange>,
+    /// They are in the log, or need no entry, and wait for the epoch's statuses.
+    logged: Vec<ChangeId>,
+    finished: VecDeque<(ChangeId, ChangeResult)>,
+    finished_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct QueuedChange {
+    id: ChangeId,
+    change: Change,
+    is_forced: bool,
+    /// The slot that it has claimed, with an unknown outcome.
+    claimed: Option<LogPosition>,
+}
+
+/// This process's check of the first queued change, for one slot.
+struct Check {
+    subject: (ChangeId, LogPosition),
+    link_code: LinkCodeCheck,
+}
+
+enum LinkCodeCheck {
+    Unchecked,
+    Open(Requests),
+    Done(ChangeResult),
+}
+
+/// What the first queued change needs next.
+pub(crate) enum ChangeAction {
+    Wait,
+    Drain,
+    Claim(ChangeId, Change),
+}
+
+/// What guards an unforced change, as of a fresh drain.
+pub(crate) struct CustodyFacts {
+    /// `None` while the records in flight may still close the gaps.
+    pub completeness: Option<ChangeResult>,
+    pub exclusive_count: u64,
+}
+
+impl Changes {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.stored.transfer(database, Singleton::Changes, direction)
+    }
+
+    pub fn push(&mut self, change: Change, is_forced: bool, context: &mut Context) -> ChangeId {
+        let id = ChangeId(context.rng.random());
+        self.stored.queued.push_back(QueuedChange {
+            id,
+            change,
+            is_forced,
+            claimed: None,
+        });
+        id
+    }
+
+    pub fn get_state(&self, id: ChangeId) -> Option<ChangeState> {
+        let stored = &*self.stored;
+        if stored.logged.contains(&id) || stored.queued.iter().any(|queued| queued.id == id) {
+            return Some(ChangeState::Pending);
+        }
+        let (_, result) = stored.finished.iter().find(|finished| finished.0 == id)?;
+        Some(match result {
+            Ok(()) => ChangeState::Committed,
+            Err(rejection) => ChangeState::Rejected(rejection.clone()),
+        })
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.stored.queued.is_empty()
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.stored.queued.len() + self.stored.logged.len()
+    }
+
+    pub fn count_finished(&self) -> u64 {
+        self.stored.finished_count
+    }
+
+    /// Iterates over the results that followed the first `finished_count`.
+    pub fn iterate_results(&self, finished_count: u64) -> impl Iterator<Item = &(ChangeId, ChangeResult)> {
+        let new_count = self.stored.finished_count.saturating_sub(finished_count) as usize;
+        let finished = &self.stored.finished;
+        finished.iter().skip(finished.len().saturating_sub(new_count))
+    }
+
+    /// Records that the log has an entry with `id`, whichever process or copy has claimed it.
+    pub fn record_entry(&mut self, id: ChangeId) {
+        if let Some(index) = self.stored.queued.iter().position(|queued| queued.id == id) {
+            self.stored.queued.remove(index);
+            self.stored.logged.push(id);
+        }
+    }
+
+    pub fn commit_logged(&mut self) {
+        if !self.stored.logged.is_empty() {
+            for id in std::mem::take(&mut self.stored.logged) {
+                self.finish(id, Ok(()));
+            }
+        }
+    }
+
+    /// Ends all changes of a device that is no member any more.
+    pub fn finish_all(&mut self) {
+        self.commit_logged();
+        while self.has_queued() {
+            let is_leave = matches!(self.stored.queued[0].change, Change::Leave);
+            self.finish_first(is_leave.then_some(()).ok_or(Rejection::Removed));
+        }
+    }
+
+    /// Advances the first queued change. The mailbox is drained, and no claim is open.
+    pub fn drive(
+        &mut self,
+        own_id: DeviceId,
+        facts: &CustodyFacts,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> ChangeAction {
+        while let (Some(queued), Some(position)) = (self.stored.queued.front(), roster.get_position()) {
+            let subject = (queued.id, position);
+            let Some(check) = self.check.as_mut().filter(|check| check.subject == subject) else {
+                let link_code = LinkCodeCheck::Unchecked;
+                self.check = Some(Check { subject, link_code });
+                return ChangeAction::Drain;
+            };
+            let member_count = roster.iterate_members().count();
+            let is_redundant = match &queued.change {
+                Change::Add { card, .. } => roster.is_member(card.derive_device_id()),
+                Change::Remove(target) => !roster.is_member(*target),
+                _ => false,
+            };
+            if is_redundant {
+                self.record_entry(subject.0);
+                continue;
+            }
+            let verdict = match &queued.change {
+                Change::Add { card, .. } if roster.get_card(card.derive_device_id()).is_some() => {
+                    Some(Err(Rejection::DeviceWasRemoved))
+                }
+                Change::Add { .. } if member_count >= MAX_GROUP_DEVICES => {
+                    Some(Err(Rejection::GroupFull))
+                }
+                Change::Add { card, .. } => check.link_code.poll(card, roster.get_group_id(), context),
+                Change::Remove(target) if *target == own_id => Some(Err(Rejection::Removed)),
+                Change::Remove(_) if !queued.is_forced => facts.completeness.clone(),
+                Change::Leave if member_count == 1 => Some(Err(Rejection::LastMember)),
+                Change::Leave if !queued.is_forced && facts.exclusive_count > 0 => {
+                    let blob_count = facts.exclusive_count;
+                    Some(Err(Rejection::ExclusiveBlobs { blob_count }))
+                }
+                _ => Some(Ok(())),
+            };
+            match verdict {
+                None => break,
+                Some(Ok(())) => {
+                    let change = queued.change.clone();
+                    self.stored.queued[0].claimed = Some(position);
+                    return ChangeAction::Claim(subject.0, change);
+                }
+                // An earlier claim may still win, unless another value fills its slot.
+                Some(Err(_)) if queued.claimed == Some(position) => {
+                    return ChangeAction::Claim(ChangeId(context.rng.random()), Change::Empty);
+                }
+                Some(result) => self.finish_first(result),
+            }
+        }
+        ChangeAction::Wait
+    }
+
+    fn finish_first(&mut self, result: ChangeResult) {
+        if let Some(queued) = self.stored.queued.pop_front() {
+            self.finish(queued.id, result);
+        }
+    }
+
+    fn finish(&mut self, id: ChangeId, result: ChangeResult) {
+        let stored = &mut *self.stored;
+        if stored.finished.len() == MAX_FINISHED_COUNT {
+            stored.finished.pop_front();
+        }
+        stored.finished.push_back((id, result));
+        stored.finished_count += 1;
+    }
+}
+
+impl LinkCodeCheck {
+    /// Reserves the code for this group, and requires that no member has welcomed its device before.
+    fn poll(&mut self, card: &Card, group_id: GroupId, context: &mut Context) -> Option<ChangeResult> {
+        let slot = Slot::for_reservation(card);
+        if let Self::Unchecked = self {
+            let claim = WriteOperation::ClaimSlot(slot.seal(&group_id));
+            let mut requests = Requests::new(&slot.get_address(), claim);
+            requests.push(&Slot::for_welcome(card).get_address(), WriteOperation::ReadSlot);
+            *self = Self::Open(requests);
+        }
+        if let Self::Open(requests) = self {
+            let mut values = requests.poll(context)?.into_iter().map(get_slot_value);
+            let owner_id = values.next().flatten().and_then(|value| slot.open(&value));
+            let is_unused = owner_id == Some(group_id) && values.all(|value| value.is_none());
+            *self = Self::Done(is_unused.then_some(()).ok_or(Rejection::LinkCodeUsed));
+        }
+        match self {
+            Self::Done(result) => Some(result.clone()),
+            _ => None,
+        }
+    }
+}

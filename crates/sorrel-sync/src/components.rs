@@ -1,0 +1,411 @@
+//! The components of a device, and the order in which a commit runs them.
+//!
+//! Each component owns its stored and its volatile state, and gets what it needs of the others as
+//! arguments. A rollback replaces them all, so no process state outlives the transaction it came from.
+
+mod epochs;
+mod probes;
+mod receive;
+mod statuses;
+
+use std::sync::Arc;
+
+use sorrel_wire::relay_key::SignedRelayKey;
+
+use crate::changes::{ChangeAction, Changes, CustodyFacts};
+use crate::context::Context;
+use crate::custody::{Custody, ReleaseInputs, Releases, ReviewInputs, ShareExchange};
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::error::Rejection;
+use crate::exchange::{Exchange, flush_status};
+use crate::group::Group;
+use crate::history::History;
+use crate::identities::{Identities, Profile};
+use crate::identity::DeviceId;
+use crate::links::Links;
+use crate::liveness::Liveness;
+use crate::membership::{Membership, is_epoch_usable};
+use crate::outbox::{Outbox, OutboxInputs};
+use crate::reader::Reader;
+use crate::reassembly::Reassembly;
+use crate::repair::{Repair, RepairInputs};
+use crate::replay::Replay;
+use crate::roster::Roster;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+use crate::timing::URGENT_REVIEW_DELAY;
+use crate::transfers::{TransferInputs, Transfers};
+
+pub(crate) struct Components {
+    pub identities: Identities,
+    pub roster: Roster,
+    pub membership: Membership,
+    pub changes: Changes,
+    pub replay: Replay,
+    pub reader: Reader,
+    pub links: Links,
+    pub reassembly: Reassembly,
+    pub history: History,
+    pub outbox: Outbox,
+    pub exchange: Exchange,
+    pub liveness: Liveness,
+    pub repair: Repair,
+    pub transfers: Transfers,
+    pub custody: Custody,
+    pub shares: ShareExchange,
+    pub releases: Releases,
+    /// The newest relay key that a gateway has sent.
+    relay_key: Cached<Option<SignedRelayKey>>,
+    /// The epoch and the own ID for which the components have their peers.
+    entered_epoch: Cached<Option<(u64, DeviceId)>>,
+    /// `None` unless the current identity is a member.
+    group: Option<Arc<Group>>,
+    was_drained: bool,
+}
+
+/// How complete the inbox is.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SyncState {
+    /// The device is not connected, or the relay has not sent all that it has.
+    Draining,
+    /// The relay has answered that no member has added this device.
+    NotInGroup,
+    /// The mailboxes are drained, and something must come from a peer.
+    Waiting {
+        /// The number of blobs that are known to be missing. It is 0 while no member has told a new
+        /// device, or a copy, which blobs exist.
+        missing: u64,
+        /// The members that may have them. Removing these by force turns the wait into a loss report.
+        silent_members: Vec<DeviceId>,
+    },
+    /// Every blob that was sent to this device before its drain began, and its history, is in the
+    /// inbox or in a loss report.
+    Synced {
+        /// The number of members, this device included.
+        members: usize,
+    },
+    /// This device was removed, or has left.
+    Removed,
+    /// The relay has lost confirmed writes, and the group has two roster logs since. Link the devices
+    /// again.
+    Forked,
+}
+
+/// What the app has asked for since the last successful commit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AppRequests {
+    pub should_sync: bool,
+    pub should_flush: bool,
+}
+
+impl Components {
+    pub fn load(context: &mut Context) -> StorageResult<Self> {
+        let mut components = Self {
+            identities: Identities::new(Profile::load(&mut context.database)?),
+            roster: Roster::default(),
+            membership: Membership::default(),
+            changes: Changes::default(),
+            replay: Replay::default(),
+            reader: Reader::default(),
+            links: Links::default(),
+            reassembly: Reassembly::default(),
+            history: History::default(),
+            outbox: Outbox::default(),
+            exchange: Exchange::default(),
+            liveness: Liveness::default(),
+            repair: Repair::default(),
+            transfers: Transfers::default(),
+            custody: Custody::default(),
+            shares: ShareExchange::default(),
+            releases: Releases::default(),
+            relay_key: Cached::default(),
+            entered_epoch: Cached::default(),
+            group: None,
+            was_drained: false,
+        };
+        components.reload(context)?;
+        // The process that was uploading a status has probably ended.
+        for peer_id in components.liveness.iterate_peer_ids() {
+            context.timers.expire_if_set(Timer::StatusUpload(peer_id));
+        }
+        Ok(components)
+    }
+
+    /// Adopts what another process has committed.
+    pub fn reload(&mut self, context: &mut Context) -> StorageResult {
+        self.identities.reload(&mut context.database)?;
+        self.transfer(context, Direction::Load)?;
+        let delay = context.timing.get_review_delay() * u32::from(self.group.is_some());
+        context.timers.start(Timer::CustodyReview, delay);
+        self.update_group(context)
+    }
+
+    pub fn save(&mut self, context: &mut Context) -> StorageResult {
+        self.transfer(context, Direction::Save)
+    }
+
+    pub fn get_group(&self) -> Option<&Group> {
+        self.group.as_deref()
+    }
+
+    /// Runs the protocol on the inputs and the expired timers.
+    pub fn run(&mut self, requests: AppRequests, context: &mut Context) -> StorageResult {
+        context.session.begin_commit(&mut context.timers, &mut context.rng);
+        self.store_relay_key(context);
+        if requests.should_sync {
+            self.membership.request_sync();
+            self.reader.request_sync();
+            // A subscription has no timeout of its own.
+            context.session.send_ping();
+        }
+        self.receive(context)?;
+        self.follow_log(context)?;
+        if requests.should_flush {
+            context.timers.expire_if_set(Timer::RelayAck);
+            for peer_id in self.liveness.iterate_peer_ids() {
+                flush_status(peer_id, &mut context.timers);
+            }
+        }
+        self.reader.drive(&self.roster, &self.identities, context)?;
+        let is_drained = self.is_drained(context);
+        let is_new_drain = is_drained && !self.was_drained;
+        self.was_drained = is_drained;
+        if let Some(group) = self.group.clone().filter(|_| self.is_writable(context)) {
+            self.apply_replies(&group, context);
+            if is_drained {
+                self.run_drained(&group, is_new_drain, context)?;
+            }
+            self.send_copies(&group, context)?;
+            self.reader.send_token(&group, context)?;
+        }
+        context.session.end_commit(&mut context.timers);
+        Ok(())
+    }
+
+    pub fn compute_sync_state(&mut self, context: &mut Context) -> StorageResult<SyncState> {
+        if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
+            return Ok(SyncState::Removed);
+        }
+        if self.roster.is_forked() {
+            return Ok(SyncState::Forked);
+        }
+        if self.membership.is_unwelcomed() && context.session.is_established() {
+            return Ok(SyncState::NotInGroup);
+        }
+        let Some(group) = self.group.clone().filter(|_| self.has_read_mailboxes(context)) else {
+            return Ok(SyncState::Draining);
+        };
+        let unassembled_count = self.reassembly.count_unassembled();
+        if unassembled_count > 0 {
+            let missing = unassembled_count.max(self.history.count_missing_records());
+            return Ok(SyncState::Waiting { missing, silent_members: Vec::new() });
+        }
+        if self.history.has_heads() && !self.repair.is_reported() {
+            return Ok(SyncState::Synced { members: group.peers.len() + 1 });
+        }
+        Ok(SyncState::Waiting {
+            missing: self.history.count_missing_records(),
+            silent_members: self.list_silent_members(&mut context.database)?,
+        })
+    }
+
+    pub fn list_silent_members(&mut self, database: &mut Database) -> StorageResult<Vec<DeviceId>> {
+        match &self.group {
+            Some(group) => self.repair.list_silent_members(group, &mut self.history, database),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Counts the blobs that no other member has acknowledged.
+    pub fn count_exclusive_blobs(&self) -> u64 {
+        let holder_ids = || self.group.iter().flat_map(|group| group.iterate_holder_ids());
+        let branches = self.history.iterate_branches();
+        let counts = branches.map(|(_, branch)| branch.count_blobs_after(branch.find_held_seq(holder_ids())));
+        counts.sum::<u64>() + self.history.count_orphans()
+    }
+
+    /// Returns whether anything is left to upload, apart from what is refused or delayed.
+    pub fn is_busy(&self, context: &Context) -> bool {
+        let is_drained = self.is_drained(context);
+        let mut peer_ids = self.group.iter().flat_map(|group| group.iterate_peer_ids());
+        context.session.has_open_requests() && self.roster.get_epoch().is_some()
+            || self.outbox.is_busy()
+            || is_drained
+                && (self.changes.has_queued()
+                    || self.transfers.is_busy()
+                    || self.releases.is_busy()
+                    || self.replay.is_busy()
+                    || peer_ids.any(|peer_id| self.exchange.is_busy(peer_id, &context.timers)))
+    }
+
+    fn transfer(&mut self, context: &mut Context, direction: Direction) -> StorageResult {
+        let database = &mut context.database;
+        self.roster.transfer(database, direction)?;
+        self.changes.transfer(database, direction)?;
+        self.reader.transfer(database, direction)?;
+        self.links.transfer(database, direction)?;
+        self.reassembly.transfer(database, direction)?;
+        self.history.transfer(database, direction)?;
+        self.outbox.transfer(database, direction)?;
+        self.exchange.transfer(database, direction)?;
+        self.liveness.transfer(database, direction)?;
+        self.repair.transfer(database, direction)?;
+        self.transfers.transfer(database, direction)?;
+        self.custody.transfer(database, direction)?;
+        self.shares.transfer(database, direction)?;
+        self.releases.transfer(database, direction)?;
+        self.relay_key.transfer(database, Singleton::RelayKey, direction)?;
+        self.entered_epoch.transfer(database, Singleton::EnteredEpoch, direction)?;
+        context.timers.transfer(database, direction)
+    }
+
+    /// Keeps the newest relay key across restarts, so that no gateway can return to a retired one.
+    fn store_relay_key(&mut self, context: &mut Context) {
+        if !context.session.is_established() {
+            return;
+        }
+        let channels = &mut context.session.channels;
+        if let Some(stored_key) = *self.relay_key {
+            // A stored key that does not verify is from an earlier relay URL.
+            channels.adopt_relay_key(stored_key).ok();
+        }
+        if channels.get_relay_key() != *self.relay_key {
+            *self.relay_key = channels.get_relay_key();
+        }
+    }
+
+    /// Returns whether the epoch is usable, and its mailbox has shown no foreign token.
+    fn is_writable(&self, context: &Context) -> bool {
+        self.reader.is_checked() && is_epoch_usable(&self.roster, &self.identities, context)
+    }
+
+    fn has_read_mailboxes(&self, context: &Context) -> bool {
+        self.is_writable(context) && self.reader.is_drained() && !self.reassembly.has_spooled_fragments()
+    }
+
+    /// Returns whether all that was in the mailboxes is in the history, so that this device can say
+    /// what it has and what it lacks.
+    fn is_drained(&self, context: &Context) -> bool {
+        self.has_read_mailboxes(context) && self.reassembly.count_unassembled() == 0
+    }
+
+    fn apply_replies(&mut self, group: &Group, context: &mut Context) {
+        self.outbox.apply_replies(&self.history, context);
+        self.outbox.advance_states(group, &self.history, &mut self.reader);
+        self.transfers.apply_replies(context);
+        self.releases.push_statuses(self.exchange.poll_uploads(context));
+        if context.session.has_new_pressure() {
+            context.timers.start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
+        }
+    }
+
+    /// Each step that makes a status due comes before the one that sends it.
+    fn run_drained(&mut self, group: &Group, is_new_drain: bool, context: &mut Context) -> StorageResult {
+        if is_new_drain {
+            self.reassembly.sweep(&mut context.database)?;
+        }
+        self.links.erase_keys(group, context);
+        let inputs = RepairInputs {
+            group,
+            roster: &self.roster,
+            liveness: &self.liveness,
+            history: &mut self.history,
+            exchange: &mut self.exchange,
+        };
+        self.repair.drive(inputs, is_new_drain, context)?;
+        let changed_authors = self.acknowledge_changes(context);
+        // Records may have arrived in commits that did not get here.
+        let changed_authors = (!is_new_drain).then_some(&changed_authors);
+        self.transfers.review_answers(changed_authors, (&self.history, &self.outbox), context)?;
+        self.review_custody(group, context)?;
+        self.probe_peers(group, context)?;
+        self.replay.drive(&mut self.roster, context)?;
+        self.send_statuses(group, context)?;
+        let inputs = ReleaseInputs {
+            identities: &self.identities,
+            roster: &self.roster,
+            group,
+            exchange: &self.exchange,
+            history: &mut self.history,
+        };
+        self.releases.drive(inputs, context)?;
+        let identity = self.identities.get_current();
+        let inputs = TransferInputs {
+            identity,
+            group,
+            history: &self.history,
+            create_sealer: &mut |peer_id| self.links.create_data_sealer(identity, peer_id, &self.roster),
+        };
+        self.transfers.send_records(inputs, context)?;
+        // An answer without records is complete at once.
+        self.send_statuses(group, context)?;
+        self.drive_changes(group, context)
+    }
+
+    fn review_custody(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if !context.timers.take_expired(Timer::CustodyReview) {
+            return Ok(());
+        }
+        let inputs = ReviewInputs {
+            identities: &self.identities,
+            group,
+            history: &self.history,
+            outbox: &self.outbox,
+            liveness: &self.liveness,
+            exchange: &mut self.exchange,
+            shares: &mut self.shares,
+            releases: &mut self.releases,
+            transfers: &mut self.transfers,
+        };
+        self.custody.review(inputs, context)
+    }
+
+    fn send_copies(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        let identity = self.identities.get_current();
+        let inputs = OutboxInputs {
+            identity,
+            group,
+            history: &self.history,
+            build_report: &|peer_id| statuses::build_acknowledgment(peer_id, group, &self.roster, &self.history, &self.exchange),
+            create_sealer: &mut |peer_id| self.links.create_data_sealer(identity, peer_id, &self.roster),
+        };
+        self.outbox.send_copies(inputs, &mut self.reader, context)?;
+        self.update_probe_timers(group, context);
+        Ok(())
+    }
+
+    fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if self.changes.has_queued() && self.membership.is_settled(&self.roster, &self.identities, context) {
+            let missing_count = self.history.count_missing_records();
+            let completeness = if self.history.has_heads() && missing_count == 0 {
+                Some(Ok(()))
+            } else if !self.history.has_heads() || self.repair.has_timed_out() {
+                let silent_members = self.list_silent_members(&mut context.database)?;
+                Some(Err(Rejection::MissingBlobs { missing_count, silent_members }))
+            } else {
+                None
+            };
+            let facts = CustodyFacts { completeness, exclusive_count: self.count_exclusive_blobs() };
+            match self.changes.drive(group.own_id, &facts, &self.roster, context) {
+                ChangeAction::Wait => {}
+                ChangeAction::Drain => {
+                    self.reader.request_sync();
+                    self.reader.drive(&self.roster, &self.identities, context)?;
+                    self.was_drained = false;
+                }
+                ChangeAction::Claim(id, change) => {
+                    self.membership.propose((id, change), &self.roster, &self.identities, context)?;
+                    self.follow_log(context)?;
+                }
+            }
+        }
+        if self.exchange.has_announced_epoch() {
+            self.changes.commit_logged();
+        }
+        Ok(())
+    }
+
+    pub fn schedule_review(context: &mut Context) {
+        context.timers.start(Timer::CustodyReview, context.timing.get_review_delay());
+    }
+}

@@ -1,0 +1,130 @@
+//! What the components do when the roster, or the device's own identity, changes.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+
+use super::Components;
+use crate::context::Context;
+use crate::custody::Copies;
+use crate::group::Group;
+use crate::history::Marks;
+use crate::identity::{DeviceId, Secret};
+use crate::roster::{GroupId, Member, Welcome};
+use crate::storage::StorageResult;
+
+impl Components {
+    /// Gives a new storage its own stream. With `is_founder`, it is the only member of a new group.
+    pub fn initialize(&mut self, is_founder: bool, context: &mut Context) -> StorageResult {
+        let identity = self.identities.get_current();
+        self.outbox.start_stream(identity.device_id, &self.history);
+        if is_founder {
+            let welcome = Welcome {
+                group_id: GroupId(context.rng.random()),
+                epoch: 0,
+                secret: Secret(context.rng.random()),
+                members: vec![Member::new(identity.card.clone(), true)],
+            };
+            self.roster.start(welcome, &mut context.database)?;
+            self.history.accept_heads(false, &mut context.database)?;
+        }
+        Ok(())
+    }
+
+    /// Another copy of this storage has used the mailbox, so this one continues as a new device.
+    ///
+    /// The membership component adds it to the roster. It keeps its records, and asks the members for
+    /// those that the other copy has taken.
+    pub(super) fn continue_as_copy(&mut self, context: &mut Context) -> StorageResult {
+        self.identities.push_seed(Secret(context.rng.random()), &mut context.database)?;
+        self.outbox.start_stream(self.identities.get_current_id(), &self.history);
+        self.history.forget_heads();
+        self.links.restart_links(context);
+        self.exchange.restart_counters();
+        self.update_group(context)
+    }
+
+    pub(super) fn follow_log(&mut self, context: &mut Context) -> StorageResult {
+        for entry in self.membership.drive(&mut self.roster, &self.identities, context)? {
+            self.changes.record_entry(entry.body.change_id);
+        }
+        if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
+            self.changes.finish_all();
+        }
+        self.update_group(context)?;
+        if let Some(group) = self.group.clone()
+            && *self.entered_epoch != Some((group.epoch, group.own_id))
+        {
+            self.enter_epoch(&group, context);
+            *self.entered_epoch = Some((group.epoch, group.own_id));
+        }
+        Ok(())
+    }
+
+    /// Replaces the group if the roster has advanced, and drops what was on its way to old mailboxes.
+    pub(super) fn update_group(&mut self, context: &mut Context) -> StorageResult {
+        let own_id = self.identities.get_current_id();
+        let expected = self.roster.get_epoch().filter(|_| self.roster.is_member(own_id));
+        if self.group.as_ref().map(|group| (group.epoch, group.own_id)) == expected.zip(Some(own_id)) {
+            return Ok(());
+        }
+        let group = expected.map(|_| Group::new(&self.roster, own_id, &mut context.database));
+        self.group = group.transpose()?.map(Arc::new);
+        context.timing.member_count = self.roster.iterate_members().count();
+        self.outbox.discard_uploads();
+        self.exchange.discard_uploads();
+        self.transfers.discard_uploads();
+        self.releases.discard_steps();
+        self.liveness.discard_probes();
+        Ok(())
+    }
+
+    /// Runs once per storage and epoch, in the commit that applies its entry. So no blob becomes
+    /// `sent` without a member that this device knows.
+    fn enter_epoch(&mut self, group: &Group, context: &mut Context) {
+        let previous_ids = Vec::from_iter(self.liveness.iterate_peer_ids());
+        self.releases.enter_epoch(|peer_id| previous_ids.contains(&peer_id));
+        for &peer_id in previous_ids.iter().filter(|id| !group.peers.contains_key(id)) {
+            self.remove_peer(peer_id);
+        }
+        // What this device has of other authors was sent before a new member joined.
+        let branches = self.history.iterate_branches().filter(|(id, _)| self.outbox.find_stream(*id).is_none());
+        for (id, head_seq) in Vec::from_iter(branches.map(|(id, branch)| (id, branch.head.seq))) {
+            for peer_id in group.iterate_peer_ids().filter(|id| !previous_ids.contains(id)) {
+                self.history.raise_marks(id, peer_id, Marks::from_released_here(head_seq));
+            }
+        }
+        context.timers.retain_peers(|peer_id| group.peers.contains_key(&peer_id));
+        self.liveness.enter_epoch(group, &self.roster, context.timers.get_now());
+        self.outbox.enter_epoch(group, &self.roster, &mut self.history);
+        self.releases.push_statuses(self.exchange.enter_epoch(group, &mut context.timers));
+        self.repair.enter_epoch();
+        self.transfers.enter_epoch();
+        self.shares.enter_epoch();
+        for peer_id in group.iterate_peer_ids().filter(|_| !self.history.has_heads()) {
+            self.exchange.poll(peer_id, &mut context.timers);
+        }
+        Self::schedule_review(context);
+    }
+
+    /// Frees the cells that this device has put into the mailboxes of a removed one.
+    fn remove_peer(&mut self, peer_id: DeviceId) {
+        let end_epoch = self.roster.get_listing(peer_id).and_then(|listing| listing.end_epoch);
+        let epochs = self.liveness.get_undrained_epoch(peer_id)..=end_epoch.map_or(0, |epoch| epoch - 1);
+        let originals = self.outbox.get_streams().iter().map(|stream| {
+            let marks = self.history.get_marks(stream.get_branch_id(), peer_id);
+            let after_seq = marks.acknowledged.max(marks.released_here);
+            (stream.get_branch_id(), after_seq, stream.get_head_seq(&self.history), None)
+        });
+        let redeposits = self.transfers.take_redeposits(|owner_id, _, _| owner_id == peer_id).into_iter();
+        let redeposits = redeposits.map(|((_, id), range)| (id, range.after_seq, range.through_seq, Some(range.number)));
+        for (branch_id, after_seq, through_seq, redeposit) in originals.chain(redeposits) {
+            if after_seq < through_seq {
+                let copies = Copies { branch_id, after_seq, through_seq, redeposit, status_counter: 0 };
+                self.releases.push_copies(peer_id, epochs.clone(), copies);
+            }
+        }
+        self.history.forget_marks(peer_id);
+        self.links.require_rekeys();
+    }
+}

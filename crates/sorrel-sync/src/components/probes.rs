@@ -1,0 +1,77 @@
+//! Tells [`Liveness`](crate::liveness::Liveness) which answers are due, and acts on its probes.
+
+use sorrel_wire::CellId;
+
+use super::Components;
+use crate::context::Context;
+use crate::group::Group;
+use crate::identity::DeviceId;
+use crate::outbox::derive_original_keys;
+use crate::shares::Dealer;
+use crate::storage::StorageResult;
+
+impl Components {
+    pub(super) fn update_probe_timers(&mut self, group: &Group, context: &mut Context) {
+        for peer_id in group.iterate_peer_ids() {
+            let is_answer_due = self.awaits_status(peer_id, group) || self.awaits_acknowledgment(peer_id);
+            self.liveness.update_timer(peer_id, is_answer_due, context);
+        }
+    }
+
+    /// All mailboxes are drained, so no answer is unread.
+    pub(super) fn probe_peers(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        for peer_id in group.iterate_peer_ids() {
+            if !self.liveness.is_probe_due(peer_id, &context.timers) || self.exchange.is_busy(peer_id, &context.timers) {
+                continue;
+            }
+            let awaits_status = self.awaits_status(peer_id, group);
+            let status_cell = self.exchange.find_unseen_cell(peer_id, group).filter(|_| awaits_status);
+            if awaits_status || self.awaits_acknowledgment(peer_id) {
+                let record_cells = self.list_record_cells(peer_id, group, context)?;
+                self.liveness.start_probe(peer_id, status_cell, record_cells, group);
+            }
+        }
+        for result in self.liveness.poll_probes(context) {
+            let peer_id = result.peer_id;
+            if result.needs_poll || self.awaits_status(peer_id, group) && !result.has_unread_status {
+                self.exchange.poll(peer_id, &mut context.timers);
+            }
+            if result.has_lost_cells {
+                self.outbox.rewind(peer_id);
+                self.exchange.poll_fully(peer_id, &mut context.timers);
+            }
+            if result.has_unknown_cell && self.liveness.is_behind(peer_id, group) {
+                self.replay.start(peer_id, self.liveness.get_undrained_epoch(peer_id), &self.roster);
+            }
+        }
+        Ok(())
+    }
+
+    fn awaits_status(&self, peer_id: DeviceId, group: &Group) -> bool {
+        self.exchange.is_polled(peer_id)
+            || self.liveness.is_behind(peer_id, group)
+            || self.links.is_exchanging(peer_id)
+            || self.repair.awaits_answer(peer_id)
+            || self.shares.get_request(peer_id).is_some()
+    }
+
+    fn awaits_acknowledgment(&self, peer_id: DeviceId) -> bool {
+        let is_refused = self.outbox.get_stored_refusal(peer_id).is_some();
+        is_refused || self.outbox.get_streams().iter().any(|stream| {
+            let settled_seq = self.history.get_marks(stream.get_branch_id(), peer_id).get_settled_seq();
+            settled_seq < stream.get_uploaded_seq(peer_id, &self.history)
+        })
+    }
+
+    /// Lists a cell of the first and of the last unacknowledged copy in the peer's current mailbox.
+    fn list_record_cells(&self, peer_id: DeviceId, group: &Group, context: &mut Context) -> StorageResult<Vec<CellId>> {
+        let (stream, mut cell_ids) = (self.outbox.get_current_stream(), Vec::new());
+        for seq in stream.find_stored_range(peer_id, &self.history).into_iter().flatten() {
+            let record = self.history.get_stream_of(stream.get_branch_id()).read_record(0, seq, &mut context.database)?;
+            let secret = Dealer::new(self.identities.get_current(), record.id.position.hash).get_secret();
+            cell_ids.push(derive_original_keys(record.header, secret).derive_cell_id(0, group.get_address(peer_id)));
+        }
+        cell_ids.dedup();
+        Ok(cell_ids)
+    }
+}

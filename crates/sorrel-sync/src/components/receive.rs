@@ -1,0 +1,157 @@
+//! The path of an incoming cell: decryption, reassembly, and the order in which messages apply.
+
+use std::collections::BTreeSet;
+
+use sorrel_wire::{Cell, codec};
+
+use super::Components;
+use crate::context::Context;
+use crate::envelope::{Fragment, MessageKind};
+use crate::exchange::schedule_acknowledgment;
+use crate::history::parse_records;
+use crate::identity::DeviceId;
+use crate::message::{Report, Status};
+use crate::reader::{Delivery, Source};
+use crate::reassembly::{FragmentGroups, insert_fragment};
+use crate::storage::StorageResult;
+
+/// Bytes of complete messages above which their records are stored before the next is joined. The
+/// last cells of a backlog complete all its large blobs at once.
+const MAX_HELD_MESSAGE_BYTES: usize = 1024 * 1024;
+
+/// What the cells of one commit have brought.
+#[derive(Default)]
+struct Arrivals {
+    fragments: FragmentGroups,
+    reports: Vec<(DeviceId, Report)>,
+    /// Who has sent which kinds of cells.
+    activity: BTreeSet<(DeviceId, MessageKind)>,
+}
+
+impl Components {
+    pub(super) fn receive(&mut self, context: &mut Context) -> StorageResult {
+        let (mut arrivals, mut source) = (Arrivals::default(), None);
+        match self.reader.receive(&self.identities, context)? {
+            Some((_, Delivery::ForeignToken)) => return self.continue_as_copy(context),
+            Some((mailbox, Delivery::Cells(cells))) => {
+                self.open_cells(&cells, mailbox, &mut arrivals, context);
+                source = Some(mailbox);
+            }
+            None => {}
+        }
+        let backlog_cell_count = self.reader.count_backlog_cells();
+        self.reassembly.exchange_fragments(&mut arrivals.fragments, backlog_cell_count, context)?;
+        let recipient = source.map_or(self.identities.get_current_id(), |source| source.owner_id);
+        let mut statuses = self.store_messages(arrivals.fragments, recipient, context)?;
+        if let Some(source) = source {
+            for (sender, kind) in arrivals.activity {
+                self.record_activity(sender, kind, source, context);
+            }
+            // Reports follow the records, which they may name.
+            for (sender, report) in arrivals.reports {
+                self.apply_report(sender, &report, source, context)?;
+            }
+            statuses.sort_by_key(|(_, status)| status.counter);
+            for (sender, status) in statuses {
+                self.apply_status(sender, status, source, context)?;
+            }
+        }
+        if !self.is_drained(context) {
+            self.acknowledge_changes(context);
+        }
+        Ok(())
+    }
+
+    /// Schedules the acknowledgment of each stream that has gained records, for its author and that
+    /// one's copies. Returns those authors.
+    pub(super) fn acknowledge_changes(&mut self, context: &mut Context) -> BTreeSet<DeviceId> {
+        let authors = self.history.take_changed_authors();
+        if !authors.is_empty() {
+            let holder_ids = BTreeSet::from_iter(authors.iter().map(|&id| self.roster.get_holder_id(id)));
+            let peer_ids = self.liveness.iterate_peer_ids();
+            for peer_id in peer_ids.filter(|&id| holder_ids.contains(&self.roster.get_holder_id(id))) {
+                schedule_acknowledgment(peer_id, context);
+            }
+            self.repair.record_new_gaps(context);
+            Self::schedule_review(context);
+        }
+        authors
+    }
+
+    /// Returns whether what `sender` has written to `source` is part of their current exchange.
+    pub(super) fn is_peer(&self, sender: DeviceId, source: Source) -> bool {
+        self.get_group().is_some_and(|group| group.own_id == source.owner_id && group.peers.contains_key(&sender))
+    }
+
+    fn open_cells(&mut self, cells: &[Cell], source: Source, arrivals: &mut Arrivals, context: &mut Context) {
+        let owner = self.identities.find_newest(|id| id == source.owner_id).expect("the mailbox is an own one");
+        for cell in cells {
+            // A damaged cell leaves a gap, which its sender's probe leads to repair.
+            let Some((sender, plaintext)) = self.links.open_cell(cell, owner, source.epoch, &self.roster) else {
+                context.counters.invalid_cells += 1;
+                continue;
+            };
+            #[cfg(feature = "simulation")]
+            let plaintext = context.hooks.edit_plaintext(plaintext);
+            let Some(fragment) = Fragment::parse(plaintext) else {
+                context.counters.invalid_records += 1;
+                continue;
+            };
+            let kind = fragment.header.kind;
+            context.counters.control_cells_received += u64::from(kind == MessageKind::Status);
+            context.counters.data_cells_received += u64::from(kind != MessageKind::Status);
+            arrivals.activity.insert((sender, kind));
+            if !fragment.report.is_empty() {
+                match codec::decode(&fragment.report) {
+                    Ok(report) => arrivals.reports.push((sender, report)),
+                    Err(_) => context.counters.invalid_records += 1,
+                }
+            }
+            insert_fragment(&mut arrivals.fragments, sender, fragment);
+        }
+    }
+
+    /// Stores the records of the messages that `groups` complete, and returns their statuses.
+    fn store_messages(
+        &mut self,
+        groups: FragmentGroups,
+        recipient: DeviceId,
+        context: &mut Context,
+    ) -> StorageResult<Vec<(DeviceId, Status)>> {
+        let (mut statuses, mut records, mut held_bytes) = (Vec::new(), Vec::new(), 0);
+        for (id, fragments) in groups {
+            if held_bytes > MAX_HELD_MESSAGE_BYTES {
+                self.history.store_records(std::mem::take(&mut records), &self.roster, context)?;
+                held_bytes = 0;
+            }
+            let Some(content) = self.reassembly.merge_fragments(id, fragments, context)? else {
+                continue;
+            };
+            held_bytes += content.len();
+            #[cfg(feature = "simulation")]
+            let content = context.hooks.edit_plaintext(content);
+            let parsed = match id.kind {
+                MessageKind::Status => codec::decode(&content).ok().map(|status| statuses.push((id.sender, status))),
+                kind => parse_records(content, kind, id.sender, recipient).map(|arrived| records.extend(arrived)),
+            };
+            context.counters.invalid_records += u64::from(parsed.is_none());
+        }
+        self.history.store_records(records, &self.roster, context)?;
+        Ok(statuses)
+    }
+
+    fn record_activity(&mut self, sender: DeviceId, kind: MessageKind, source: Source, context: &mut Context) {
+        if !self.is_peer(sender, source) {
+            return;
+        }
+        self.liveness.record_activity(sender, source.epoch, context);
+        self.outbox.retry_refused(sender);
+        self.transfers.retry_refused(sender);
+        if kind != MessageKind::Status {
+            // Also for a duplicate or an incomplete record: the sender may have missed the last
+            // acknowledgment, or be waiting for room in the mailbox.
+            schedule_acknowledgment(sender, context);
+            self.repair.record_data(sender, kind, &self.history, context);
+        }
+    }
+}

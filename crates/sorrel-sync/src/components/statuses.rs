@@ -1,0 +1,267 @@
+//! Assembles a status from the components, and passes each part of an incoming one to its owner.
+
+use std::time::Duration;
+
+use super::Components;
+use crate::context::Context;
+use crate::custody::find_least_marks;
+use crate::database::Database;
+use crate::exchange::{Exchange, StatusPlan};
+use crate::group::Group;
+use crate::history::{BranchId, History, Marks};
+use crate::identity::DeviceId;
+use crate::links::LinkSummary;
+use crate::message::{BranchSummary, Inventory, Lag, Report, Status};
+use crate::reader::Source;
+use crate::record::RecordId;
+use crate::roster::Roster;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+use crate::timing::URGENT_REVIEW_DELAY;
+
+impl Components {
+    /// Starts the upload of each status that is due. All mailboxes are drained.
+    pub(super) fn send_statuses(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        for peer_id in group.iterate_peer_ids() {
+            if context.session.can_send_control()
+                && let Some(plan) = self.exchange.plan_status(peer_id, &context.timers)
+                && let Some(link) = self.links.summarize(peer_id, &mut self.reader)
+            {
+                let status = self.build_status(peer_id, plan, link, group, &mut context.database)?;
+                let own_branch = self.history.find_branch(BranchId::first(group.own_id));
+                let marks = own_branch.map_or((0, 0), |branch| find_least_marks(branch, group));
+                let sealer = self.links.create_status_sealer(self.identities.get_current(), peer_id, &self.roster);
+                self.exchange.upload_status(peer_id, (&status, marks), &sealer, group, context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies acknowledgments and heads. They stay true, so those of old epochs, of removed members
+    /// and to an earlier identity count too.
+    pub(super) fn apply_report(&mut self, sender: DeviceId, report: &Report, source: Source, context: &mut Context) -> StorageResult {
+        let own_id = self.identities.get_current_id();
+        let member_ids = Vec::from_iter(self.roster.iterate_members_of(report.epoch).map(|(id, _)| id));
+        let is_member = |id: DeviceId| id != own_id && self.roster.is_member(id);
+        let mut has_acknowledged_own = false;
+        for BranchSummary { head, lags } in &report.summaries {
+            let Some(id) = self.history.record_claim(*head, sender, true, &mut context.database)? else {
+                self.repair.record_new_gaps(context);
+                continue;
+            };
+            let seq = head.position.seq;
+            if is_member(sender) && self.history.raise_marks(id, sender, Marks::from_acknowledged(seq)) {
+                has_acknowledged_own |= self.outbox.find_stream(id).is_some();
+            }
+            // A removed device could make this one prune records that a member lacks.
+            let Some(lags) = lags.as_ref().filter(|_| is_member(sender) && report.epoch == source.epoch) else {
+                continue;
+            };
+            for (index, &member_id) in member_ids.iter().enumerate().filter(|(_, id)| is_member(**id)) {
+                let lag = lags.iter().find(|lag| lag.member_index == index);
+                let marks = Marks {
+                    acknowledged: seq.saturating_sub(lag.map_or(0, |lag| lag.unacknowledged_count)),
+                    released: seq.saturating_sub(lag.map_or(u64::MAX, |lag| lag.unreleased_count)),
+                    released_here: 0,
+                };
+                self.history.raise_marks(id, member_id, marks);
+            }
+        }
+        Self::schedule_review(context);
+        if self.is_peer(sender, source) {
+            self.exchange.record_seen(sender, report.seen_counter, &mut context.timers);
+            self.links.offer_key(own_id, sender, context);
+            if has_acknowledged_own {
+                self.liveness.record_progress(sender, context);
+                context.timers.stop(Timer::Release(sender));
+            }
+        }
+        // It may be the acknowledgment that a release under pressure waits for.
+        let mut peers = self.group.iter().flat_map(|group| group.peers.values());
+        if peers.any(|peer| context.session.is_under_pressure(&peer.address)) {
+            context.timers.start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_status(&mut self, sender: DeviceId, status: Status, source: Source, context: &mut Context) -> StorageResult {
+        if let Some(inventory) = &status.inventory {
+            self.apply_inventory(sender, inventory, source, context)?;
+        }
+        self.apply_report(sender, &status.report, source, context)?;
+        // Each member starts an epoch with a new status, so only those of the current one ask for
+        // anything.
+        let is_current = self.roster.get_epoch() == Some(status.report.epoch) && status.report.epoch == source.epoch;
+        if !self.is_peer(sender, source) || !is_current {
+            return Ok(());
+        }
+        if status.inventory.is_some() {
+            let echoes = self.list_echoes(&status.report, &mut context.database)?;
+            self.exchange.set_echoes(sender, echoes, context);
+        }
+        let is_stale = status.counter < self.exchange.get_seen_counter(sender);
+        let is_newest = self.exchange.record_status(sender, status.counter);
+        if status.is_poll && status.inventory.is_some() {
+            self.exchange.announce(sender, &mut context.timers);
+        } else if status.is_poll || is_stale {
+            // The reply tells a copy that has fallen behind which counter to continue from.
+            context.timers.start(Timer::Status(sender), Duration::ZERO);
+        }
+        if !is_newest {
+            return Ok(());
+        }
+        self.links.apply_summary(&status.link, self.identities.get_current(), sender, &self.roster, context);
+        self.repair.apply_status(sender, &status, context);
+        self.transfers.apply_request(sender, status.repair_request);
+        self.shares.apply_request(sender, status.share_request, context);
+        if let Some(batch) = &status.shares {
+            self.shares.apply_batch(sender, batch, &self.history, context)?;
+        }
+        Ok(())
+    }
+
+    fn apply_inventory(&mut self, sender: DeviceId, inventory: &Inventory, source: Source, context: &mut Context) -> StorageResult {
+        for card in &inventory.former_cards {
+            if self.roster.add_former_card(card.clone()) {
+                self.history.retry_orphans(card.derive_device_id(), &self.roster, context)?;
+            }
+        }
+        for &id in &inventory.unapplied {
+            if self.history.record_claim(id, sender, false, &mut context.database)?.is_none() {
+                self.repair.record_new_gaps(context);
+            }
+        }
+        if inventory.has_heads && !self.history.has_heads() && source.owner_id == self.identities.get_current_id() {
+            let is_news = inventory.has_lost_history && !self.history.has_lost_history();
+            self.history.accept_heads(is_news, &mut context.database)?;
+            // The gaps that these heads reveal are reported, and requested, at once.
+            self.was_drained = false;
+            for peer_id in self.group.iter().flat_map(|group| group.iterate_peer_ids()) {
+                if self.repair.is_without_heads(peer_id) {
+                    self.exchange.announce(peer_id, &mut context.timers);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the heads in a full `report` that this device has, and that its own heads do not imply to
+    /// the sender, whose stream has a break after them.
+    fn list_echoes(&self, report: &Report, database: &mut Database) -> StorageResult<Vec<RecordId>> {
+        let mut echoes = Vec::new();
+        for BranchSummary { head, .. } in report.summaries.iter().filter(|summary| summary.lags.is_some()) {
+            let is_followed = |other: &BranchSummary| other.head.author == head.author && other.head.position.seq > head.position.seq;
+            if report.summaries.iter().any(is_followed)
+                && let Some(id) = self.history.locate_record(*head, database)?
+                && self.history.get_head_seq(id) > head.position.seq
+            {
+                echoes.push(*head);
+            }
+        }
+        Ok(echoes)
+    }
+
+    fn build_status(
+        &mut self,
+        peer_id: DeviceId,
+        plan: StatusPlan,
+        link: LinkSummary,
+        group: &Group,
+        database: &mut Database,
+    ) -> StorageResult<Status> {
+        let repair_answer = self.transfers.get_answer(peer_id);
+        let is_full = plan.is_full || repair_answer.is_some();
+        let mut report = build_acknowledgment(peer_id, group, &self.roster, &self.history, &self.exchange);
+        if is_full {
+            report.summaries.clear();
+        }
+        for (id, _) in self.history.iterate_branches() {
+            if is_full || self.outbox.find_stream(id).is_some() {
+                report.summaries.extend(self.summarize_branch(id, peer_id, group, database)?);
+            }
+        }
+        report.summaries.extend(plan.echoes.into_iter().map(|head| BranchSummary { head, lags: None }));
+        let identity = self.identities.get_current();
+        Ok(Status {
+            counter: plan.counter,
+            is_poll: plan.is_poll,
+            report,
+            link,
+            repair_request: self.repair.get_request(peer_id).cloned(),
+            repair_answer,
+            share_request: self.shares.get_request(peer_id).map(|(range, _)| range),
+            shares: self.shares.build_batch(peer_id, identity, &self.history, database)?,
+            inventory: is_full.then(|| self.build_inventory(peer_id, database)).transpose()?,
+        })
+    }
+
+    /// Names the head of the branch `id`, and how far the other members are behind it.
+    fn summarize_branch(
+        &self,
+        id: BranchId,
+        peer_id: DeviceId,
+        group: &Group,
+        database: &mut Database,
+    ) -> StorageResult<Option<BranchSummary>> {
+        let stream = self.history.get_stream_of(id);
+        let branch = &stream.branches[id.index];
+        // A blob that is still in the outbox may never be sent, so the peer does not wait for it.
+        let own_stream = self.outbox.find_stream(id).filter(|own| own.get_head_seq(&self.history) == branch.head.seq);
+        let seq = own_stream.map_or(branch.head.seq, |own| own.get_uploaded_seq(peer_id, &self.history).max(own.sent_seq));
+        if seq == 0 {
+            return Ok(None);
+        }
+        let members = self.roster.iterate_members().enumerate();
+        let lags = members.filter_map(|(member_index, (member_id, _))| {
+            let marks = branch.get_marks(member_id);
+            (member_id != group.own_id && marks.acknowledged < seq).then(|| Lag {
+                member_index,
+                unacknowledged_count: seq - marks.acknowledged,
+                unreleased_count: seq.saturating_sub(marks.released),
+            })
+        });
+        Ok(Some(BranchSummary {
+            head: stream.read_id(id.index, seq, database)?,
+            lags: Some(lags.collect()),
+        }))
+    }
+
+    fn build_inventory(&mut self, peer_id: DeviceId, database: &mut Database) -> StorageResult<Inventory> {
+        let mut unapplied = Vec::new();
+        for (&author, gaps) in self.history.list_gaps(database)? {
+            let positions = gaps.ranges.iter().map(|range| range.last).chain(gaps.run_ends.iter().copied());
+            unapplied.extend(positions.map(|position| RecordId { author, position }));
+        }
+        let joined_epoch = self.roster.get_listing(peer_id).map_or(0, |listing| listing.first_epoch);
+        let may_be_unknown = |&author: &DeviceId| {
+            let end_epoch = self.roster.get_listing(author).map_or(Some(0), |listing| listing.end_epoch);
+            let mut branches = self.history.get_stream(author).into_iter().flat_map(|stream| &stream.branches);
+            // An acknowledged record shows that the peer could verify it.
+            end_epoch.is_some_and(|epoch| epoch <= joined_epoch)
+                && branches.any(|branch| branch.get_marks(peer_id).acknowledged < branch.head.seq.max(1))
+        };
+        let former_ids = self.history.iterate_authors().filter(may_be_unknown);
+        Ok(Inventory {
+            has_heads: self.history.has_heads(),
+            has_lost_history: self.history.has_lost_history(),
+            unapplied,
+            former_cards: former_ids.filter_map(|id| self.roster.get_card(id).cloned()).collect(),
+        })
+    }
+}
+
+/// Acknowledges the streams that `peer_id` has written, under any of its IDs.
+pub(super) fn build_acknowledgment(peer_id: DeviceId, group: &Group, roster: &Roster, history: &History, exchange: &Exchange) -> Report {
+    let holder_id = group.peers[&peer_id].holder_id;
+    let branches = history.iterate_branches();
+    let branches = branches.filter(|(id, _)| id.author != group.own_id && roster.get_holder_id(id.author) == holder_id);
+    let summaries = branches.map(|(id, branch)| BranchSummary {
+        head: RecordId { author: id.author, position: branch.head },
+        lags: None,
+    });
+    Report {
+        epoch: group.epoch,
+        seen_counter: exchange.get_seen_counter(peer_id),
+        summaries: summaries.collect(),
+    }
+}

@@ -1,0 +1,54 @@
+//! What every component of a device uses: storage, time, randomness and the connection.
+
+use rand::rngs::ChaCha12Rng;
+use sorrel_wire::frame::Tag;
+use sorrel_wire::mailbox::WriteOperation;
+
+use crate::counters::Counters;
+use crate::database::Database;
+use crate::session::{Address, Session};
+use crate::storage::Storage;
+use crate::time::{Backoff, BackoffLimits};
+use crate::timers::Timers;
+use crate::timing::Timing;
+
+pub(crate) struct Context<S: ?Sized = dyn Storage> {
+    pub rng: ChaCha12Rng,
+    pub timers: Timers,
+    pub timing: Timing,
+    pub session: Session,
+    pub counters: Counters,
+    /// This process neither assembles nor uploads a larger blob.
+    pub max_blob_bytes: usize,
+    #[cfg(feature = "simulation")]
+    pub hooks: crate::device::simulation::Hooks,
+    pub database: Database<S>,
+}
+
+/// How a write request is admitted and counted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteClass {
+    Data,
+    Control,
+    /// Control traffic that a full relay or mailbox still admits.
+    Reserved,
+}
+
+impl Context {
+    pub fn send_write(
+        &mut self,
+        address: &Address,
+        operation: WriteOperation,
+        class: WriteClass,
+    ) -> Tag {
+        self.counters
+            .count_write(&operation, class == WriteClass::Data);
+        let (is_reserved, now) = (class == WriteClass::Reserved, self.timers.get_now());
+        self.session
+            .send_write(address, operation, is_reserved, now, &mut self.rng)
+    }
+
+    pub fn record_failure(&mut self, backoff: &mut Backoff, limits: BackoffLimits) {
+        backoff.record_failure(limits, &mut self.timers, &mut self.rng);
+    }
+}

@@ -1,0 +1,47 @@
+//! The traffic statistics of a device.
+
+use sorrel_wire::mailbox::WriteOperation;
+
+/// Totals since a device was opened.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counters {
+    /// Appended cells that carry records, replays included.
+    pub data_cells_appended: u64,
+    /// Appended cells that carry no record.
+    pub control_cells_appended: u64,
+    /// Appended cells of either kind that the relay has confirmed.
+    pub cells_confirmed: u64,
+    /// Received cells that carry records, duplicates included.
+    pub data_cells_received: u64,
+    /// Received cells that carry no record.
+    pub control_cells_received: u64,
+    /// Received cells that no key decrypted.
+    pub invalid_cells: u64,
+    /// Cells and messages that decrypted, and were malformed or wrongly signed.
+    pub invalid_records: u64,
+    /// Release keys of records that the relay has confirmed.
+    pub cells_released: u64,
+    /// Cells probed.
+    pub cells_probed: u64,
+    /// Bytes of the messages to the gateway.
+    pub uploaded_bytes: u64,
+    /// Bytes of the messages from the gateway.
+    pub downloaded_bytes: u64,
+}
+
+impl Counters {
+    /// Counts a write request. Its cells carry records if `is_data`.
+    pub(crate) fn count_write(&mut self, operation: &WriteOperation, is_data: bool) {
+        let (counter, cell_count) = match operation {
+            WriteOperation::Update { append, .. } if is_data => {
+                (&mut self.data_cells_appended, append.len())
+            }
+            WriteOperation::Update { append, .. } => {
+                (&mut self.control_cells_appended, append.len())
+            }
+            WriteOperation::Probe { cell_ids } => (&mut self.cells_probed, cell_ids.len()),
+            _ => return,
+        };
+        *counter += cell_count as u64;
+    }
+}

@@ -1,0 +1,237 @@
+//! Removes cells from peers' mailboxes: released copies, and statuses that are obsolete.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::compute_releasable_seq;
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::exchange::{Exchange, ObsoleteStatus};
+use crate::group::Group;
+use crate::history::{BranchId, History, Marks, Origin, StoredRecord};
+use crate::identities::Identities;
+use crate::identity::DeviceId;
+use crate::outbox::derive_original_keys;
+use crate::outgoing::MessageKeys;
+use crate::request::Requests;
+use crate::roster::{Epoch, Roster};
+use crate::shares::Dealer;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+use crate::transfers::derive_redeposit_keys;
+
+/// Cells after which a step takes no further record. Each step stores its progress.
+const STEP_CELLS: usize = 4096;
+
+/// Most mailboxes with a step in flight, which bounds the work of one commit.
+const MAX_ACTIVE_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Releases {
+    /// By mailbox owner, in order.
+    tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
+    active: BTreeMap<DeviceId, Step>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Task {
+    /// The owner's mailboxes that may have the cells.
+    epochs: RangeInclusive<u64>,
+    cells: Cells,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Cells {
+    Status(MessageKeys),
+    Copies(Copies),
+}
+
+/// The copies of the records of one branch with `after_seq < seq <= through_seq`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Copies {
+    pub branch_id: BranchId,
+    pub after_seq: u64,
+    pub through_seq: u64,
+    /// The number of their redeposit, or `None` for the original copies.
+    pub redeposit: Option<u64>,
+    /// The status that tells the owner what it lacks. It must be confirmed first.
+    pub status_counter: u64,
+}
+
+struct Step {
+    task: Task,
+    /// The last record that it releases.
+    last_seq: u64,
+    key_count: usize,
+    requests: Requests,
+}
+
+/// What releases read of the other components.
+pub(crate) struct ReleaseInputs<'a> {
+    pub identities: &'a Identities,
+    pub roster: &'a Roster,
+    pub group: &'a Group,
+    pub exchange: &'a Exchange,
+    pub history: &'a mut History,
+}
+
+impl Releases {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.tasks.transfer(database, Singleton::Releases, direction)
+    }
+
+    /// Drops the releases from members' mailboxes, whose second holder may be removed now.
+    pub fn enter_epoch(&mut self, was_member: impl Fn(DeviceId) -> bool) {
+        for (_, tasks) in self.tasks.iter_mut().filter(|(owner_id, _)| was_member(**owner_id)) {
+            tasks.retain(|task| matches!(task.cells, Cells::Status(_)));
+        }
+        self.tasks.retain(|_, tasks| !tasks.is_empty());
+    }
+
+    pub fn discard_steps(&mut self) {
+        self.active.clear();
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.active.is_empty()
+    }
+
+    pub fn has_copies(&self, owner_id: DeviceId) -> bool {
+        let mut tasks = self.tasks.get(&owner_id).into_iter().flatten();
+        tasks.any(|task| matches!(task.cells, Cells::Copies(_)))
+    }
+
+    pub fn push_copies(&mut self, owner_id: DeviceId, epochs: RangeInclusive<u64>, copies: Copies) {
+        let cells = Cells::Copies(copies);
+        self.tasks.entry(owner_id).or_default().push(Task { epochs, cells });
+    }
+
+    pub fn push_statuses(&mut self, statuses: Vec<ObsoleteStatus>) {
+        for ObsoleteStatus { owner_id, epoch, keys } in statuses {
+            let (epochs, cells) = (epoch..=epoch, Cells::Status(keys));
+            self.tasks.entry(owner_id).or_default().push(Task { epochs, cells });
+        }
+    }
+
+    pub fn drive(&mut self, mut inputs: ReleaseInputs, context: &mut Context) -> StorageResult {
+        for owner_id in Vec::from_iter(self.tasks.keys().copied()) {
+            loop {
+                if !self.active.contains_key(&owner_id) {
+                    let task = self.tasks.get(&owner_id).and_then(|tasks| tasks.first());
+                    let Some(task) = task.filter(|task| self.active.len() < MAX_ACTIVE_COUNT && task.is_ready(owner_id, &inputs)) else {
+                        break;
+                    };
+                    self.active.insert(owner_id, task.build_step(owner_id, &inputs, context)?);
+                }
+                let is_finished = |step: &mut Step| step.requests.poll(context).is_some();
+                if !self.active.get_mut(&owner_id).is_some_and(is_finished) {
+                    break;
+                }
+                self.finish_step(owner_id, &mut inputs, context);
+            }
+        }
+        self.active.retain(|owner_id, _| self.tasks.contains_key(owner_id));
+        Ok(())
+    }
+
+    /// After a crash before this commits, the step is repeated.
+    fn finish_step(&mut self, owner_id: DeviceId, inputs: &mut ReleaseInputs, context: &mut Context) {
+        let (Some(step), Some(tasks)) = (self.active.remove(&owner_id), self.tasks.get_mut(&owner_id)) else {
+            return;
+        };
+        // Another process may have finished the task.
+        match (&mut tasks[0].cells, step.task.cells) {
+            (Cells::Status(keys), Cells::Status(released)) if *keys == released => drop(tasks.remove(0)),
+            (Cells::Copies(copies), Cells::Copies(released)) if *copies == released => {
+                context.counters.cells_released += step.key_count as u64;
+                copies.after_seq = step.last_seq;
+                if inputs.group.peers.contains_key(&owner_id) && copies.redeposit.is_none() {
+                    inputs.history.raise_marks(copies.branch_id, owner_id, Marks::from_released_here(step.last_seq));
+                }
+                if step.last_seq == copies.through_seq {
+                    tasks.remove(0);
+                    context.timers.start(Timer::CustodyReview, Duration::from_millis(1));
+                }
+            }
+            _ => {}
+        }
+        self.tasks.retain(|_, tasks| !tasks.is_empty());
+    }
+}
+
+impl Task {
+    fn is_ready(&self, owner_id: DeviceId, inputs: &ReleaseInputs) -> bool {
+        match self.cells {
+            Cells::Copies(copies) if inputs.group.peers.contains_key(&owner_id) => {
+                inputs.exchange.is_confirmed(owner_id, copies.status_counter)
+            }
+            _ => true,
+        }
+    }
+
+    fn build_step(&self, owner_id: DeviceId, inputs: &ReleaseInputs, context: &mut Context) -> StorageResult<Step> {
+        let (messages, last_seq) = match &self.cells {
+            Cells::Status(keys) => (vec![(0, keys.clone())], 0),
+            Cells::Copies(copies) => copies.list_messages(owner_id, inputs, &mut context.database)?,
+        };
+        let (mut requests, mut key_count) = (Requests::default(), 0);
+        for number in self.epochs.clone() {
+            let address = inputs.roster.derive_address(&Epoch::load(number, &mut context.database)?, owner_id);
+            let messages = messages.iter().filter(|(first_epoch, _)| *first_epoch <= number);
+            let keys = Vec::from_iter(messages.flat_map(|(_, keys)| keys.iterate_release_keys(&address)));
+            key_count += keys.len();
+            requests.push_releases(&address, &keys);
+        }
+        Ok(Step { task: self.clone(), last_seq, key_count, requests })
+    }
+}
+
+impl Copies {
+    /// Lists the messages of one step, each with the first epoch in which it can have been uploaded.
+    /// Returns them and the step's last record.
+    fn list_messages(
+        &self,
+        owner_id: DeviceId,
+        inputs: &ReleaseInputs,
+        database: &mut Database,
+    ) -> StorageResult<(Vec<(u64, MessageKeys)>, u64)> {
+        let stream = inputs.history.get_stream_of(self.branch_id);
+        let branch = &stream.branches[self.branch_id.index];
+        assert!(
+            self.through_seq <= compute_releasable_seq(branch, owner_id, inputs.group, |_| true),
+            "a release needs two holders"
+        );
+        let (mut messages, mut cell_count) = (Vec::new(), 0);
+        let mut reader = stream.read_branch(self.branch_id.index, self.after_seq, self.through_seq);
+        while let Some(record) = reader.read_next(stream, database)? {
+            let first_epoch = match record.origin {
+                Origin::Local { epoch, .. } => epoch,
+                _ => 0,
+            };
+            for keys in self.derive_keys(&record, inputs.identities) {
+                cell_count += keys.cell_count;
+                messages.push((first_epoch, keys));
+            }
+            if cell_count >= STEP_CELLS {
+                return Ok((messages, record.id.position.seq));
+            }
+        }
+        Ok((messages, self.through_seq))
+    }
+
+    /// A record whose secret is unknown has no keys: its cells stay until the owner reads them.
+    fn derive_keys(&self, record: &StoredRecord, identities: &Identities) -> Vec<MessageKeys> {
+        if let Some(number) = self.redeposit {
+            let identities = identities.get_all().iter();
+            return identities.map(|identity| derive_redeposit_keys(identity, number, record)).collect();
+        }
+        // The author's identity, and each later one, may have uploaded it.
+        let dealers = identities.get_all().iter().skip_while(|identity| identity.device_id != record.id.author);
+        let secrets = dealers.map(|identity| Dealer::new(identity, record.id.position.hash).get_secret());
+        let secrets = secrets.chain(record.secret.clone());
+        secrets.map(|secret| derive_original_keys(record.header, secret)).collect()
+    }
+}

@@ -1,0 +1,335 @@
+//! One custody review: releases, takeovers, and the check that released records still have holders.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::{Copies, Custody, Releases, ShareExchange, Takeover, compute_releasable_seq, find_least_marks};
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::group::Group;
+use crate::history::{Branch, BranchId, History};
+use crate::identities::Identities;
+use crate::identity::DeviceId;
+use crate::liveness::Liveness;
+use crate::outbox::Outbox;
+use crate::storage::StorageResult;
+use crate::time::Instant;
+use crate::timers::Timer;
+use crate::timing::REPLY_TIMEOUT;
+use crate::transfers::Transfers;
+
+/// What a review reads and schedules of the other components.
+pub(crate) struct ReviewInputs<'a> {
+    pub identities: &'a Identities,
+    pub group: &'a Group,
+    pub history: &'a History,
+    pub outbox: &'a Outbox,
+    pub liveness: &'a Liveness,
+    pub exchange: &'a mut Exchange,
+    pub shares: &'a mut ShareExchange,
+    pub releases: &'a mut Releases,
+    pub transfers: &'a mut Transfers,
+}
+
+struct Review<'a> {
+    inputs: ReviewInputs<'a>,
+    context: &'a mut Context,
+    /// The peers that have not left this device waiting for long. One that owes no answer is
+    /// responsive, however long this device itself has slept.
+    responsive_ids: BTreeSet<DeviceId>,
+    /// The peers whose earlier release is not finished.
+    busy_ids: BTreeSet<DeviceId>,
+}
+
+/// A member whose mailbox may hold copies of the records above `after_seq`.
+#[derive(Clone, Copy)]
+struct LaggingPeer {
+    device_id: DeviceId,
+    after_seq: u64,
+}
+
+impl Custody {
+    /// Runs when [`Timer::CustodyReview`] has expired, and sets it to the next time that matters.
+    pub fn review<'a>(&mut self, inputs: ReviewInputs<'a>, context: &'a mut Context) -> StorageResult {
+        let (group, history, liveness) = (inputs.group, inputs.history, inputs.liveness);
+        let busy_ids = group.iterate_peer_ids().filter(|&id| inputs.releases.has_copies(id)).collect();
+        let mut review = Review { inputs, context, responsive_ids: BTreeSet::new(), busy_ids };
+        for peer_id in group.iterate_peer_ids() {
+            let timeout = review.context.timing.get_holder_timeout();
+            if !liveness.get_silent_since(peer_id).is_some_and(|since| review.schedule_unless_due(since + timeout)) {
+                review.responsive_ids.insert(peer_id);
+            }
+        }
+        for (id, branch) in history.iterate_branches() {
+            let mut takeover = None;
+            if id == BranchId::first(group.own_id) {
+                review.review_own_branch(id, branch);
+            } else {
+                takeover = review.review_other_branch(id, branch, self.0.get(&id).copied())?;
+                if takeover != self.0.get(&id).copied() {
+                    self.0.remove(&id);
+                    self.0.extend(takeover.map(|takeover| (id, takeover)));
+                }
+            }
+            review.review_holders(id, branch, takeover);
+        }
+        review.release_redeposits();
+        Ok(())
+    }
+}
+
+impl Review<'_> {
+    /// Returns whether `deadline` has passed. If not, another review runs then.
+    fn schedule_unless_due(&mut self, deadline: Instant) -> bool {
+        let is_due = deadline <= self.context.timers.get_now();
+        if !is_due {
+            self.context.timers.start_at(Timer::CustodyReview, deadline);
+        }
+        is_due
+    }
+
+    fn is_under_pressure(&self, peer_id: DeviceId) -> bool {
+        self.context.session.is_under_pressure(self.inputs.group.get_address(peer_id))
+    }
+
+    /// A holder that has been silent for long counts only where the alternative is a refusal.
+    fn find_releasable_seq(&self, branch: &Branch, owner_id: DeviceId) -> u64 {
+        let is_urgent = self.is_under_pressure(owner_id);
+        compute_releasable_seq(branch, owner_id, self.inputs.group, |holder_id| {
+            is_urgent || self.responsive_ids.contains(&holder_id)
+        })
+    }
+
+    fn list_lagging_peers(&self, branch: &Branch, is_author: bool) -> Vec<LaggingPeer> {
+        let peers = self.inputs.group.iterate_peer_ids().map(|device_id| {
+            let marks = branch.get_marks(device_id);
+            let released_seq = if is_author { marks.released_here } else { marks.released };
+            let after_seq = marks.acknowledged.max(released_seq).max(branch.pruned_seq);
+            LaggingPeer { device_id, after_seq }
+        });
+        peers.filter(|peer| peer.after_seq < branch.head.seq).collect()
+    }
+
+    /// Returns whether there was anything to release.
+    fn start_release(&mut self, peer: LaggingPeer, id: BranchId, through_seq: u64, redeposit: Option<u64>) -> bool {
+        let (owner_id, inputs) = (peer.device_id, &mut self.inputs);
+        if through_seq <= peer.after_seq || self.busy_ids.contains(&owner_id) {
+            return false;
+        }
+        let copies = Copies {
+            branch_id: id,
+            after_seq: peer.after_seq,
+            through_seq,
+            redeposit,
+            status_counter: inputs.exchange.announce(owner_id, &mut self.context.timers),
+        };
+        let epochs = inputs.liveness.get_undrained_epoch(owner_id)..=inputs.group.epoch;
+        inputs.releases.push_copies(owner_id, epochs, copies);
+        true
+    }
+
+    fn review_own_branch(&mut self, id: BranchId, branch: &Branch) {
+        let (group, history, timing) = (self.inputs.group, self.inputs.history, self.context.timing);
+        let stream = self.inputs.outbox.get_current_stream();
+        for peer in self.list_lagging_peers(branch, true) {
+            let (peer_id, timer) = (peer.device_id, Timer::Release(peer.device_id));
+            if !self.context.timers.is_set(timer) {
+                let delay = timing.draw_release_delay(&mut self.context.rng);
+                self.context.timers.start(timer, delay);
+            }
+            // An online peer empties its mailbox by itself.
+            let absent_at = self.inputs.liveness.get_heard_at(peer_id) + timing.get_presence_timeout();
+            let is_urgent = self.is_under_pressure(peer_id) && self.schedule_unless_due(absent_at);
+            let deadline = self.context.timers.get_deadline(timer);
+            if !is_urgent && !deadline.is_some_and(|deadline| self.schedule_unless_due(deadline)) {
+                continue;
+            }
+            // A copy that is still to be uploaded would stay behind the released mark.
+            let uploaded_seq = stream.get_uploaded_seq(peer_id, history);
+            let through_seq = self.find_releasable_seq(branch, peer_id).min(uploaded_seq.max(stream.sent_seq));
+            if self.start_release(peer, id, through_seq, None) {
+                self.context.timers.stop(timer);
+            } else if is_urgent && through_seq <= peer.after_seq && uploaded_seq > peer.after_seq {
+                self.poll_next_holder(peer_id);
+            }
+        }
+        // The other holders need the aggregate to prune, and to know that no takeover is due. In a
+        // pair, it is the recipient's own acknowledgment.
+        let marks = find_least_marks(branch, group);
+        for peer_id in group.iterate_peer_ids().filter(|_| group.peers.len() > 1) {
+            if self.inputs.exchange.get_published_marks(peer_id) != marks
+                && branch.get_marks(peer_id).acknowledged == branch.head.seq
+            {
+                self.context.timers.start(Timer::Status(peer_id), Duration::ZERO);
+            }
+        }
+    }
+
+    /// Polls the most recently heard holder that is not polled yet, to get its acknowledgment without
+    /// the usual delay. The next review tries another.
+    fn poll_next_holder(&mut self, owner_id: DeviceId) {
+        let ReviewInputs { group, liveness, exchange, .. } = &mut self.inputs;
+        let candidates = group.iterate_holder_ids().filter(|&id| id != owner_id && !exchange.is_polled(id));
+        if let Some(holder_id) = candidates.max_by_key(|&id| liveness.get_heard_at(id)) {
+            exchange.poll(holder_id, &mut self.context.timers);
+            self.context.timers.start(Timer::CustodyReview, REPLY_TIMEOUT);
+        }
+    }
+
+    fn review_other_branch(&mut self, id: BranchId, branch: &Branch, takeover: Option<Takeover>) -> StorageResult<Option<Takeover>> {
+        let peers = self.list_lagging_peers(branch, false);
+        let is_urgent = peers.iter().any(|peer| self.is_under_pressure(peer.device_id));
+        let takeover = self.update_takeover(id, branch, takeover, &peers, is_urgent);
+        let poll_timeout = self.context.timing.get_poll_timeout();
+        let timeout = if is_urgent { poll_timeout.min(REPLY_TIMEOUT) } else { poll_timeout };
+        let taken_over_at = takeover.and_then(|takeover| takeover.taken_over_at);
+        if !taken_over_at.is_some_and(|time| self.schedule_unless_due(time + timeout)) {
+            return Ok(takeover);
+        }
+        let has_dealer = self.inputs.identities.find_newest(|own_id| own_id == id.author).is_some();
+        let secrets_seq = if has_dealer { u64::MAX } else { self.inputs.shares.get_secrets_seq(id) };
+        let mut peer_missing_shares: Option<LaggingPeer> = None;
+        for peer in peers {
+            let releasable_seq = self.find_releasable_seq(branch, peer.device_id);
+            self.start_release(peer, id, releasable_seq.min(secrets_seq), None);
+            let after_seq = secrets_seq.max(peer.after_seq);
+            if releasable_seq > after_seq && peer_missing_shares.is_none_or(|other| after_seq < other.after_seq) {
+                peer_missing_shares = Some(LaggingPeer { after_seq, ..peer });
+            }
+        }
+        if let Some(peer) = peer_missing_shares {
+            self.request_shares(id, branch, peer, timeout)?;
+        }
+        Ok(takeover)
+    }
+
+    /// Starts, ends or escalates the wait for another device to settle a branch.
+    fn update_takeover(
+        &mut self,
+        id: BranchId,
+        branch: &Branch,
+        mut takeover: Option<Takeover>,
+        peers: &[LaggingPeer],
+        is_urgent: bool,
+    ) -> Option<Takeover> {
+        let (group, timing, now) = (self.inputs.group, self.context.timing, self.context.timers.get_now());
+        let is_settled = |takeover: &mut Takeover| peers.iter().all(|peer| peer.after_seq >= takeover.seq);
+        if takeover.take_if(is_settled).is_some_and(|takeover| takeover.taken_over_at.is_some()) {
+            // The other holders need not take over, nor the author upload the copies again.
+            self.inputs.shares.withdraw_requests(id.author);
+            for peer_id in group.iterate_peer_ids() {
+                let marks = branch.get_marks(peer_id);
+                if marks.acknowledged >= marks.released {
+                    self.inputs.exchange.announce(peer_id, &mut self.context.timers);
+                }
+            }
+        }
+        if peers.is_empty() {
+            return None;
+        }
+        let mut takeover = takeover.unwrap_or(Takeover { seq: branch.head.seq, started_at: now, taken_over_at: None });
+        let rank = group.iterate_peer_ids().filter(|&peer_id| peer_id < group.own_id && peer_id != id.author).count();
+        let mut delay = timing.get_takeover_delay(self.responsive_ids.contains(&id.author), rank);
+        if is_urgent {
+            delay = delay.min(timing.get_urgent_takeover_delay(rank));
+        }
+        if takeover.taken_over_at.is_none() && self.schedule_unless_due(takeover.started_at + delay) {
+            takeover.taken_over_at = Some(now);
+            let polled_ids = peers.iter().map(|peer| peer.device_id).chain([id.author]);
+            for peer_id in polled_ids.filter(|peer_id| group.peers.contains_key(peer_id)) {
+                self.inputs.exchange.poll_fully(peer_id, &mut self.context.timers);
+            }
+        }
+        Some(takeover)
+    }
+
+    /// Asks one more holder for its shares above `peer.after_seq`, unless a request is recent.
+    fn request_shares(&mut self, id: BranchId, branch: &Branch, peer: LaggingPeer, timeout: Duration) -> StorageResult {
+        let (group, liveness) = (self.inputs.group, self.inputs.liveness);
+        let holder_ids = group.iterate_holder_ids().filter(|&holder_id| {
+            holder_id != peer.device_id && branch.get_marks(holder_id).acknowledged > peer.after_seq
+        });
+        let shares = &*self.inputs.shares;
+        let requests = holder_ids.clone().filter_map(|holder_id| shares.get_request(holder_id));
+        let requested_at = requests.filter(|(range, _)| range.author == id.author).map(|(_, time)| time).max();
+        let candidates = holder_ids.filter(|&holder_id| shares.get_request(holder_id).is_none());
+        let candidate = candidates.max_by_key(|&holder_id| liveness.get_heard_at(holder_id));
+        if requested_at.is_none_or(|time| self.schedule_unless_due(time + timeout))
+            && let Some(holder_id) = candidate
+        {
+            self.inputs.shares.request_shares(holder_id, id, peer.after_seq, self.inputs.history, self.context)?;
+            self.context.timers.start(Timer::CustodyReview, timeout);
+        }
+        Ok(())
+    }
+
+    /// Checks that the records which are missing from a member's mailbox have a second holder. The
+    /// last holder deposits them again.
+    fn review_holders(&mut self, id: BranchId, branch: &Branch, takeover: Option<Takeover>) {
+        let (group, poll_timeout) = (self.inputs.group, self.context.timing.get_poll_timeout());
+        // An author that is gone may have released copies without having said so.
+        let taken_over_at = takeover.and_then(|takeover| takeover.taken_over_at);
+        let is_author_gone = !self.responsive_ids.contains(&id.author)
+            && taken_over_at.is_some_and(|time| self.schedule_unless_due(time + poll_timeout));
+        for (&owner_id, _) in group.peers.iter().filter(|(_, peer)| !peer.has_copy) {
+            let marks = branch.get_marks(owner_id);
+            let released_seq = if is_author_gone { branch.head.seq } else { marks.released };
+            let after_seq = marks.acknowledged.max(branch.pruned_seq);
+            if released_seq <= after_seq {
+                continue;
+            }
+            let holder_ids = Vec::from_iter(group.iterate_holder_ids().filter(|holder_id| {
+                self.responsive_ids.contains(holder_id) && branch.get_marks(*holder_id).acknowledged >= released_seq
+            }));
+            if !holder_ids.is_empty() {
+                self.check_holders(owner_id, &holder_ids);
+                continue;
+            }
+            // An owner that answers fetches the records by itself.
+            let silent_since = self.inputs.liveness.get_silent_since(owner_id);
+            if self.schedule_unless_due(silent_since.unwrap_or(self.context.timers.get_now()) + poll_timeout) {
+                self.inputs.transfers.start_redeposit(owner_id, id, after_seq, released_seq);
+            } else if silent_since.is_none() && !self.inputs.exchange.is_polled(owner_id) {
+                self.inputs.exchange.poll_fully(owner_id, &mut self.context.timers);
+            }
+        }
+    }
+
+    /// Polls one of `holder_ids` if none has been heard from for long, and all if it does not answer.
+    fn check_holders(&mut self, owner_id: DeviceId, holder_ids: &[DeviceId]) {
+        let (liveness, timing) = (self.inputs.liveness, self.context.timing);
+        let Some(&latest_id) = holder_ids.iter().max_by_key(|&&id| liveness.get_heard_at(id)) else {
+            return;
+        };
+        if !self.schedule_unless_due(liveness.get_heard_at(latest_id) + timing.get_holder_check_interval(holder_ids.len())) {
+            return;
+        }
+        let silent_since = liveness.get_silent_since(latest_id).unwrap_or(self.context.timers.get_now());
+        let has_timed_out = self.schedule_unless_due(silent_since + timing.get_poll_timeout());
+        let polled_ids = if has_timed_out { holder_ids } else { &[latest_id] };
+        // The owner too: it may have caught up and told only an author that is gone.
+        for &peer_id in polled_ids.iter().chain([&owner_id]) {
+            if !self.inputs.exchange.is_polled(peer_id) {
+                self.inputs.exchange.poll(peer_id, &mut self.context.timers);
+                self.context.timers.start(Timer::CustodyReview, timing.get_holder_timeout());
+            }
+        }
+    }
+
+    /// Ends the redeposits that their owner has read, and releases those that have a second holder.
+    fn release_redeposits(&mut self) {
+        let (group, history) = (self.inputs.group, self.inputs.history);
+        let get_branch = |id| history.find_branch(id).expect("branches are never deleted");
+        let (responsive_ids, busy_ids) = (&self.responsive_ids, &self.busy_ids);
+        let redeposits = self.inputs.transfers.take_redeposits(|owner_id, id, redeposit| {
+            let held_seq = compute_releasable_seq(get_branch(id), owner_id, group, |id| responsive_ids.contains(&id));
+            let acknowledged_seq = get_branch(id).get_marks(owner_id).acknowledged;
+            redeposit.through_seq <= held_seq.max(acknowledged_seq) && !busy_ids.contains(&owner_id)
+        });
+        for ((device_id, id), redeposit) in redeposits {
+            let after_seq = redeposit.after_seq.max(get_branch(id).get_marks(device_id).acknowledged);
+            let peer = LaggingPeer { device_id, after_seq };
+            self.start_release(peer, id, redeposit.through_seq, Some(redeposit.number));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! How a custodian gets a second holder's shares, and with them the secrets that release cells.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton, Table};
+use crate::history::{BranchId, History};
+use crate::identity::{DeviceId, Identity};
+use crate::message::{MAX_STATUS_SHARES, RecordRange, ShareBatch};
+use crate::shares::{Dealer, combine_shares};
+use crate::storage::StorageResult;
+use crate::time::Instant;
+use crate::timers::Timer;
+use crate::timing::URGENT_REVIEW_DELAY;
+
+#[derive(Default)]
+pub(crate) struct ShareExchange(Cached<StoredShares>);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredShares {
+    /// What this device has asked each peer for, and when.
+    requests: BTreeMap<DeviceId, (RecordRange, Instant)>,
+    /// What each peer has asked for.
+    peer_requests: BTreeMap<DeviceId, RecordRange>,
+    /// The records through here have their secret, if two different shares were to be had.
+    secrets_seqs: BTreeMap<BranchId, u64>,
+}
+
+impl ShareExchange {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.0.transfer(database, Singleton::Shares, direction)
+    }
+
+    pub fn enter_epoch(&mut self) {
+        self.0.requests.clear();
+        self.0.peer_requests.clear();
+    }
+
+    pub fn get_secrets_seq(&self, id: BranchId) -> u64 {
+        self.0.secrets_seqs.get(&id).copied().unwrap_or(0)
+    }
+
+    /// Returns the open request to `peer_id`, and when it was made.
+    pub fn get_request(&self, peer_id: DeviceId) -> Option<(RecordRange, Instant)> {
+        self.0.requests.get(&peer_id).copied()
+    }
+
+    /// Asks `peer_id` for its shares of the branch `id` above `after_seq`.
+    pub fn request_shares(
+        &mut self,
+        peer_id: DeviceId,
+        id: BranchId,
+        after_seq: u64,
+        history: &History,
+        context: &mut Context,
+    ) -> StorageResult {
+        let held_seq = history.get_marks(id, peer_id).acknowledged;
+        let last_seq = held_seq.min(after_seq + MAX_STATUS_SHARES as u64);
+        let last = history.get_stream_of(id).read_id(id.index, last_seq, &mut context.database)?;
+        let range = RecordRange {
+            author: id.author,
+            after_seq,
+            last: last.position,
+        };
+        self.0.requests.insert(peer_id, (range, context.timers.get_now()));
+        context.timers.start(Timer::Status(peer_id), Duration::ZERO);
+        Ok(())
+    }
+
+    pub fn withdraw_requests(&mut self, author: DeviceId) {
+        self.0.requests.retain(|_, (range, _)| range.author != author);
+    }
+
+    /// Takes the request in the newest status of `peer_id`.
+    pub fn apply_request(&mut self, peer_id: DeviceId, request: Option<RecordRange>, context: &mut Context) {
+        if let Some(range) = request {
+            self.0.peer_requests.insert(peer_id, range);
+            context.timers.start(Timer::Status(peer_id), Duration::ZERO);
+        } else if self.0.peer_requests.contains_key(&peer_id) {
+            self.0.peer_requests.remove(&peer_id);
+        }
+    }
+
+    /// Returns the shares that `peer_id` has asked for, of the records whose blob this device has.
+    pub fn build_batch(
+        &self,
+        peer_id: DeviceId,
+        identity: &Identity,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult<Option<ShareBatch>> {
+        let Some(&range) = self.0.peer_requests.get(&peer_id) else {
+            return Ok(None);
+        };
+        let mut shares = BTreeMap::new();
+        if let Some(id) = history.locate_record(range.get_last_id(), database)? {
+            let stream = history.get_stream_of(id);
+            let after_seq = range.after_seq.max(range.last.seq.saturating_sub(MAX_STATUS_SHARES as u64));
+            let mut reader = stream.read_branch(id.index, after_seq, range.last.seq);
+            while let Some(record) = reader.read_next(stream, database)? {
+                let is_own = record.id.author == identity.device_id && record.has_payload();
+                let own_share = || Dealer::new(identity, record.id.position.hash).derive_share(identity.device_id);
+                let share = is_own.then(own_share).or(record.share);
+                shares.extend(share.map(|share| (record.id.position.seq, share)));
+            }
+        }
+        Ok(Some(ShareBatch { range, shares }))
+    }
+
+    /// Combines the answer of `peer_id` with this device's shares.
+    pub fn apply_batch(&mut self, peer_id: DeviceId, batch: &ShareBatch, history: &History, context: &mut Context) -> StorageResult {
+        let (range, database) = (batch.range, &mut context.database);
+        if self.get_request(peer_id).is_none_or(|(requested, _)| requested != range) {
+            return Ok(());
+        }
+        self.0.requests.remove(&peer_id);
+        context.timers.start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
+        let Some(id) = history.locate_record(range.get_last_id(), database)? else {
+            return Ok(());
+        };
+        let stream = history.get_stream_of(id);
+        let mut reader = stream.read_branch(id.index, range.after_seq, range.last.seq);
+        while let Some(mut record) = reader.read_next(stream, database)? {
+            let shares = record.share.as_ref().zip(batch.shares.get(&record.id.position.seq));
+            if let Some(secret) = shares.and_then(|(own, other)| combine_shares(own, other)) {
+                record.secret = Some(secret);
+                record.save(Table::Record, database)?;
+            }
+        }
+        let secrets_seq = self.0.secrets_seqs.entry(id).or_default();
+        *secrets_seq = range.last.seq.max(*secrets_seq);
+        Ok(())
+    }
+}

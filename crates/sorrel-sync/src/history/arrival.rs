@@ -1,0 +1,217 @@
+//! Incoming records: verification, deduplication, and their entry into the inbox in stream order.
+//!
+//! A record is *applied* once its parent is, or once that is reported as lost. Until then it is stored
+//! as an *orphan*. A record is applied at most once, because its position names it, so the app sees
+//! each blob once.
+
+use bytes::{Buf, Bytes};
+use sorrel_wire::codec;
+
+use super::inbox::StoredContent;
+use super::{History, Marks, Origin, StoredRecord};
+use crate::context::Context;
+use crate::database::Table;
+use crate::envelope::MessageKind;
+use crate::identity::{DeviceId, Identity};
+use crate::message::{RecordBatch, ShareCopy};
+use crate::record::{RecordHeader, RecordId, compute_payload_hash, derive_payload_salt};
+use crate::roster::Roster;
+use crate::shares::Share;
+use crate::storage::StorageResult;
+
+/// Most orphans that one signature verifies, which bounds their memory.
+const MAX_CHAIN_LENGTH: usize = 1024;
+
+/// A record and its blob.
+pub(crate) type ArrivedRecord = (StoredRecord, Bytes);
+
+/// Returns the records of a message from `sender` to `recipient`, or `None` if it is malformed.
+pub(crate) fn parse_records(
+    mut content: Bytes,
+    kind: MessageKind,
+    sender: DeviceId,
+    recipient: DeviceId,
+) -> Option<Vec<ArrivedRecord>> {
+    let mut payloads = &content[..];
+    let batch: RecordBatch = codec::decode_next(&mut payloads).ok()?;
+    content.advance(content.len() - payloads.len());
+    let records = batch.into_iter().map(|copy| {
+        let payload_bytes = copy.header.payload_bytes as usize;
+        (copy.header.is_within_limits() && payload_bytes <= content.len()).then_some(())?;
+        let payload = content.split_to(payload_bytes);
+        let payload_hash = compute_payload_hash(&copy.payload_salt, &payload);
+        let is_from_author = kind == MessageKind::Original && copy.header.author == sender;
+        let origin = if is_from_author { Origin::Author } else { Origin::Holder };
+        let mut record = StoredRecord::new(copy.header, payload_hash, copy.payload_salt, origin);
+        record.share = copy.share.map(|share| match share {
+            ShareCopy::Own(value) => Share { holder: recipient, value },
+            ShareCopy::Forwarded(share) => share,
+        });
+        Some((record, payload))
+    });
+    records.collect()
+}
+
+impl History {
+    /// Signs `payload` as the next record of `author`, and returns its sequence number.
+    pub fn append_own_record(&mut self, author: &Identity, origin: Origin, payload: Bytes, roster: &Roster, context: &mut Context) -> StorageResult<u64> {
+        let stream = self.get_stream_mut(author.device_id);
+        let parent = stream.branches[0].head;
+        let salt = derive_payload_salt(author, parent, &payload);
+        let payload_hash = compute_payload_hash(&salt, &payload);
+        let header = RecordHeader::sign(author, parent, payload.len() as u32, &payload_hash);
+        let record = StoredRecord::new(header, payload_hash, salt, origin);
+        let seq = record.id.position.seq;
+        stream.append(0, parent, record.id.position);
+        context.database.put_bytes(record.get_key(Table::Payload), payload)?;
+        record.save(Table::Record, &mut context.database)?;
+        // Another copy of this device may have signed the same record.
+        self.gaps.remove(&author.device_id);
+        self.apply_orphans(author.device_id, seq, seq, roster, context)?;
+        Ok(seq)
+    }
+
+    /// Stores the new ones of `arrived`, and applies what has become applicable.
+    pub fn store_records(&mut self, mut arrived: Vec<ArrivedRecord>, roster: &Roster, context: &mut Context) -> StorageResult {
+        arrived.sort_by_key(|(record, _)| record.id);
+        arrived.dedup_by_key(|(record, _)| record.id);
+        let mut chain = Vec::<StoredRecord>::new();
+        for (record, payload) in arrived {
+            if chain.last().is_some_and(|parent| !record.is_child_of(parent)) {
+                self.store_chain(std::mem::take(&mut chain), roster, context)?;
+            }
+            let stream = self.get_stream_mut(record.id.author);
+            if !stream.has_record(record.id.position, &mut context.database)? {
+                context.database.put_bytes(record.get_key(Table::Payload), payload)?;
+                chain.push(record);
+            }
+        }
+        self.store_chain(chain, roster, context)
+    }
+
+    /// Reports the gap that ends at `last` as lost, and continues the stream after it.
+    pub fn report_loss(&mut self, last: RecordId, roster: &Roster, context: &mut Context) -> StorageResult {
+        let (sender, last_seq) = (last.author, last.position.seq);
+        if let Some(first_seq) = self.get_stream_mut(sender).skip_to(last.position) {
+            let report = StoredContent::Lost { sender, first_seq, last_seq };
+            self.stored.inbox.append(&mut context.database, report)?;
+        }
+        self.record_change(sender);
+        self.apply_orphans(sender, last_seq, last_seq, roster, context)
+    }
+
+    /// Applies the orphans of `author`, whose card has become known.
+    pub fn retry_orphans(&mut self, author: DeviceId, roster: &Roster, context: &mut Context) -> StorageResult {
+        let highest_seq = self.get_stream_mut(author).get_highest_seq();
+        self.apply_orphans(author, 0, highest_seq, roster, context)
+    }
+
+    /// Stores new, consecutive records.
+    fn store_chain(&mut self, chain: Vec<StoredRecord>, roster: &Roster, context: &mut Context) -> StorageResult {
+        let Some(first) = chain.first() else {
+            return Ok(());
+        };
+        let (author, first_seq) = (first.id.author, first.id.position.seq);
+        self.record_change(author);
+        if let Some(parent_index) = self.find_applicable_parent(first, roster, context)? {
+            let last_seq = self.apply_chain(chain, parent_index, roster, context)?;
+            return self.apply_orphans(author, first_seq, last_seq, roster, context);
+        }
+        let stream = self.get_stream_mut(author);
+        for record in chain {
+            stream.orphan_count += 1;
+            stream.highest_orphan_seq = stream.highest_orphan_seq.max(record.id.position.seq);
+            record.save(Table::Orphan, &mut context.database)?;
+        }
+        Ok(())
+    }
+
+    /// Applies the descendants of the newly applied records from `first_seq` through `last_seq`, and
+    /// resolves the claims that the stream has reached.
+    fn apply_orphans(
+        &mut self,
+        author: DeviceId,
+        first_seq: u64,
+        mut last_seq: u64,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
+        let mut orphans = self.get_stream_mut(author).scan_orphans(first_seq);
+        let mut pending: Option<(usize, Vec<StoredRecord>)> = None;
+        while self.get_stream_mut(author).orphan_count > 0 {
+            let orphan = orphans.read_next(&mut context.database)?.map(|(_, orphan)| orphan);
+            let is_complete = |(_, chain): &mut (usize, Vec<StoredRecord>)| {
+                let pair = orphan.as_ref().zip(chain.last());
+                chain.len() == MAX_CHAIN_LENGTH || !pair.is_some_and(|(child, last)| child.is_child_of(last))
+            };
+            if let Some((parent_index, chain)) = pending.take_if(is_complete) {
+                self.remove_orphans(&chain, context)?;
+                last_seq = last_seq.max(self.apply_chain(chain, parent_index, roster, context)?);
+            }
+            match (orphan, &mut pending) {
+                (Some(orphan), Some((_, chain))) => chain.push(orphan),
+                (Some(orphan), None) if orphan.id.position.seq <= last_seq + 1 => {
+                    let parent_index = self.find_applicable_parent(&orphan, roster, context)?;
+                    pending = parent_index.map(|index| (index, vec![orphan]));
+                }
+                _ => break,
+            }
+        }
+        self.resolve_claims(author, roster, &mut context.database)
+    }
+
+    fn find_applicable_parent(&mut self, record: &StoredRecord, roster: &Roster, context: &mut Context) -> StorageResult<Option<usize>> {
+        let stream = self.get_stream_mut(record.id.author);
+        let index = stream.find_branch(record.header.parent, &mut context.database)?;
+        Ok(index.filter(|_| roster.get_card(record.id.author).is_some()))
+    }
+
+    fn remove_orphans(&mut self, chain: &[StoredRecord], context: &mut Context) -> StorageResult {
+        for record in chain {
+            context.database.delete(record.get_key(Table::Orphan))?;
+            let stream = self.get_stream_mut(record.id.author);
+            stream.orphan_count -= 1;
+            if stream.orphan_count == 0 {
+                stream.highest_orphan_seq = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the authentic start of `chain`, drops the rest, and returns the last applied number.
+    ///
+    /// A record's hash covers its parent's, so one valid signature authenticates all before it.
+    fn apply_chain(
+        &mut self,
+        mut chain: Vec<StoredRecord>,
+        mut branch_index: usize,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult<u64> {
+        let is_forged = |record: &mut StoredRecord| {
+            let card = roster.get_card(record.id.author);
+            !card.is_some_and(|card| record.header.verify(&record.payload_hash, &card.verifying_key))
+        };
+        while let Some(record) = chain.pop_if(is_forged) {
+            context.counters.invalid_records += 1;
+            context.database.delete(record.get_key(Table::Payload))?;
+            self.record_change(record.id.author);
+        }
+        let mut last_seq = 0;
+        for mut record in chain {
+            let (id, stream) = (record.id, self.get_stream_mut(record.id.author));
+            last_seq = id.position.seq;
+            branch_index = stream.append(branch_index, record.header.parent, id.position);
+            record.branch_index = branch_index;
+            record.save(Table::Record, &mut context.database)?;
+            if record.origin == Origin::Author && roster.is_member(id.author) {
+                stream.raise_marks(branch_index, id.author, Marks::from_acknowledged(last_seq));
+            }
+            let is_recovered = stream.is_reported_lost(last_seq);
+            let content = StoredContent::Blob { id, is_recovered };
+            self.stored.inbox.append(&mut context.database, content)?;
+            self.record_change(id.author);
+        }
+        Ok(last_seq)
+    }
+}

@@ -1,0 +1,209 @@
+//! The inbox: other devices' blobs and loss reports, in the order in which the app receives them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::codec;
+use sorrel_wire::keys::derive_bytes;
+
+use crate::database::{Database, Key, PagedScan, Table};
+use crate::identity::{DeviceId, ParseError, parse_hexadecimal};
+use crate::record::RecordId;
+use crate::storage::StorageError;
+
+/// Blob bytes after which one read of the inbox or of own blobs stops.
+pub(crate) const MAX_READ_BYTES: usize = 4 * 1024 * 1024;
+
+/// A position in one device's inbox. An app that stores it together with its own state sees each
+/// blob exactly once.
+///
+/// It includes a hash of every entry up to it, so a device that was restored from a backup detects
+/// a cursor that it did not issue.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    index: u64,
+    history_hash: u64,
+}
+
+/// One entry of the inbox.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct InboxEntry {
+    /// The position of this entry.
+    pub cursor: Cursor,
+    /// A blob, or a report that some cannot arrive.
+    pub content: InboxContent,
+}
+
+/// What an [`InboxEntry`] says.
+#[derive(Clone, PartialEq, Eq)]
+pub enum InboxContent {
+    /// A blob that was not sent from this storage.
+    Blob {
+        /// The device that sent it.
+        sender: DeviceId,
+        /// Counts that device's blobs from 1. A sender that was restored from a backup may repeat
+        /// numbers.
+        seq: u64,
+        /// The blob.
+        data: Bytes,
+        /// An earlier loss report covers `seq`, so the blob follows later ones of its sender.
+        is_recovered: bool,
+    },
+    /// Blobs that no member can supply, because all their holders are gone or have pruned them.
+    Lost {
+        /// The device that sent them.
+        sender: DeviceId,
+        /// The first one. If the sender has repeated numbers, it is the lowest that may be lost.
+        first_seq: u64,
+        /// The last one.
+        last_seq: u64,
+    },
+    /// An unknown number of blobs: no member is left that knows what was sent before this device
+    /// joined.
+    LostHistory,
+}
+
+/// The stored form of [`InboxContent`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum StoredContent {
+    Blob { id: RecordId, is_recovered: bool },
+    Lost { sender: DeviceId, first_seq: u64, last_seq: u64 },
+    LostHistory,
+}
+
+/// The ends of the stored inbox.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct InboxBounds {
+    pruned: Cursor,
+    last: Cursor,
+}
+
+pub(crate) type StoredEntry = (Cursor, StoredContent);
+
+impl InboxBounds {
+    /// Returns the number of entries ever appended.
+    pub fn count_appended(&self) -> u64 {
+        self.last.index
+    }
+
+    pub fn count_stored(&self) -> u64 {
+        self.last.index - self.pruned.index
+    }
+
+    pub fn append(
+        &mut self,
+        database: &mut Database,
+        content: StoredContent,
+    ) -> Result<(), StorageError> {
+        let entry_hash = match content {
+            StoredContent::Blob { id, .. } => id.position.hash.0,
+            loss => derive_bytes("loss report", &[&codec::encode(&loss)]),
+        };
+        let history = [&self.last.history_hash.to_be_bytes()[..], &entry_hash];
+        self.last = Cursor {
+            index: self.last.index + 1,
+            history_hash: u64::from_be_bytes(derive_bytes("cursor", &history)),
+        };
+        database.put(get_key(self.last.index), &(self.last, content))
+    }
+
+    /// Returns whether `cursor` is a position in this inbox, or lies in its pruned part.
+    pub fn contains(
+        &self,
+        database: &mut Database,
+        cursor: Cursor,
+    ) -> Result<bool, StorageError> {
+        if cursor == self.last || cursor == self.pruned || cursor.index < self.pruned.index {
+            return Ok(true);
+        }
+        let entry: Option<StoredEntry> = database.get(get_key(cursor.index))?;
+        Ok(entry.is_some_and(|(stored_cursor, _)| stored_cursor == cursor))
+    }
+
+    pub fn read(
+        &self,
+        database: &mut Database,
+        after: Cursor,
+        limit: usize,
+    ) -> Result<Vec<InboxEntry>, StorageError> {
+        let (mut entries, mut read_bytes) = (Vec::new(), 0);
+        let mut scan = scan_entries(after, self.last);
+        while entries.len() < limit
+            && read_bytes < MAX_READ_BYTES
+            && let Some((_, (cursor, content))) = scan.read_next(database)?
+        {
+            let content = match content {
+                StoredContent::Blob { id, is_recovered } => {
+                    let data = database.get_required_bytes(Key::new(Table::Payload).with_record(id))?;
+                    read_bytes += data.len();
+                    InboxContent::Blob { sender: id.author, seq: id.position.seq, data, is_recovered }
+                }
+                StoredContent::Lost { sender, first_seq, last_seq } => InboxContent::Lost { sender, first_seq, last_seq },
+                StoredContent::LostHistory => InboxContent::LostHistory,
+            };
+            entries.push(InboxEntry { cursor, content });
+        }
+        Ok(entries)
+    }
+
+    /// Deletes the entries up to `through`, and passes each blob's record to `consume`.
+    pub fn prune(
+        &mut self,
+        database: &mut Database,
+        through: Cursor,
+        mut consume: impl FnMut(&mut Database, RecordId) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let mut scan = scan_entries(self.pruned, through);
+        while let Some((key, (cursor, content))) = scan.read_next(database)? {
+            database.delete(key)?;
+            if let StoredContent::Blob { id, .. } = content {
+                consume(database, id)?;
+            }
+            self.pruned = cursor;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = [self.index, self.history_hash].map(u64::to_be_bytes);
+        formatter.write_str(&HEXLOWER.encode(bytes.as_flattened()))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let value = u128::from_be_bytes(parse_hexadecimal(text).ok_or(ParseError::Cursor)?);
+        Ok(Self {
+            index: (value >> 64) as u64,
+            history_hash: value as u64,
+        })
+    }
+}
+
+impl fmt::Debug for InboxContent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Blob { sender, seq, data, is_recovered } => {
+                let data_bytes = data.len();
+                write!(formatter, "Blob({sender:?}, seq={seq}, data_bytes={data_bytes}, is_recovered={is_recovered})")
+            }
+            Self::Lost { sender, first_seq, last_seq } => write!(formatter, "Lost({sender:?}, {first_seq}..={last_seq})"),
+            Self::LostHistory => formatter.write_str("LostHistory"),
+        }
+    }
+}
+
+fn get_key(index: u64) -> Key {
+    Key::new(Table::Inbox).with_integer(index)
+}
+
+fn scan_entries(after: Cursor, through: Cursor) -> PagedScan<StoredEntry> {
+    PagedScan::new(get_key(after.index + 1), get_key(through.index + 1))
+}

@@ -1,0 +1,173 @@
+//! Stored records, and the queries on a stream that read them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::stream::Stream;
+use crate::database::{Database, Key, PagedScan, Table};
+use crate::identity::{DeviceId, Secret};
+use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader, RecordId};
+use crate::shares::Share;
+use crate::storage::{StorageError, StorageResult};
+
+/// A record without its blob, which is stored apart.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredRecord {
+    pub id: RecordId,
+    pub header: RecordHeader,
+    pub payload_hash: PayloadHash,
+    /// `None` once the blob is pruned.
+    pub payload_salt: Option<PayloadSalt>,
+    pub share: Option<Share>,
+    /// The custody secret of another author's record, once two shares have been combined.
+    pub secret: Option<Secret>,
+    pub origin: Origin,
+    /// The branch that it was appended to. Unused in an orphan.
+    pub branch_index: usize,
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// The app sent it from this storage.
+    Local { key: Option<String>, epoch: u64 },
+    /// The author's own upload, which shows that the author holds it.
+    Author,
+    Holder,
+}
+
+/// Reads the records on the path of one branch, in order.
+pub(crate) struct BranchReader {
+    scan: PagedScan<StoredRecord>,
+    branch_index: usize,
+}
+
+impl StoredRecord {
+    pub fn new(header: RecordHeader, payload_hash: PayloadHash, payload_salt: PayloadSalt, origin: Origin) -> Self {
+        Self {
+            id: header.compute_id(&payload_hash),
+            header,
+            payload_hash,
+            payload_salt: Some(payload_salt),
+            share: None,
+            secret: None,
+            origin,
+            branch_index: 0,
+        }
+    }
+
+    pub fn load(table: Table, id: RecordId, database: &mut Database) -> StorageResult<Option<Self>> {
+        database.get(Key::new(table).with_record(id))
+    }
+
+    /// Loads the record `id`, applied or not, if its blob is stored.
+    pub fn load_held(id: RecordId, database: &mut Database) -> StorageResult<Option<Self>> {
+        let record = match Self::load(Table::Record, id, database)? {
+            None => Self::load(Table::Orphan, id, database)?,
+            record => record,
+        };
+        Ok(record.filter(Self::has_payload))
+    }
+
+    pub fn save(&self, table: Table, database: &mut Database) -> StorageResult {
+        database.put(self.get_key(table), self)
+    }
+
+    pub fn has_payload(&self) -> bool {
+        self.payload_salt.is_some()
+    }
+
+    pub fn load_payload(&self, database: &mut Database) -> StorageResult<Bytes> {
+        database.get_required_bytes(self.get_key(Table::Payload))
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self.origin, Origin::Local { .. })
+    }
+
+    pub fn is_child_of(&self, parent: &Self) -> bool {
+        self.id.author == parent.id.author && self.header.parent == parent.id.position
+    }
+
+    pub fn get_key(&self, table: Table) -> Key {
+        Key::new(table).with_record(self.id)
+    }
+}
+
+impl BranchReader {
+    pub fn read_next(&mut self, stream: &Stream, database: &mut Database) -> StorageResult<Option<StoredRecord>> {
+        while let Some((_, record)) = self.scan.read_next(database)? {
+            if record.branch_index == stream.find_owner(self.branch_index, record.id.position.seq) {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Stream {
+    /// Reads the records of branch `branch_index` with `after_seq < seq <= through_seq`.
+    pub fn read_branch(&self, branch_index: usize, after_seq: u64, through_seq: u64) -> BranchReader {
+        BranchReader {
+            scan: scan_records(Table::Record, self.author, after_seq, through_seq),
+            branch_index,
+        }
+    }
+
+    /// Returns the branch that `position` is on, if that record is applied or ends a loss.
+    pub fn find_branch(&self, position: Position, database: &mut Database) -> StorageResult<Option<usize>> {
+        let mut branches = self.branches.iter();
+        let index = branches.clone().rposition(|branch| branch.head == position).or_else(|| {
+            branches.position(|branch| branch.parent_index.is_none() && branch.base == position)
+        });
+        if index.is_some() || position.seq >= self.get_highest_seq() {
+            return Ok(index);
+        }
+        let record = StoredRecord::load(Table::Record, self.get_id(position), database)?;
+        Ok(record.map(|record| record.branch_index))
+    }
+
+    /// Returns whether the record `position` is stored, applied or not.
+    pub fn has_record(&self, position: Position, database: &mut Database) -> StorageResult<bool> {
+        let id = self.get_id(position);
+        Ok(position.seq <= self.get_highest_seq()
+            && StoredRecord::load(Table::Record, id, database)?.is_some()
+            || self.has_orphan(position, database)?)
+    }
+
+    pub fn has_orphan(&self, position: Position, database: &mut Database) -> StorageResult<bool> {
+        Ok(position.seq <= self.highest_orphan_seq
+            && StoredRecord::load(Table::Orphan, self.get_id(position), database)?.is_some())
+    }
+
+    /// Reads the record `seq` on the path of branch `index`, which must have it.
+    pub fn read_record(&self, index: usize, seq: u64, database: &mut Database) -> StorageResult<StoredRecord> {
+        let record = self.read_branch(index, seq - 1, seq).read_next(self, database)?;
+        record.ok_or_else(|| StorageError::Corrupt(format!("missing record with seq={seq}")))
+    }
+
+    /// Like [`Self::read_record`], for its ID only.
+    pub fn read_id(&self, index: usize, seq: u64, database: &mut Database) -> StorageResult<RecordId> {
+        let head = self.branches[index].head;
+        if head.seq == seq {
+            return Ok(self.get_id(head));
+        }
+        Ok(self.read_record(index, seq, database)?.id)
+    }
+
+    /// Scans the orphans with a sequence number above `after_seq`, in order.
+    pub fn scan_orphans(&self, after_seq: u64) -> PagedScan<StoredRecord> {
+        scan_records(Table::Orphan, self.author, after_seq, self.highest_orphan_seq)
+    }
+
+    pub fn get_id(&self, position: Position) -> RecordId {
+        let author = self.author;
+        RecordId { author, position }
+    }
+}
+
+fn scan_records(table: Table, author: DeviceId, after_seq: u64, through_seq: u64) -> PagedScan<StoredRecord> {
+    let prefix = Key::new(table).with_device(author);
+    let seqs = [after_seq, through_seq.max(after_seq)];
+    let [start, end] = seqs.map(|seq| prefix.with_integer(seq.saturating_add(1)));
+    PagedScan::new(start, end)
+}

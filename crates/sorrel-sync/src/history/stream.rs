@@ -1,0 +1,318 @@
+//! What a device knows about one author's stream: its branches, who holds them, and what is named.
+//!
+//! A stream has one branch unless two copies of its author have written, or records were lost. A
+//! branch stands for the whole path to its head; its index is local to a device. The records after a
+//! loss start a branch without a parent, because nothing proves which records precede them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::DeviceId;
+use crate::record::Position;
+
+/// Most unresolved claims kept per device. Its next full status repeats those that are dropped.
+const MAX_CLAIMS_PER_DEVICE: usize = 128;
+
+/// Names a branch on this device. Branch 0 of the device's own stream is the one that it writes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct BranchId {
+    pub author: DeviceId,
+    pub index: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stream {
+    pub author: DeviceId,
+    /// Never empty. A branch comes after its parent.
+    pub branches: Vec<Branch>,
+    pub orphan_count: u64,
+    pub highest_orphan_seq: u64,
+    /// Positions that peers have named and this device has not applied.
+    pub claims: Vec<Claim>,
+    /// The first and the last sequence number of each loss report.
+    pub lost_ranges: Vec<(u64, u64)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    /// The branch that `base` is on. `None` for the first branch, and after a loss.
+    pub parent_index: Option<usize>,
+    /// The position before the first record that was appended to this branch.
+    pub base: Position,
+    pub head: Position,
+    /// A member without an entry has the default.
+    pub marks: BTreeMap<DeviceId, Marks>,
+    /// The app has pruned the inbox entries through here.
+    pub consumed_seq: u64,
+    /// At least the base.
+    pub pruned_seq: u64,
+}
+
+/// How far one other device has come on a branch. The marks never decrease.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    /// It has the records through here.
+    pub acknowledged: u64,
+    /// Through here it must fetch what it lacks from a holder: nobody uploads its copies any more.
+    pub released: u64,
+    /// This device itself has released its copies through here. An author goes by this mark, because
+    /// it may have uploaded copies after a custodian released past them.
+    pub released_here: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub position: Position,
+    pub device_id: DeviceId,
+    /// The device has acknowledged the position, and not only heard of it.
+    pub is_acknowledged: bool,
+}
+
+impl BranchId {
+    /// Returns the branch that `author` writes.
+    pub fn first(author: DeviceId) -> Self {
+        Self { author, index: 0 }
+    }
+}
+
+impl Marks {
+    pub fn from_acknowledged(acknowledged: u64) -> Self {
+        Self {
+            acknowledged,
+            ..Self::default()
+        }
+    }
+
+    pub fn from_released_here(released: u64) -> Self {
+        Self {
+            acknowledged: 0,
+            released,
+            released_here: released,
+        }
+    }
+
+    /// Returns the sequence number through which the device needs no copy in its mailbox.
+    pub fn get_settled_seq(self) -> u64 {
+        self.acknowledged.max(self.released)
+    }
+
+    fn merge(self, other: Self, max_seq: u64) -> Self {
+        let raise = |current: u64, new: u64| current.max(new.min(max_seq));
+        Self {
+            acknowledged: raise(self.acknowledged, other.acknowledged),
+            released: raise(self.released, other.released),
+            released_here: raise(self.released_here, other.released_here),
+        }
+    }
+}
+
+impl Branch {
+    pub fn get_marks(&self, device_id: DeviceId) -> Marks {
+        self.marks.get(&device_id).copied().unwrap_or_default()
+    }
+
+    /// Returns the least `select`ed mark of `device_ids`, and at most the head.
+    pub fn find_least_mark(
+        &self,
+        device_ids: impl Iterator<Item = DeviceId>,
+        select: impl Fn(Marks) -> u64,
+    ) -> u64 {
+        let marks = device_ids.map(|device_id| select(self.get_marks(device_id)));
+        marks.fold(self.head.seq, u64::min)
+    }
+
+    /// Returns the highest record that one of `device_ids` has acknowledged.
+    pub fn find_held_seq(&self, device_ids: impl Iterator<Item = DeviceId>) -> u64 {
+        let seqs = device_ids.map(|device_id| self.get_marks(device_id).acknowledged);
+        seqs.max().unwrap_or(0)
+    }
+
+    /// Counts the unpruned records of this branch itself above `seq`.
+    pub fn count_blobs_after(&self, seq: u64) -> u64 {
+        self.head.seq.saturating_sub(seq.max(self.pruned_seq))
+    }
+}
+
+impl Stream {
+    pub fn new(author: DeviceId) -> Self {
+        Self {
+            author,
+            branches: vec![Branch::default()],
+            orphan_count: 0,
+            highest_orphan_seq: 0,
+            claims: Vec::new(),
+            lost_ranges: Vec::new(),
+        }
+    }
+
+    pub fn get_highest_seq(&self) -> u64 {
+        let seqs = self.branches.iter().map(|branch| branch.head.seq);
+        seqs.max().unwrap_or(0)
+    }
+
+    /// Iterates over the branches that have a head.
+    pub fn iterate_branches(&self) -> impl Iterator<Item = (BranchId, &Branch)> {
+        let (author, branches) = (self.author, self.branches.iter().enumerate());
+        branches
+            .filter(|(_, branch)| branch.head.seq > 0)
+            .map(move |(index, branch)| (BranchId { author, index }, branch))
+    }
+
+    /// Returns the branch that the record `seq` on the path of branch `index` was appended to.
+    pub fn find_owner(&self, mut index: usize, seq: u64) -> usize {
+        while let branch = &self.branches[index]
+            && let Some(parent_index) = branch.parent_index.filter(|_| seq <= branch.base.seq)
+        {
+            index = parent_index;
+        }
+        index
+    }
+
+    /// Extends the stream with `position`, whose `parent` is on branch `parent_index`. Returns the
+    /// branch that it is on: a new one if `parent` already has a successor.
+    pub fn append(&mut self, parent_index: usize, parent: Position, position: Position) -> usize {
+        let parent_branch = &mut self.branches[parent_index];
+        if parent_branch.head == parent {
+            parent_branch.head = position;
+            return parent_index;
+        }
+        let marks = parent_branch.marks.iter();
+        let marks = marks.map(|(&id, &marks)| (id, Marks::default().merge(marks, parent.seq)));
+        let branch = Branch {
+            parent_index: Some(parent_index),
+            base: parent,
+            head: position,
+            marks: marks.collect(),
+            consumed_seq: 0,
+            pruned_seq: parent.seq,
+        };
+        self.branches.push(branch);
+        self.branches.len() - 1
+    }
+
+    /// Continues the stream after the lost record `last`. Returns the sequence number at which the
+    /// loss begins, unless an earlier report covers it.
+    pub fn skip_to(&mut self, last: Position) -> Option<u64> {
+        let highest_seq = self.get_highest_seq();
+        // Nothing shows where a lost branch leaves the stored ones, so a known fork widens the report.
+        let forks = self.branches.iter().filter(|branch| branch.parent_index.is_some());
+        let fork_seq = forks.map(|branch| branch.base.seq).min();
+        let after_seq = if last.seq > highest_seq { fork_seq.unwrap_or(highest_seq) } else { 0 };
+        self.branches.push(Branch {
+            base: last,
+            head: last,
+            pruned_seq: last.seq,
+            ..Branch::default()
+        });
+        let first_seq = (!self.is_reported_lost(last.seq)).then_some(after_seq + 1)?;
+        self.lost_ranges.push((first_seq, last.seq));
+        Some(first_seq)
+    }
+
+    pub fn is_reported_lost(&self, seq: u64) -> bool {
+        let mut ranges = self.lost_ranges.iter();
+        ranges.any(|&(first_seq, last_seq)| (first_seq..=last_seq).contains(&seq))
+    }
+
+    /// Raises the marks of `device_id` on branch `index`, and on the records that other branches
+    /// share with it. Returns whether any mark rose.
+    pub fn raise_marks(&mut self, index: usize, device_id: DeviceId, to: Marks) -> bool {
+        let mut has_risen = false;
+        for other_index in 0..self.branches.len() {
+            let shared_seq = self.find_shared_seq(index, other_index);
+            let branch = &mut self.branches[other_index];
+            let marks = branch.get_marks(device_id);
+            if marks.merge(to, shared_seq) != marks {
+                branch.marks.insert(device_id, marks.merge(to, shared_seq));
+                has_risen = true;
+            }
+        }
+        has_risen
+    }
+
+    pub fn add_claim(&mut self, claim: Claim) {
+        if !self.claims.contains(&claim) {
+            self.claims.push(claim);
+        }
+        let named = self.claims.iter().filter(|other| other.device_id == claim.device_id);
+        if named.clone().count() > MAX_CLAIMS_PER_DEVICE {
+            let lowest = named.min_by_key(|other| other.position).copied();
+            self.claims.retain(|other| Some(*other) != lowest);
+        }
+    }
+
+    /// Returns the number of records that are known to exist and are not stored. With a fork in the
+    /// gap it is a lower bound, and zero only if nothing is missing.
+    pub fn count_missing_records(&self) -> u64 {
+        let orphan_seq = (self.orphan_count > 0).then_some(self.highest_orphan_seq);
+        let claimed_seqs = self.claims.iter().map(|claim| claim.position.seq);
+        let stored_count = self.get_highest_seq() + self.orphan_count;
+        let highest_seq = claimed_seqs.chain(orphan_seq).max();
+        highest_seq.map_or(0, |seq| seq.saturating_sub(stored_count).max(1))
+    }
+
+    /// Returns the last record that two branches are known to have in common.
+    fn find_shared_seq(&self, mut first: usize, mut second: usize) -> u64 {
+        let mut seq = self.branches[first].head.seq.min(self.branches[second].head.seq);
+        while first != second {
+            let child = &self.branches[first.max(second)];
+            let Some(parent_index) = child.parent_index else {
+                return 0;
+            };
+            (first, second, seq) = (first.min(second), parent_index, seq.min(child.base.seq));
+        }
+        seq
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::RecordHash;
+
+    const PEER_ID: DeviceId = DeviceId([2; 16]);
+
+    fn create_position(seq: u64, variant: u8) -> Position {
+        let hash = RecordHash([variant; 32]);
+        Position { seq, hash }
+    }
+
+    fn create_stream(record_count: u64) -> Stream {
+        let mut stream = Stream::new(DeviceId([1; 16]));
+        for seq in 1..=record_count {
+            stream.append(0, create_position(seq - 1, 0), create_position(seq, 0));
+        }
+        stream
+    }
+
+    #[test]
+    fn acknowledgment_of_one_branch_covers_only_shared_records_of_another() {
+        let mut stream = create_stream(100);
+        let restored = stream.append(0, create_position(90, 0), create_position(91, 1));
+
+        stream.raise_marks(0, PEER_ID, Marks::from_acknowledged(100));
+
+        assert_eq!(stream.branches[restored].get_marks(PEER_ID).acknowledged, 90);
+        assert_eq!([90, 91].map(|seq| stream.find_owner(restored, seq)), [0, restored]);
+    }
+
+    #[test]
+    fn acknowledgment_after_a_loss_covers_nothing_before_it() {
+        let mut stream = create_stream(10);
+        assert_eq!(stream.skip_to(create_position(20, 0)), Some(11));
+        assert_eq!(stream.skip_to(create_position(15, 0)), None);
+
+        stream.raise_marks(1, PEER_ID, Marks::from_acknowledged(20));
+
+        assert_eq!(stream.branches[0].get_marks(PEER_ID).acknowledged, 0);
+    }
+
+    #[test]
+    fn loss_on_another_branch_covers_every_number_that_it_may_have_had() {
+        assert_eq!(create_stream(10).skip_to(create_position(8, 1)), Some(1));
+        let mut stream = create_stream(10);
+        stream.append(0, create_position(4, 0), create_position(5, 1));
+        assert_eq!(stream.skip_to(create_position(20, 1)), Some(5));
+    }
+}

@@ -1,0 +1,219 @@
+//! Follows and extends the roster log on the relay.
+//!
+//! A change is: claim the next slot, seal every mailbox of the old epoch, and claim a new member's
+//! welcome. Every member finishes the last two steps before it uses the epoch, unless a later entry
+//! proves that they were done.
+
+use rand::RngExt;
+use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
+use sorrel_wire::slot::SlotValue;
+
+use crate::context::Context;
+use crate::identities::Identities;
+use crate::identity::Secret;
+use crate::request::Requests;
+use crate::roster::{Change, ChangeId, Entry, Epoch, LogPosition, Roster, SealedWelcome, Slot};
+use crate::storage::StorageResult;
+use crate::time::Backoff;
+use crate::timing::WELCOME_BACKOFF;
+
+/// Nothing here is stored: a new process repeats the step that the roster implies.
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// The position that the other fields are about.
+    position: Option<LogPosition>,
+    operation: Option<(Step, Requests)>,
+    /// The next slot, or the welcome slot, has been found empty.
+    is_slot_empty: bool,
+    /// That read was sent after a seal of this epoch had been seen.
+    is_seal_unexplained: bool,
+    welcome_backoff: Backoff,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    ReadWelcome,
+    ReadEntry { follows_seal: bool },
+    ClaimEntry,
+    SealMailboxes,
+    ClaimWelcome,
+}
+
+impl Membership {
+    /// Returns whether the relay has answered that no member has added this device.
+    pub fn is_unwelcomed(&self) -> bool {
+        self.position.is_none() && self.is_slot_empty
+    }
+
+    /// Makes a device that waits to be added ask again.
+    pub fn request_sync(&mut self) {
+        if self.position.is_none() {
+            *self = Self::default();
+        }
+    }
+
+    /// Returns whether the device may write in its epoch, and no step is under way.
+    pub fn is_settled(&self, roster: &Roster, identities: &Identities, context: &Context) -> bool {
+        self.operation.is_none() && is_epoch_usable(roster, identities, context)
+    }
+
+    /// Advances the log. Returns the entries that it has applied.
+    pub fn drive(
+        &mut self,
+        roster: &mut Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult<Vec<Entry>> {
+        let mut entries = Vec::new();
+        loop {
+            if self.position != roster.get_position() {
+                *self = Self {
+                    position: roster.get_position(),
+                    ..Self::default()
+                };
+            }
+            if self.operation.is_none() && context.session.is_established() {
+                self.start_next_step(roster, identities, context)?;
+            }
+            let Some((step, requests)) = &mut self.operation else {
+                return Ok(entries);
+            };
+            let step = *step;
+            let Some(mut responses) = requests.poll(context) else {
+                return Ok(entries);
+            };
+            self.operation = None;
+            let value = responses.pop().and_then(get_slot_value);
+            entries.extend(self.finish_step(step, value, roster, identities, context)?);
+        }
+    }
+
+    /// Claims the next slot for `change`. The caller has checked that this device may make it.
+    pub fn propose(
+        &mut self,
+        change: (ChangeId, Change),
+        roster: &Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
+        let slot = roster.get_next_slot(&mut context.database)?;
+        let next_secret = Secret(context.rng.random());
+        let author = roster.find_acting_identity(identities);
+        let value = author.and_then(|author| roster.propose(author, change, &next_secret, &slot));
+        let operation = WriteOperation::ClaimSlot(value.expect("the change was checked"));
+        self.start_step(Step::ClaimEntry, Requests::new(&slot.get_address(), operation));
+        Ok(())
+    }
+
+    fn start_step(&mut self, step: Step, requests: Requests) {
+        self.operation = Some((step, requests));
+    }
+
+    fn start_next_step(
+        &mut self,
+        roster: &Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
+        let read = |slot: Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
+        let Some(epoch) = roster.get_epoch() else {
+            if self.welcome_backoff.is_ready(&context.timers) {
+                let slot = Slot::for_welcome(&identities.get_current().card);
+                self.start_step(Step::ReadWelcome, read(slot));
+            }
+            return Ok(());
+        };
+        let is_removed = roster.has_removed(identities);
+        let follows_seal = context.session.has_seen_seal(epoch);
+        let should_read = follows_seal && !self.is_seal_unexplained
+            || !roster.is_finished() && !self.is_slot_empty;
+        if should_read && !is_removed {
+            let slot = roster.get_next_slot(&mut context.database)?;
+            self.start_step(Step::ReadEntry { follows_seal }, read(slot));
+        } else if !roster.is_finished() {
+            self.start_step(Step::SealMailboxes, build_seals(epoch - 1, roster, context)?);
+        } else if !is_removed && !is_epoch_usable(roster, identities, context) {
+            // A copy adds itself. Otherwise the epoch is sealed without an entry, or its secret is
+            // exposed.
+            let identity = identities.get_current();
+            let change = match roster.get_listing(identity.device_id) {
+                None => Change::Continue(identity.card.clone()),
+                Some(_) => Change::Empty,
+            };
+            let change_id = ChangeId(context.rng.random());
+            self.propose((change_id, change), roster, identities, context)?;
+        }
+        Ok(())
+    }
+
+    fn finish_step(
+        &mut self,
+        step: Step,
+        value: Option<SlotValue>,
+        roster: &mut Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult<Option<Entry>> {
+        let database = &mut context.database;
+        match (step, value) {
+            (Step::ReadWelcome, value) => {
+                let identity = identities.get_current();
+                let slot = Slot::for_welcome(&identity.card);
+                let sealed = value.and_then(|value| slot.open::<SealedWelcome>(&value));
+                if let Some(welcome) = sealed.and_then(|sealed| sealed.open(identity)) {
+                    roster.start(welcome, database)?;
+                } else {
+                    self.is_slot_empty = true;
+                    context.record_failure(&mut self.welcome_backoff, WELCOME_BACKOFF);
+                }
+            }
+            (Step::ReadEntry { .. } | Step::ClaimEntry, Some(value)) => {
+                return roster.apply_value(&value, identities, database);
+            }
+            (Step::ReadEntry { follows_seal }, None) => {
+                self.is_slot_empty = true;
+                self.is_seal_unexplained = follows_seal;
+            }
+            (Step::ClaimEntry, None) => {}
+            (Step::SealMailboxes, _) => {
+                let epoch = roster.get_epoch().expect("the device is in a group");
+                match roster.build_welcome(&Epoch::load(epoch, database)?) {
+                    Some((slot, value)) => {
+                        let operation = WriteOperation::ClaimSlot(value);
+                        let requests = Requests::new(&slot.get_address(), operation);
+                        self.start_step(Step::ClaimWelcome, requests);
+                    }
+                    None => roster.mark_finished(),
+                }
+            }
+            (Step::ClaimWelcome, _) => roster.mark_finished(),
+        }
+        Ok(None)
+    }
+}
+
+/// Returns whether this device is a member of a finished epoch that it does not know to be over.
+pub(crate) fn is_epoch_usable(roster: &Roster, identities: &Identities, context: &Context) -> bool {
+    roster.is_finished()
+        && !roster.is_secret_exposed()
+        && roster.is_member(identities.get_current_id())
+        && roster
+            .get_epoch()
+            .is_some_and(|epoch| !context.session.has_seen_seal(epoch))
+}
+
+/// Returns the seals of every mailbox of `epoch`.
+pub(crate) fn build_seals(epoch: u64, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
+    let (epoch, mut requests) = (Epoch::load(epoch, &mut context.database)?, Requests::default());
+    for (device_id, _) in roster.iterate_members_of(epoch.number) {
+        requests.push(&roster.derive_address(&epoch, device_id), WriteOperation::Seal);
+    }
+    Ok(requests)
+}
+
+pub(crate) fn get_slot_value(response: WriteResponse) -> Option<SlotValue> {
+    match response {
+        WriteResponse::Slot(value) => value,
+        _ => None,
+    }
+}

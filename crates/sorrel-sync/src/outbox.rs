@@ -1,0 +1,232 @@
+//! The outbox: the device's own records, and the upload of one copy for each recipient.
+//!
+//! The outbox is the own stream itself, and those of earlier identities. For each recipient, one
+//! sequence number says how far its copies are confirmed, and a refusal for one holds up no other.
+
+mod uploads;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::mailbox::RefusalReason;
+
+pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
+#[cfg(feature = "simulation")]
+pub(crate) use self::uploads::encode_original;
+use self::uploads::PeerUpload;
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::group::Group;
+use crate::history::{BranchId, History, Marks};
+use crate::identity::DeviceId;
+use crate::reader::{Reader, Ticket};
+use crate::record::BlobId;
+use crate::roster::Roster;
+use crate::storage::StorageResult;
+
+/// How far one of the device's own blobs has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BlobState {
+    /// It is in the outbox.
+    Queued,
+    /// Every recipient's copy of it and of all its predecessors is confirmed by the relay or
+    /// acknowledged.
+    Sent,
+    /// Every member has acknowledged it. It is `Sent` again while a new member has not.
+    Delivered,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    stored: Cached<StoredOutbox>,
+    uploads: BTreeMap<DeviceId, PeerUpload>,
+    /// Precedes this process's first upload, so that every earlier copy notices it.
+    session_ticket: Option<Ticket>,
+    /// In a group of one: the token that makes these heads `sent`.
+    sole_ticket: Option<(Ticket, Vec<u64>)>,
+    /// The first record that this process has signed. Another may have uploaded the earlier ones.
+    first_own_id: Option<BlobId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredOutbox {
+    /// One per identity, oldest first.
+    streams: Vec<OwnStream>,
+    refusals: BTreeMap<DeviceId, RefusalReason>,
+    /// A large blob whose upload is under way in this epoch, and its confirmed cells.
+    partial_uploads: BTreeMap<DeviceId, (BlobId, usize)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OwnStream {
+    pub sender: DeviceId,
+    /// The head at which an earlier identity has stopped. Its original may continue the branch.
+    final_seq: Option<u64>,
+    pub sent_seq: u64,
+    /// The blobs through here have been `delivered` at some time.
+    pub delivered_seq: u64,
+    /// Has every peer.
+    cursors: BTreeMap<DeviceId, Cursor>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Cursor {
+    /// The relay has confirmed the copies through here.
+    confirmed_seq: u64,
+    /// The copies through here went to earlier epochs.
+    earlier_seq: u64,
+}
+
+impl Outbox {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.stored.transfer(database, Singleton::Outbox, direction)
+    }
+
+    /// Ends the current stream, and starts that of a new identity.
+    pub fn start_stream(&mut self, sender: DeviceId, history: &History) {
+        if let Some(stream) = self.stored.streams.last_mut() {
+            stream.final_seq = Some(stream.get_head_seq(history));
+        }
+        self.stored.streams.push(OwnStream {
+            sender,
+            final_seq: None,
+            sent_seq: 0,
+            delivered_seq: 0,
+            cursors: BTreeMap::new(),
+        });
+        self.session_ticket = None;
+        self.first_own_id = None;
+    }
+
+    pub fn get_streams(&self) -> &[OwnStream] {
+        &self.stored.streams
+    }
+
+    pub fn get_current_stream(&self) -> &OwnStream {
+        self.stored.streams.last().expect("each identity has a stream")
+    }
+
+    /// Returns the stream whose blobs are on the branch `id`.
+    pub fn find_stream(&self, id: BranchId) -> Option<&OwnStream> {
+        self.stored.streams.iter().find(|stream| stream.get_branch_id() == id)
+    }
+
+    pub fn record_send(&mut self, id: BlobId) {
+        self.first_own_id.get_or_insert(id);
+    }
+
+    /// Returns the last refusal of a copy for `peer_id`, in any process.
+    pub fn get_stored_refusal(&self, peer_id: DeviceId) -> Option<RefusalReason> {
+        self.stored.refusals.get(&peer_id).copied()
+    }
+
+    /// Makes each new member a recipient of all that is not `sent`.
+    ///
+    /// It fetches earlier blobs from any holder. Those that only their author has are uploaded for it
+    /// as well, so that it need not wait for the author's next connection.
+    pub fn enter_epoch(&mut self, group: &Group, roster: &Roster, history: &mut History) {
+        let stored = &mut *self.stored;
+        stored.partial_uploads.clear();
+        stored.refusals.retain(|peer_id, _| group.peers.contains_key(peer_id));
+        for stream in &mut stored.streams {
+            stream.cursors.retain(|peer_id, _| group.peers.contains_key(peer_id));
+            let id = stream.get_branch_id();
+            for (peer_id, member) in roster.iterate_members().filter(|&(id, _)| id != group.own_id) {
+                if !stream.cursors.contains_key(&peer_id)
+                    && let Some(branch) = history.find_branch(id)
+                {
+                    // A copy has most of the history already.
+                    let is_copy = member.previous_id.is_some() || member.holder_id == group.own_holder_id;
+                    let held_seq = branch.find_held_seq(group.iterate_holder_ids());
+                    let start_seq = if is_copy { u64::MAX } else { held_seq.max(branch.pruned_seq) };
+                    history.raise_marks(id, peer_id, Marks::from_released_here(start_seq.min(stream.sent_seq)));
+                }
+                let cursor = stream.cursors.entry(peer_id).or_default();
+                cursor.earlier_seq = cursor.confirmed_seq;
+            }
+        }
+    }
+
+    /// Makes the copies for `peer_id` that are not settled unconfirmed, because the relay has lost some.
+    pub fn rewind(&mut self, peer_id: DeviceId) {
+        self.stored.partial_uploads.remove(&peer_id);
+        for stream in &mut self.stored.streams {
+            stream.cursors.insert(peer_id, Cursor::default());
+        }
+    }
+
+    /// Advances `sent` and `delivered`. The epoch is usable, and its tokens are checked.
+    pub fn advance_states(&mut self, group: &Group, history: &History, reader: &mut Reader) {
+        let sole_seqs = group.peers.is_empty().then(|| self.confirm_alone(history, reader));
+        for index in 0..self.stored.streams.len() {
+            let stream = &self.stored.streams[index];
+            let uploaded_seqs = group.iterate_peer_ids().map(|id| stream.get_uploaded_seq(id, history));
+            let sole_seq = sole_seqs.as_ref().and_then(|seqs| seqs.get(index).copied());
+            let sent_seq = uploaded_seqs.min().or(sole_seq).unwrap_or(0).max(stream.sent_seq);
+            let delivered_seq = stream.find_acknowledged_seq(history).min(sent_seq).max(stream.delivered_seq);
+            if (sent_seq, delivered_seq) != (stream.sent_seq, stream.delivered_seq) {
+                let stream = &mut self.stored.streams[index];
+                (stream.sent_seq, stream.delivered_seq) = (sent_seq, delivered_seq);
+            }
+        }
+    }
+
+    /// Returns the heads that a token has shown to be queued before any later epoch. A group of one
+    /// uploads nothing, and would otherwise never learn that it is the backup of a larger one.
+    fn confirm_alone(&mut self, history: &History, reader: &mut Reader) -> Vec<u64> {
+        let confirmed = self.sole_ticket.take_if(|(ticket, _)| reader.is_confirmed(*ticket));
+        let confirmed_seqs = confirmed.map(|(_, seqs)| seqs).unwrap_or_default();
+        let streams = &self.stored.streams;
+        let head_seqs = Vec::from_iter(streams.iter().map(|stream| stream.get_head_seq(history)));
+        let has_queued = streams.iter().zip(&head_seqs).any(|(stream, &seq)| stream.sent_seq < seq);
+        if self.sole_ticket.is_none() && has_queued && head_seqs != confirmed_seqs {
+            self.sole_ticket = Some((reader.request_token(), head_seqs));
+        }
+        confirmed_seqs
+    }
+}
+
+impl OwnStream {
+    pub fn get_branch_id(&self) -> BranchId {
+        BranchId::first(self.sender)
+    }
+
+    pub fn get_head_seq(&self, history: &History) -> u64 {
+        self.final_seq.unwrap_or_else(|| history.get_head_seq(self.get_branch_id()))
+    }
+
+    /// Returns the record through which `peer_id` needs no further upload.
+    ///
+    /// Custodians may release past a copy that the relay has refused. That copy is still uploaded,
+    /// because a blob is sent only once the relay has confirmed it.
+    pub fn get_uploaded_seq(&self, peer_id: DeviceId, history: &History) -> u64 {
+        let marks = history.get_marks(self.get_branch_id(), peer_id);
+        let confirmed_seq = self.cursors.get(&peer_id).map_or(0, |cursor| cursor.confirmed_seq);
+        let uploaded_seq = confirmed_seq.max(marks.acknowledged).max(marks.released.min(self.sent_seq));
+        uploaded_seq.min(self.get_head_seq(history))
+    }
+
+    /// Returns the first and the last record whose copy should be in the current mailbox of `peer_id`.
+    pub fn find_stored_range(&self, peer_id: DeviceId, history: &History) -> Option<[u64; 2]> {
+        let cursor = self.cursors.get(&peer_id)?;
+        let settled_seq = history.get_marks(self.get_branch_id(), peer_id).get_settled_seq();
+        let after_seq = settled_seq.max(cursor.earlier_seq);
+        (after_seq < cursor.confirmed_seq).then_some([after_seq + 1, cursor.confirmed_seq])
+    }
+
+    pub fn get_state(&self, seq: u64, history: &History) -> BlobState {
+        if seq > self.sent_seq {
+            BlobState::Queued
+        } else if seq > self.find_acknowledged_seq(history) {
+            BlobState::Sent
+        } else {
+            BlobState::Delivered
+        }
+    }
+
+    /// Returns the last `sent` or queued record that every peer has acknowledged.
+    pub fn find_acknowledged_seq(&self, history: &History) -> u64 {
+        history.find_branch(self.get_branch_id()).map_or(0, |branch| {
+            branch.find_least_mark(self.cursors.keys().copied(), |marks| marks.acknowledged)
+        })
+    }
+}

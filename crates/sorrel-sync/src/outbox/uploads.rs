@@ -1,0 +1,291 @@
+//! The uploads of the outbox's original copies.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bytes::Bytes;
+use rand::RngExt;
+use sorrel_wire::codec;
+use sorrel_wire::mailbox::RefusalReason;
+
+use super::Outbox;
+use crate::context::Context;
+use crate::envelope::{CellSealer, MessageKind};
+use crate::exchange::schedule_acknowledgment;
+use crate::group::Group;
+use crate::history::{History, StoredRecord};
+use crate::identity::{DeviceId, Identity, Secret};
+use crate::message::{RecordCopy, Report, ShareCopy};
+use crate::outgoing::{MessageKeys, OutgoingMessage};
+use crate::reader::Reader;
+use crate::record::{BlobId, PayloadSalt, RecordHeader};
+use crate::shares::Dealer;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+use crate::timing::FULL_RELAY_RETRY_INTERVAL;
+use crate::upload::Upload;
+
+/// Size from which a blob that another upload has loaded is worth searching for.
+const SHARED_PAYLOAD_BYTES: u32 = 64 * 1024;
+
+/// The progress within a blob is stored in steps of this size, because each costs an fsync. After a
+/// restart, probes find the remaining cells that are stored.
+const PROGRESS_STEP_CELLS: usize = 1024;
+
+pub(super) struct PeerUpload {
+    upload: Upload<Label>,
+    /// No upload of this process has had a later record of the current identity.
+    queued_seq: u64,
+    /// A queued cell has taken the place of a status with the acknowledgment.
+    carries_acknowledgment: bool,
+}
+
+struct Label {
+    id: BlobId,
+    payload: Bytes,
+}
+
+/// What the outbox reads of the other components.
+pub(crate) struct OutboxInputs<'a> {
+    pub identity: &'a Identity,
+    pub group: &'a Group,
+    pub history: &'a History,
+    pub build_report: &'a dyn Fn(DeviceId) -> Report,
+    pub create_sealer: &'a mut dyn FnMut(DeviceId) -> CellSealer,
+}
+
+/// An own record that was loaded in this commit, for the next recipient.
+struct LoadedRecord {
+    record: StoredRecord,
+    /// `None` if it is too large for this process.
+    payload: Option<Bytes>,
+    dealer: Dealer,
+}
+
+impl Outbox {
+    pub fn discard_uploads(&mut self) {
+        self.uploads.clear();
+        self.sole_ticket = None;
+    }
+
+    /// Iterates over the refusals that this process has met, by recipient.
+    pub fn iterate_refusals(&self) -> impl Iterator<Item = (DeviceId, RefusalReason)> {
+        let uploads = self.uploads.iter();
+        uploads.filter_map(|(&peer_id, peer)| Some((peer_id, peer.upload.get_refusal()?)))
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.sole_ticket.is_some() || self.uploads.values().any(|peer| peer.upload.is_busy())
+    }
+
+    /// A cell from `peer_id` shows that it is emptying its mailbox.
+    pub fn retry_refused(&mut self, peer_id: DeviceId) {
+        if let Some(peer) = self.uploads.get_mut(&peer_id) {
+            peer.upload.retry_refused();
+        }
+    }
+
+    /// Stores what the relay has confirmed. A crash before this commits repeats an upload.
+    pub fn apply_replies(&mut self, history: &History, context: &mut Context) {
+        let mut has_relay_recovered = false;
+        for (&peer_id, peer) in &mut self.uploads {
+            peer.upload.apply_replies(context);
+            while let Some(Label { id, .. }) = peer.upload.pop_confirmed() {
+                let mut streams = self.stored.streams.iter_mut();
+                if let Some(stream) = streams.find(|stream| stream.sender == id.sender)
+                    && stream.get_uploaded_seq(peer_id, history) + 1 == id.seq
+                    && let Some(cursor) = stream.cursors.get_mut(&peer_id)
+                {
+                    cursor.confirmed_seq = id.seq;
+                }
+            }
+            let refusal = peer.upload.get_last_refusal();
+            if peer.upload.is_empty() {
+                peer.carries_acknowledgment = false;
+            } else if refusal.is_some() && std::mem::take(&mut peer.carries_acknowledgment) {
+                schedule_acknowledgment(peer_id, context);
+            }
+            let stored_refusal = self.stored.refusals.get(&peer_id).copied();
+            has_relay_recovered |= stored_refusal == Some(RefusalReason::RelayFull) && refusal.is_none();
+            if refusal != stored_refusal {
+                set_entry(&mut self.stored.refusals, peer_id, refusal);
+            }
+            let step_count = peer.upload.count_confirmed_cells() / PROGRESS_STEP_CELLS;
+            let first_label = peer.upload.iterate_labels().next().filter(|_| step_count > 0);
+            let progress = first_label.map(|label| (label.id, step_count * PROGRESS_STEP_CELLS));
+            if progress != self.stored.partial_uploads.get(&peer_id).copied() {
+                set_entry(&mut self.stored.partial_uploads, peer_id, progress);
+            }
+        }
+        self.retry_full_relay(has_relay_recovered, context);
+    }
+
+    /// Queues and sends copies, one request per recipient in turn. The tokens are checked.
+    pub fn send_copies(&mut self, inputs: OutboxInputs, reader: &mut Reader, context: &mut Context) -> StorageResult {
+        let (mut records, mut sealers) = (BTreeMap::new(), BTreeMap::new());
+        let mut peer_ids = Vec::from_iter(inputs.group.iterate_peer_ids());
+        // The connection's window may be full before the last recipient's turn.
+        if peer_ids.len() > 1 {
+            let first_index = context.rng.random_range(0..peer_ids.len());
+            peer_ids.rotate_left(first_index);
+        }
+        while !peer_ids.is_empty() {
+            for peer_id in std::mem::take(&mut peer_ids) {
+                self.queue_copies(peer_id, &inputs, &mut records, context)?;
+                let Some(peer) = self.uploads.get_mut(&peer_id).filter(|peer| !peer.upload.is_empty()) else {
+                    continue;
+                };
+                let ticket = *self.session_ticket.get_or_insert_with(|| reader.request_token());
+                if reader.is_confirmed(ticket) && peer.upload.prepare_request(context) {
+                    let sealer = sealers.entry(peer_id).or_insert_with(|| (inputs.create_sealer)(peer_id));
+                    peer.upload.send_request(inputs.group.get_address(peer_id), sealer, context);
+                    peer_ids.push(peer_id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The backoff after a refusal reaches an hour, and only an attempt shows that a full relay has
+    /// space again. So one upload retries often, and the others follow its success.
+    fn retry_full_relay(&mut self, has_recovered: bool, context: &mut Context) {
+        let uploads = self.uploads.values_mut().map(|peer| &mut peer.upload);
+        let mut refused = Vec::from_iter(uploads.filter(|upload| upload.get_refusal() == Some(RefusalReason::RelayFull)));
+        if refused.is_empty() {
+            return context.timers.stop(Timer::FullRelayRetry);
+        }
+        if has_recovered {
+            refused.iter_mut().for_each(|upload| upload.retry_refused());
+        } else if context.timers.take_expired(Timer::FullRelayRetry) {
+            let index = context.rng.random_range(0..refused.len());
+            refused[index].retry_refused();
+        }
+        if !context.timers.is_set(Timer::FullRelayRetry) {
+            let delay = FULL_RELAY_RETRY_INTERVAL.mul_f64(context.rng.random_range(0.5..1.0));
+            context.timers.start(Timer::FullRelayRetry, delay);
+        }
+    }
+
+    /// Returns the record that `peer_id` needs after `previous`, or first.
+    fn find_next_blob(&self, peer_id: DeviceId, previous: Option<BlobId>, history: &History) -> Option<BlobId> {
+        let streams = self.stored.streams.iter();
+        let mut streams = streams.skip_while(|stream| previous.is_some_and(|id| id.sender != stream.sender));
+        streams.find_map(|stream| {
+            let previous_seq = previous.filter(|id| id.sender == stream.sender).map(|id| id.seq);
+            let seq = previous_seq.unwrap_or_else(|| stream.get_uploaded_seq(peer_id, history)) + 1;
+            let sender = stream.sender;
+            (seq <= stream.get_head_seq(history)).then_some(BlobId { sender, seq })
+        })
+    }
+
+    /// Queues the next copies for `peer_id`, about one batch ahead of what is in flight.
+    fn queue_copies(
+        &mut self,
+        peer_id: DeviceId,
+        inputs: &OutboxInputs,
+        records: &mut BTreeMap<BlobId, LoadedRecord>,
+        context: &mut Context,
+    ) -> StorageResult {
+        let first_id = self.find_next_blob(peer_id, None, inputs.history);
+        if first_id.is_none() && self.stored.refusals.contains_key(&peer_id) {
+            self.stored.refusals.remove(&peer_id);
+        }
+        let refusal = self.get_stored_refusal(peer_id);
+        let peer = match self.uploads.entry(peer_id) {
+            Entry::Vacant(_) if first_id.is_none() => return Ok(()),
+            entry => entry.or_insert_with(|| PeerUpload {
+                upload: Upload::new(refusal),
+                queued_seq: 0,
+                carries_acknowledgment: false,
+            }),
+        };
+        // An acknowledgment, a release, a loss or another process has moved the starting point.
+        if peer.upload.iterate_labels().next().is_some_and(|label| Some(label.id) != first_id) {
+            peer.upload = Upload::new(refusal);
+            schedule_acknowledgment(peer_id, context);
+        }
+        let mut last_id = peer.upload.iterate_labels().next_back().map(|label| label.id);
+        while self.uploads[&peer_id].upload.has_room()
+            && let Some(id) = self.find_next_blob(peer_id, last_id, inputs.history)
+        {
+            let loaded = match records.entry(id) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(self.load_record(id, inputs, context)?),
+            };
+            if loaded.payload.is_none() {
+                break;
+            }
+            self.queue_copy(peer_id, loaded, inputs, context);
+            last_id = Some(id);
+        }
+        Ok(())
+    }
+
+    fn queue_copy(&mut self, peer_id: DeviceId, loaded: &LoadedRecord, inputs: &OutboxInputs, context: &mut Context) {
+        let (record, payload) = (&loaded.record, loaded.payload.clone().unwrap_or_default());
+        let (sender, seq) = (record.id.author, record.id.position.seq);
+        let share = loaded.dealer.derive_share(peer_id).value;
+        let batch = encode_original(record.header, record.payload_salt.unwrap_or_default(), share);
+        let segments = vec![batch.into(), payload.clone()];
+        let mut message = OutgoingMessage::new(MessageKind::Original, loaded.dealer.get_secret(), segments);
+        #[cfg(feature = "simulation")]
+        context.hooks.trace_message(&message.keys, inputs.group.get_address(peer_id), Some(record.id));
+
+        let peer = self.uploads.get_mut(&peer_id).expect("the caller has created it");
+        let is_new = self.first_own_id.is_some_and(|first| first.sender == sender && first.seq <= seq)
+            && seq > peer.queued_seq;
+        if is_new {
+            peer.queued_seq = seq;
+        }
+        // The relay keeps the first version of a cell, so a replay's report might never arrive.
+        let timer = Timer::Acknowledgment(peer_id);
+        if is_new && peer.upload.is_empty() && message.keys.has_priority() && context.timers.is_set(timer) {
+            let report = codec::encode(&(inputs.build_report)(peer_id));
+            if report.len() <= message.count_padding_bytes() {
+                message.report = report.into();
+                peer.carries_acknowledgment = true;
+                context.timers.stop(timer);
+            }
+        }
+        let (id, is_first) = (BlobId { sender, seq }, peer.upload.is_empty());
+        peer.upload.push_message(message, Label { id, payload });
+        if is_first && !is_new {
+            let progress = self.stored.partial_uploads.get(&peer_id).filter(|progress| progress.0 == id);
+            peer.upload.resume_message(progress.map_or(0, |progress| progress.1));
+        }
+    }
+
+    fn load_record(&self, id: BlobId, inputs: &OutboxInputs, context: &mut Context) -> StorageResult<LoadedRecord> {
+        let stream = inputs.history.get_stream(id.sender).expect("the blob exists");
+        let record = stream.read_record(0, id.seq, &mut context.database)?;
+        let payload_bytes = record.header.payload_bytes;
+        let uploads = self.uploads.values().filter(|_| payload_bytes >= SHARED_PAYLOAD_BYTES);
+        let shared = uploads.flat_map(|peer| peer.upload.iterate_labels()).find(|label| label.id == id);
+        let payload = match shared {
+            Some(label) => Some(label.payload.clone()),
+            None if payload_bytes as usize > context.max_blob_bytes => None,
+            None => Some(record.load_payload(&mut context.database)?),
+        };
+        let dealer = Dealer::new(inputs.identity, record.id.position.hash);
+        Ok(LoadedRecord { record, payload, dealer })
+    }
+}
+
+/// Returns the keys of the original copies of the record `header`, whose custody secret is `secret`.
+pub(crate) fn derive_original_keys(header: RecordHeader, secret: Secret) -> MessageKeys {
+    let batch_bytes = encode_original(header, PayloadSalt::default(), Secret([0; 32])).len();
+    MessageKeys::new(secret, batch_bytes + header.payload_bytes as usize)
+}
+
+/// Encodes the start of an original copy. Its length is the same for every recipient.
+pub(crate) fn encode_original(header: RecordHeader, payload_salt: PayloadSalt, share_value: Secret) -> Vec<u8> {
+    let share = Some(ShareCopy::Own(share_value));
+    codec::encode(&[RecordCopy { header, payload_salt, share }][..])
+}
+
+fn set_entry<T>(map: &mut BTreeMap<DeviceId, T>, peer_id: DeviceId, value: Option<T>) {
+    match value {
+        Some(value) => map.insert(peer_id, value),
+        None => map.remove(&peer_id),
+    };
+}

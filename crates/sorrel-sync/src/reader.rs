@@ -1,0 +1,219 @@
+//! Reads the device's own mailboxes, one epoch after another, and has its tokens confirmed.
+//!
+//! The order matters: a peer releases cells of an old mailbox only after its status is in a newer one.
+
+mod subscription;
+mod tokens;
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::ReadAuthorization;
+use sorrel_wire::mailbox::WriteOperation;
+
+pub(crate) use self::subscription::{Delivery, Subscription};
+pub(crate) use self::tokens::TokenSession;
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::group::Group;
+use crate::identities::Identities;
+use crate::identity::DeviceId;
+use crate::membership::is_epoch_usable;
+use crate::request::{Requests, are_confirmed};
+use crate::roster::{Epoch, Roster};
+use crate::storage::StorageResult;
+use crate::time::Backoff;
+use crate::timers::Timer;
+use crate::timing::FAILURE_BACKOFF;
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    stored: Cached<StoredReader>,
+    open: Option<(Source, Subscription)>,
+    backoff: Backoff,
+    /// Only a subscription that opens from now on counts as a drain.
+    is_sync_requested: bool,
+    /// The final drain of this epoch is being repeated.
+    repeated_epoch: Option<u64>,
+    tokens: TokenSession,
+    requested_ticket: Ticket,
+    confirmed_ticket: Ticket,
+    confirmation: Option<(Ticket, Requests)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredReader {
+    /// The mailboxes of all earlier epochs have had their final drain.
+    reading_epoch: u64,
+}
+
+/// One of the device's mailboxes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Source {
+    pub epoch: u64,
+    pub owner_id: DeviceId,
+    /// A later epoch exists.
+    is_final: bool,
+}
+
+/// Stands for a token that is issued after the ticket.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+impl Reader {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.stored.transfer(database, Singleton::Reader, direction)
+    }
+
+    pub fn get_reading_epoch(&self) -> u64 {
+        self.stored.reading_epoch
+    }
+
+    pub fn request_sync(&mut self) {
+        self.is_sync_requested = true;
+    }
+
+    /// Returns whether the current mailbox's tokens are known, and none is foreign.
+    pub fn is_checked(&self) -> bool {
+        self.get_current().is_some_and(Subscription::is_checked)
+    }
+
+    /// Returns whether every cell has arrived that was confirmed, in any epoch, before the last
+    /// [`Self::request_sync`] and before this connection opened.
+    pub fn is_drained(&self) -> bool {
+        !self.is_sync_requested && self.get_current().is_some_and(Subscription::is_caught_up)
+    }
+
+    /// Returns the number of cells of a backlog that is still arriving.
+    pub fn count_backlog_cells(&self) -> usize {
+        let subscriptions = self.open.iter().map(|(_, subscription)| subscription);
+        let unfinished = subscriptions.filter(|subscription| !subscription.is_caught_up());
+        unfinished.map(Subscription::count_cells).sum()
+    }
+
+    pub fn request_token(&mut self) -> Ticket {
+        self.requested_ticket.0 += 1;
+        self.requested_ticket
+    }
+
+    /// Returns whether an unsealed mailbox has the token of `ticket`, so that every earlier copy of
+    /// this storage will find it foreign.
+    pub fn is_confirmed(&self, ticket: Ticket) -> bool {
+        ticket <= self.confirmed_ticket
+    }
+
+    /// Takes what the relay has pushed since the last commit.
+    pub fn receive(
+        &mut self,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult<Option<(Source, Delivery)>> {
+        self.poll_confirmation(context);
+        let Some((source, subscription)) = &mut self.open else {
+            return Ok(None);
+        };
+        let is_own = source.owner_id == identities.get_current_id();
+        let delivery = subscription.receive(is_own.then_some(&mut self.tokens), context)?;
+        let source = *source;
+        if matches!(delivery, Delivery::ForeignToken) || !is_own && subscription.has_unacked_cells() {
+            self.open = None;
+            context.session.unsubscribe();
+        }
+        Ok(Some((source, delivery)))
+    }
+
+    /// Acks, and moves the subscription to the mailbox that is next.
+    pub fn drive(&mut self, roster: &Roster, identities: &Identities, context: &mut Context) -> StorageResult {
+        let mut is_replaced = false;
+        if let Some((source, subscription)) = &self.open
+            && subscription.is_caught_up()
+        {
+            self.backoff = Backoff::default();
+            is_replaced = source.is_final || self.is_sync_requested;
+            // Nothing reads this mailbox later, so a second pass finds the cells whose ack was lost.
+            let has_acked =
+                subscription.count_cells() > 0 && source.owner_id == identities.get_current_id();
+            if source.is_final && (!has_acked || self.repeated_epoch.replace(source.epoch) == Some(source.epoch)) {
+                self.stored.reading_epoch = self.stored.reading_epoch.max(source.epoch + 1);
+            }
+        }
+        let next_source = self.find_next_source(roster, identities, context);
+        if let Some((source, subscription)) = &mut self.open {
+            is_replaced |= Some(*source) != next_source;
+            if !subscription.is_open(context) {
+                self.open = None;
+                context.record_failure(&mut self.backoff, FAILURE_BACKOFF);
+            } else if is_replaced {
+                if subscription.has_unacked_cells() {
+                    subscription.send_acks(&self.tokens, context);
+                }
+                self.open = None;
+                context.session.unsubscribe();
+            } else if context.timers.is_expired(Timer::RelayAck) {
+                subscription.send_acks(&self.tokens, context);
+            }
+        }
+        if self.open.is_none()
+            && context.session.can_subscribe()
+            && self.backoff.is_ready(&context.timers)
+            && let Some(source) = next_source
+            && let Some(owner) = identities.find_newest(|id| id == source.owner_id)
+        {
+            let proof = Epoch::load(source.epoch, &mut context.database)?.prove_ownership(owner);
+            let (authorization, epoch) = (ReadAuthorization::Proof(proof), Some(source.epoch));
+            let subscription = Subscription::open(owner, authorization, epoch, source.is_final, context);
+            self.open = Some((source, subscription));
+            self.is_sync_requested = false;
+        }
+        Ok(())
+    }
+
+    /// Sends the token that a ticket waits for. The mailbox's tokens have been checked.
+    pub fn send_token(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if self.confirmation.is_none()
+            && self.confirmed_ticket < self.requested_ticket
+            && let Some((_, subscription)) = &mut self.open
+        {
+            self.tokens.advance(context)?;
+            let operation = WriteOperation::AddToken(subscription.replace_tokens(&self.tokens));
+            let requests = Requests::new(&group.own_address, operation);
+            self.confirmation = Some((self.requested_ticket, requests));
+            self.poll_confirmation(context);
+        }
+        Ok(())
+    }
+
+    fn poll_confirmation(&mut self, context: &mut Context) {
+        // A token that is repeated on a new connection must follow that connection's check.
+        if !self.is_checked() {
+            self.confirmation = None;
+        }
+        if let Some((ticket, requests)) = &mut self.confirmation
+            && let Some(responses) = requests.poll(context)
+        {
+            if are_confirmed(&responses) {
+                self.confirmed_ticket = *ticket;
+            }
+            self.confirmation = None;
+        }
+    }
+
+    fn get_current(&self) -> Option<&Subscription> {
+        let (source, subscription) = self.open.as_ref()?;
+        (!source.is_final).then_some(subscription)
+    }
+
+    fn find_next_source(&self, roster: &Roster, identities: &Identities, context: &Context) -> Option<Source> {
+        let epoch = self.stored.reading_epoch.max(roster.get_first_epoch());
+        let is_final = epoch < roster.get_epoch()?;
+        let is_readable = if is_final {
+            roster.is_member(identities.get_current_id())
+        } else {
+            is_epoch_usable(roster, identities, context)
+        };
+        let owner = identities.find_newest(|id| roster.was_member(id, epoch))?;
+        is_readable.then_some(Source {
+            epoch,
+            owner_id: owner.device_id,
+            is_final,
+        })
+    }
+}

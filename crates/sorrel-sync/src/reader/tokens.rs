@@ -1,0 +1,116 @@
+//! Reader tokens, by which a device notices that another copy of its storage has read its mailbox.
+//!
+//! A token names a commit of one process: its session and a counter. That commit precedes the token's
+//! upload, so a storage *covers* a token exactly if it descends from that commit. Any other token is
+//! *foreign*.
+
+use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
+use rand::RngExt;
+use sorrel_wire::{MailboxId, ReaderToken};
+
+use crate::context::Context;
+use crate::database::{Database, Key, Table};
+use crate::identity::{Identity, Secret};
+use crate::storage::StorageResult;
+
+/// Sessions that stay stored. Each began with a check of the tokens, so an older token is its own.
+const MAX_SESSION_COUNT: u32 = 4096;
+
+/// Encrypts the tokens of one mailbox, so that the relay reads no counter and links no mailboxes.
+pub(crate) struct TokenKey(Secret);
+
+/// This process's session, from its first token on.
+#[derive(Default)]
+pub(crate) struct TokenSession(Option<TokenFields>);
+
+#[derive(Clone, Copy)]
+struct TokenFields {
+    /// Counts the sessions of this storage.
+    index: u32,
+    /// Tells apart the sessions to which two copies have given one index.
+    nonce: u32,
+    counter: u32,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum TokenOrigin {
+    Covered,
+    Foreign,
+    /// No holder of this identity has made it.
+    Invalid,
+}
+
+impl TokenSession {
+    /// Makes the next token name the open transaction.
+    pub fn advance(&mut self, context: &mut Context) -> StorageResult {
+        let database = &mut context.database;
+        let session_count = count_sessions(database)?;
+        let is_usable = |fields: &TokenFields| {
+            fields.counter < u32::MAX && fields.index + MAX_SESSION_COUNT >= session_count
+        };
+        let mut fields = match self.0.filter(is_usable) {
+            Some(fields) => fields,
+            None => {
+                database.put(Key::new(Table::TokenSession), &(session_count + 1))?;
+                if let Some(index) = session_count.checked_sub(MAX_SESSION_COUNT) {
+                    database.delete(get_session_key(index))?;
+                }
+                TokenFields {
+                    index: session_count,
+                    nonce: context.rng.random(),
+                    counter: 0,
+                }
+            }
+        };
+        fields.counter += 1;
+        self.0 = Some(fields);
+        database.put(get_session_key(fields.index), &(fields.nonce, fields.counter))
+    }
+
+    /// Returns the token of the last [`Self::advance`].
+    pub fn get_token(&self, key: &TokenKey) -> ReaderToken {
+        let fields = self.0.expect("the session has advanced");
+        let words = [fields.index, fields.nonce, fields.counter, 0].map(u32::to_be_bytes);
+        let mut block = [0; 16];
+        block.copy_from_slice(words.as_flattened());
+        EncryptingKey::ecb(key.expand())
+            .and_then(|cipher| cipher.encrypt(&mut block))
+            .expect("a token is one AES block");
+        ReaderToken(block)
+    }
+}
+
+impl TokenKey {
+    pub fn new(identity: &Identity, mailbox_id: &MailboxId) -> Self {
+        Self(identity.derive_secret("token key", &mailbox_id.0))
+    }
+
+    pub fn find_origin(&self, token: ReaderToken, database: &mut Database) -> StorageResult<TokenOrigin> {
+        let mut block = token.0;
+        DecryptingKey::ecb(self.expand())
+            .and_then(|cipher| cipher.decrypt(&mut block, DecryptionContext::None).map(drop))
+            .expect("a token is one AES block");
+        let (words, _) = block.as_chunks();
+        let [index, nonce, counter, padding] = [0, 1, 2, 3].map(|word| u32::from_be_bytes(words[word]));
+        if padding != 0 {
+            return Ok(TokenOrigin::Invalid);
+        }
+        let is_covered = match database.get::<(u32, u32)>(get_session_key(index))? {
+            Some((stored_nonce, stored_counter)) => stored_nonce == nonce && counter <= stored_counter,
+            None => index < count_sessions(database)?,
+        };
+        Ok(if is_covered { TokenOrigin::Covered } else { TokenOrigin::Foreign })
+    }
+
+    fn expand(&self) -> UnboundCipherKey {
+        UnboundCipherKey::new(&AES_256, &self.0.0).expect("AES-256 keys have 32 bytes")
+    }
+}
+
+fn count_sessions(database: &mut Database) -> StorageResult<u32> {
+    Ok(database.get(Key::new(Table::TokenSession))?.unwrap_or(0))
+}
+
+fn get_session_key(index: u32) -> Key {
+    Key::new(Table::TokenSession).with_integer(index.into())
+}

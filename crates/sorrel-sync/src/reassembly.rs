@@ -1,0 +1,352 @@
+//! Joins fragments into messages. They arrive in any order, and any number of times.
+//!
+//! In a long backlog, each fragment of a small message would need writes at random keys, so that every
+//! commit rewrote most of the storage's index. Those fragments wait in the *spool*: a few buckets,
+//! which are joined in memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Key, PagedScan, Singleton, Table};
+use crate::envelope::{FRAGMENT_BYTES, Fragment, MAX_FRAGMENT_COUNT, MessageKind};
+use crate::identity::DeviceId;
+use crate::outgoing::MAX_PRIORITY_CELLS;
+use crate::record::MAX_BLOB_BYTES;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+
+/// Most incomplete messages kept per sender after a drain: twice what its uploads can have begun.
+const MAX_PARTIALS_PER_SENDER: usize = 128;
+
+/// Most fragments kept per sender after a drain.
+const MAX_FRAGMENTS_PER_SENDER: usize = 3 * MAX_FRAGMENT_COUNT;
+
+/// Cells of a backlog from which the spool is used.
+const MIN_SPOOLED_BACKLOG_CELLS: usize = 1024;
+
+/// Twice a default mailbox. Beyond it fragments take the path that discards duplicates, so a relay
+/// that replays cells cannot fill the storage.
+const MAX_SPOOLED_FRAGMENTS: u64 = 131_072;
+
+/// The fragments of a default mailbox make 1 MiB per bucket.
+const SPOOL_BUCKET_COUNT: u64 = 64;
+
+#[derive(Default)]
+pub(crate) struct Reassembly {
+    stored: Cached<StoredReassembly>,
+    /// [`StoredReassembly::change_count`] when the last drain was complete.
+    swept_change_count: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredReassembly {
+    /// Messages of which some fragments are stored.
+    partial_count: u64,
+    /// Counts changes to them, and so orders them by age without a clock.
+    change_count: u64,
+    /// Complete messages that were too large for the process that received them.
+    unassembled: Vec<MessageId>,
+    spooled_count: u64,
+}
+
+/// Names a message. Fragments that disagree about the kind or the count belong to different ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct MessageId {
+    pub sender: DeviceId,
+    pub message_id: u64,
+    pub kind: MessageKind,
+    pub fragment_count: u16,
+}
+
+/// Fragments of one message, by index.
+pub(crate) type Fragments = BTreeMap<u16, Bytes>;
+
+/// Fragments by message.
+pub(crate) type FragmentGroups = BTreeMap<MessageId, Fragments>;
+
+/// The stored progress of an incomplete message.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Partial {
+    id: MessageId,
+    /// One bit per fragment.
+    received_bits: Vec<u8>,
+    received_count: usize,
+    /// [`StoredReassembly::change_count`] at its last fragment.
+    changed_at: u64,
+}
+
+/// A message whose fragments are copied into place in any order.
+struct MessageBuffer {
+    content: Vec<u8>,
+    fragment_lengths: Vec<usize>,
+}
+
+pub(crate) fn insert_fragment(groups: &mut FragmentGroups, sender: DeviceId, fragment: Fragment) {
+    let Fragment { header, data, .. } = fragment;
+    let id = MessageId {
+        sender,
+        message_id: header.message_id,
+        kind: header.kind,
+        fragment_count: header.count,
+    };
+    groups.entry(id).or_default().insert(header.index, data);
+}
+
+impl Reassembly {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.stored.transfer(database, Singleton::Reassembly, direction)
+    }
+
+    pub fn has_spooled_fragments(&self) -> bool {
+        self.stored.spooled_count > 0
+    }
+
+    pub fn count_unassembled(&self) -> u64 {
+        self.stored.unassembled.len() as u64
+    }
+
+    /// Moves fragments from `groups` to the spool while a long backlog brings small messages.
+    /// Otherwise adds one bucket of the spool, and the stored messages that this process may assemble.
+    pub fn exchange_fragments(
+        &mut self,
+        groups: &mut FragmentGroups,
+        backlog_cell_count: usize,
+        context: &mut Context,
+    ) -> StorageResult {
+        let unassembled = self.stored.unassembled.iter();
+        for &id in unassembled.filter(|id| id.fits(context)) {
+            groups.entry(id).or_default();
+        }
+        let is_small = |id: &MessageId| {
+            id.kind != MessageKind::Status && usize::from(id.fragment_count) <= MAX_PRIORITY_CELLS
+        };
+        // The relay pushes the small messages first.
+        let is_arriving = backlog_cell_count >= MIN_SPOOLED_BACKLOG_CELLS
+            && groups.keys().all(|id| id.kind == MessageKind::Status || is_small(id));
+        if is_arriving && self.stored.spooled_count < MAX_SPOOLED_FRAGMENTS {
+            let is_spooled = |id: &MessageId, fragments: &mut Fragments| {
+                is_small(id) && fragments.len() < id.fragment_count.into()
+            };
+            self.append_to_spool(groups.extract_if(.., is_spooled), &mut context.database)?;
+        } else if self.has_spooled_fragments() {
+            self.take_bucket(groups, &mut context.database)?;
+            context.timers.restart(Timer::Spool, Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    /// Returns the message if `fragments` complete it, and stores them otherwise.
+    pub fn merge_fragments(
+        &mut self,
+        id: MessageId,
+        mut fragments: Fragments,
+        context: &mut Context,
+    ) -> StorageResult<Option<Bytes>> {
+        let (fragment_count, may_assemble) = (usize::from(id.fragment_count), id.fits(context));
+        if fragment_count == 1 {
+            return Ok(fragments.remove(&0));
+        }
+        let database = &mut context.database;
+        let stored: Option<Partial> = match self.stored.partial_count {
+            0 => None,
+            _ => database.get(id.get_key())?,
+        };
+        if let Some(partial) = &stored {
+            let bits = &partial.received_bits;
+            fragments.retain(|&index, _| bits[usize::from(index / 8)] & (1 << (index % 8)) == 0);
+        }
+        let stored_count = stored.as_ref().map_or(0, |partial| partial.received_count);
+        let is_complete = stored_count + fragments.len() == fragment_count;
+        if is_complete && may_assemble {
+            let mut content = MessageBuffer::new(fragment_count);
+            content.insert_fragments(fragments);
+            if stored.is_some() {
+                self.take_partial(id, database, |fragments| content.insert_fragments(fragments))?;
+            }
+            return Ok(Some(content.finish()));
+        }
+        let Some(first_index) = fragments.keys().next() else {
+            return Ok(None);
+        };
+        let counters = &mut *self.stored;
+        counters.unassembled.extend(is_complete.then_some(id));
+        counters.partial_count += u64::from(stored.is_none());
+        let mut partial = stored.unwrap_or_else(|| Partial {
+            id,
+            received_bits: vec![0; fragment_count.div_ceil(8)],
+            received_count: 0,
+            changed_at: 0,
+        });
+        partial.changed_at = counters.change_count;
+        counters.change_count += 1;
+        partial.received_count += fragments.len();
+        for index in fragments.keys() {
+            partial.received_bits[usize::from(index / 8)] |= 1 << (index % 8);
+        }
+        // One entry for all of them, because an entry costs far more than its bytes.
+        let key = id.get_fragment_prefix().with_bytes(&first_index.to_be_bytes());
+        database.put(key, &fragments)?;
+        database.put(id.get_key(), &partial)?;
+        Ok(None)
+    }
+
+    /// Deletes the oldest incomplete messages beyond each sender's limits.
+    ///
+    /// The mailbox has just been drained, so it does not have their missing fragments. Most are
+    /// remains of replaced statuses and of duplicates. No clock is involved, so a wrong one drops
+    /// nothing.
+    pub fn sweep(&mut self, database: &mut Database) -> StorageResult {
+        let change_count = Some(self.stored.change_count);
+        if self.stored.partial_count == 0
+            || std::mem::replace(&mut self.swept_change_count, change_count) == change_count
+        {
+            return Ok(());
+        }
+        let mut partials_by_sender = BTreeMap::<_, Vec<_>>::new();
+        let mut scan = PagedScan::<Partial>::with_prefix(Key::new(Table::Partial));
+        while let Some((_, partial)) = scan.read_next(database)? {
+            if !self.stored.unassembled.contains(&partial.id) {
+                let partials = partials_by_sender.entry(partial.id.sender).or_default();
+                partials.push((partial.changed_at, partial.received_count, partial.id));
+            }
+        }
+        for mut partials in partials_by_sender.into_values() {
+            partials.sort_by_key(|&(changed_at, ..)| std::cmp::Reverse(changed_at));
+            let mut fragment_count = 0;
+            for (rank, (_, received_count, id)) in partials.into_iter().enumerate() {
+                fragment_count += received_count;
+                if rank >= MAX_PARTIALS_PER_SENDER || fragment_count > MAX_FRAGMENTS_PER_SENDER {
+                    self.take_partial(id, database, drop)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn append_to_spool(
+        &mut self,
+        groups: impl Iterator<Item = (MessageId, Fragments)>,
+        database: &mut Database,
+    ) -> StorageResult {
+        let mut buckets = BTreeMap::<_, Vec<_>>::new();
+        for (id, fragments) in groups {
+            let bucket = buckets.entry(id.message_id % SPOOL_BUCKET_COUNT);
+            bucket.or_default().push((id, fragments));
+        }
+        for (bucket, groups) in buckets {
+            let counters = &mut *self.stored;
+            let key = Key::new(Table::Spool).with_integer(bucket);
+            database.put(key.with_integer(counters.change_count), &groups)?;
+            counters.change_count += 1;
+            let counts = groups.iter().map(|(_, fragments)| fragments.len() as u64);
+            counters.spooled_count += counts.sum::<u64>();
+        }
+        Ok(())
+    }
+
+    fn take_bucket(&mut self, groups: &mut FragmentGroups, database: &mut Database) -> StorageResult {
+        let mut prefix = Key::new(Table::Spool);
+        while let Some((key, spooled)) = database.take_first::<Vec<(MessageId, Fragments)>>(prefix)? {
+            prefix = Key::new(Table::Spool).with_bytes(&key[1..][..size_of::<u64>()]);
+            for (id, fragments) in spooled {
+                self.stored.spooled_count -= fragments.len() as u64;
+                groups.entry(id).or_default().extend(fragments);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes a stored message, and passes its fragments to `visit`.
+    fn take_partial(
+        &mut self,
+        id: MessageId,
+        database: &mut Database,
+        mut visit: impl FnMut(Fragments),
+    ) -> StorageResult {
+        while let Some((_, fragments)) = database.take_first(id.get_fragment_prefix())? {
+            visit(fragments);
+        }
+        self.stored.partial_count -= 1;
+        self.stored.unassembled.retain(|other| *other != id);
+        database.delete(id.get_key())
+    }
+}
+
+impl MessageBuffer {
+    fn new(fragment_count: usize) -> Self {
+        Self {
+            content: vec![0; fragment_count * FRAGMENT_BYTES],
+            fragment_lengths: vec![0; fragment_count],
+        }
+    }
+
+    fn insert_fragments(&mut self, fragments: Fragments) {
+        for (index, data) in fragments {
+            let index = usize::from(index);
+            self.content[index * FRAGMENT_BYTES..][..data.len()].copy_from_slice(&data);
+            self.fragment_lengths[index] = data.len();
+        }
+    }
+
+    /// Closes the gaps after short fragments. Only a modified sender has one before the last.
+    fn finish(mut self) -> Bytes {
+        let mut content_bytes = 0;
+        for (index, length) in self.fragment_lengths.into_iter().enumerate() {
+            let offset = index * FRAGMENT_BYTES;
+            if offset > content_bytes {
+                self.content.copy_within(offset..offset + length, content_bytes);
+            }
+            content_bytes += length;
+        }
+        self.content.truncate(content_bytes);
+        self.content.into()
+    }
+}
+
+impl MessageId {
+    /// Returns whether this process may hold the whole message in memory.
+    fn fits(self, context: &Context) -> bool {
+        // One fragment may be padding, and one the record's header.
+        let blob_bytes = usize::from(self.fragment_count).saturating_sub(2) * FRAGMENT_BYTES;
+        self.kind == MessageKind::Status
+            || blob_bytes.min(MAX_BLOB_BYTES) <= context.max_blob_bytes
+    }
+
+    fn get_key(self) -> Key {
+        Key::new(Table::Partial)
+            .with_device(self.sender)
+            .with_integer(self.message_id)
+            .with_bytes(&[self.kind as u8])
+            .with_bytes(&self.fragment_count.to_be_bytes())
+    }
+
+    fn get_fragment_prefix(self) -> Key {
+        Key::new(Table::Fragment).with_bytes(&self.get_key()[1..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joins_full_short_and_empty_fragments_in_index_order() {
+        let fragments = [FRAGMENT_BYTES, 3, 0, FRAGMENT_BYTES, 5].map(|length| {
+            (0..length)
+                .map(|offset| (offset + length) as u8)
+                .collect::<Bytes>()
+        });
+        let mut buffer = MessageBuffer::new(fragments.len());
+        for indexes in [&[1, 4][..], &[3], &[0, 2]] {
+            let selected = indexes
+                .iter()
+                .map(|&index| (index as u16, fragments[index].clone()));
+            buffer.insert_fragments(selected.collect());
+        }
+        assert_eq!(buffer.finish(), fragments.concat());
+    }
+}

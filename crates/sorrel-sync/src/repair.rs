@@ -1,0 +1,343 @@
+//! Fetches missing records from holders, and reports those that no member has as lost.
+//!
+//! One holder is asked at a time. Request and answer are both stored by the relay, so the two need
+//! never be online together. Timers decide whom to ask next, and never that a record is lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::envelope::MessageKind;
+use crate::exchange::Exchange;
+use crate::group::Group;
+use crate::history::History;
+use crate::identity::DeviceId;
+use crate::liveness::Liveness;
+use crate::message::{MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
+use crate::record::RecordId;
+use crate::roster::Roster;
+use crate::storage::StorageResult;
+use crate::time::{Backoff, Instant};
+use crate::timers::Timer;
+use crate::timing::{
+    FIRST_REPLY_TIMEOUT, MAX_REPAIR_POSTPONEMENT, REORDER_TIMEOUT, REPAIR_BACKOFF, REPLY_TIMEOUT,
+};
+use crate::transfers::MAX_WINDOW_BYTES;
+
+/// The first answer's limit. An answer stays in the mailbox if this device sleeps again, so the window
+/// grows only with each one that it has read.
+const FIRST_WINDOW_BYTES: usize = 8 * 1024 * 1024;
+
+/// Most holders that are polled beside the first request, to find one that is online.
+const MAX_POLLED_HOLDERS: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    stored: Cached<StoredRepair>,
+    /// Exists while records are missing.
+    episode: Option<Episode>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredRepair {
+    /// All of it is about the current epoch.
+    peers: BTreeMap<DeviceId, PeerRepair>,
+    /// Once no record is missing, every member must hear so: the authors, who get the usual
+    /// acknowledgments, may be gone.
+    has_requested: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct PeerRepair {
+    request: Option<RepairRequest>,
+    is_answered: bool,
+    /// What it did not have after its drains.
+    lacked: Vec<RecordId>,
+    /// It too waits for a member's heads.
+    is_without_heads: bool,
+}
+
+#[derive(Default)]
+struct Episode {
+    /// The app is told. Until then, records in flight may close the gaps.
+    is_reported: bool,
+    /// The timer has expired once, so the gaps are not the effect of reordering.
+    has_timed_out: bool,
+    planned_at: Instant,
+    should_plan: bool,
+    /// The timer has expired, and a ping shows whether data is still queued on the link.
+    is_ping_open: bool,
+    /// The holder that has answered last, and the record with which its answer is complete.
+    answer: Option<(DeviceId, Option<RecordId>)>,
+    has_received_transfer: bool,
+    /// For a request that repeats one whose answer has brought nothing.
+    backoff: Backoff,
+}
+
+/// What repair reads and schedules of the other components.
+pub(crate) struct RepairInputs<'a> {
+    pub group: &'a Group,
+    pub roster: &'a Roster,
+    pub liveness: &'a Liveness,
+    pub history: &'a mut History,
+    pub exchange: &'a mut Exchange,
+}
+
+impl Repair {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.stored.transfer(database, Singleton::Repair, direction)
+    }
+
+    /// Forgets all answers: a member may have gained records from one that is removed now.
+    pub fn enter_epoch(&mut self) {
+        self.stored.peers.clear();
+    }
+
+    pub fn get_request(&self, peer_id: DeviceId) -> Option<&RepairRequest> {
+        self.stored.peers.get(&peer_id)?.request.as_ref()
+    }
+
+    pub fn awaits_answer(&self, peer_id: DeviceId) -> bool {
+        let peer = self.stored.peers.get(&peer_id);
+        peer.is_some_and(|peer| peer.request.is_some() && !peer.is_answered)
+    }
+
+    /// Returns whether the app must be told of the gaps.
+    pub fn is_reported(&self) -> bool {
+        self.episode.as_ref().is_some_and(|episode| episode.is_reported)
+    }
+
+    /// Returns whether the gaps have outlasted the time for records in flight.
+    pub fn has_timed_out(&self) -> bool {
+        self.episode.as_ref().is_some_and(|episode| episode.has_timed_out)
+    }
+
+    /// Lists the members whose answer, or whose removal, would let this device continue.
+    pub fn list_silent_members(&self, group: &Group, history: &mut History, database: &mut Database) -> StorageResult<Vec<DeviceId>> {
+        let (has_heads, ranges) = (history.has_heads(), list_ranges(history, database)?);
+        let is_silent = |&peer_id: &DeviceId| {
+            !has_heads && !self.is_without_heads(peer_id) || self.may_hold(peer_id, &ranges)
+        };
+        Ok(group.iterate_peer_ids().filter(is_silent).collect())
+    }
+
+    /// Postpones the next request while data arrives that may close the gaps.
+    pub fn record_data(&mut self, sender: DeviceId, kind: MessageKind, history: &History, context: &mut Context) {
+        let Some(episode) = &mut self.episode else {
+            return;
+        };
+        let stream = history.get_stream(sender);
+        let is_own_gap = stream.is_some_and(|stream| stream.count_missing_records() > 0)
+            && context.timers.get_now() < episode.planned_at + MAX_REPAIR_POSTPONEMENT;
+        episode.has_received_transfer |= kind == MessageKind::Transfer;
+        if kind == MessageKind::Transfer || is_own_gap {
+            episode.is_ping_open = false;
+            context.timers.restart(Timer::Repair, REORDER_TIMEOUT);
+        }
+    }
+
+    /// Applies the newest status that `peer_id` has sent in this epoch.
+    pub fn apply_status(&mut self, peer_id: DeviceId, status: &Status, context: &mut Context) {
+        let Some(inventory) = &status.inventory else {
+            return self.record_presence(peer_id, context);
+        };
+        let peer = self.stored.peers.entry(peer_id).or_default();
+        peer.is_without_heads = !inventory.has_heads;
+        let nonce = peer.request.as_ref().map(|request| request.nonce);
+        let Some(answer) = status.repair_answer.as_ref().filter(|answer| Some(answer.nonce) == nonce) else {
+            return self.record_presence(peer_id, context);
+        };
+        if !peer.is_answered || peer.lacked != answer.lacked {
+            peer.is_answered = true;
+            peer.lacked.clone_from(&answer.lacked);
+            if let Some(episode) = &mut self.episode {
+                episode.answer = Some((peer_id, answer.last_sent));
+                context.timers.start(Timer::Repair, REORDER_TIMEOUT);
+            }
+        }
+    }
+
+    /// Reports losses and asks holders. All mailboxes are drained, in this commit if `is_new_drain`.
+    pub fn drive(&mut self, mut inputs: RepairInputs, is_new_drain: bool, context: &mut Context) -> StorageResult {
+        if !inputs.history.has_heads() && inputs.group.iterate_peer_ids().all(|id| self.is_without_heads(id)) {
+            inputs.history.accept_heads(true, &mut context.database)?;
+            announce_to_all(&mut inputs, context);
+        }
+        if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0 || inputs.group.peers.is_empty() {
+            self.report_losses(&mut inputs, context)?;
+        }
+        if inputs.history.count_missing_records() == 0 {
+            self.finish_episode(&mut inputs, context);
+            return Ok(());
+        }
+        let episode = self.episode.get_or_insert_with(|| {
+            context.timers.restart(Timer::Repair, REORDER_TIMEOUT);
+            let planned_at = context.timers.get_now();
+            Episode { planned_at, ..Episode::default() }
+        });
+        episode.should_plan |= is_new_drain;
+        if let Some((_, last_sent)) = episode.answer {
+            let stream = last_sent.and_then(|id| Some((inputs.history.get_stream(id.author)?, id.position)));
+            episode.should_plan |= match stream {
+                Some((stream, position)) => stream.has_record(position, &mut context.database)?,
+                None => last_sent.is_none(),
+            };
+        }
+        if context.timers.take_expired(Timer::Repair) {
+            episode.is_ping_open = true;
+            context.session.send_ping();
+        } else if episode.is_ping_open && !context.session.is_ping_open() {
+            episode.has_timed_out = true;
+            episode.should_plan = true;
+        }
+        if std::mem::take(&mut episode.should_plan) {
+            self.plan_request(inputs, context)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the next commit look at the gaps again, which have changed.
+    pub fn record_new_gaps(&mut self, context: &mut Context) {
+        if self.episode.as_ref().is_some_and(|episode| !episode.is_ping_open) {
+            context.timers.start(Timer::Repair, REPLY_TIMEOUT);
+        }
+    }
+
+    /// A peer is online, so the wait for one that has sent nothing can be short.
+    fn record_presence(&mut self, peer_id: DeviceId, context: &mut Context) {
+        let is_stalled = |episode: &Episode| episode.is_reported && !episode.has_received_transfer;
+        if self.episode.as_ref().is_some_and(is_stalled) && self.get_request(peer_id).is_none() {
+            context.timers.start(Timer::Repair, FIRST_REPLY_TIMEOUT);
+        }
+    }
+
+    /// A stream's lowest gap is lost once every other member has answered that it lacks the gap's last
+    /// record. An answer names all that its sender has, so any part of the gap that a member has is a
+    /// lower gap.
+    fn report_losses(&mut self, inputs: &mut RepairInputs, context: &mut Context) -> StorageResult {
+        loop {
+            let gaps = inputs.history.list_gaps(&mut context.database)?.values();
+            let is_lost = |range: &&RecordRange| {
+                let ranges = std::slice::from_ref(*range);
+                !inputs.group.iterate_peer_ids().any(|id| self.may_hold(id, ranges))
+            };
+            let Some(range) = gaps.filter_map(|gaps| gaps.ranges.first()).find(is_lost) else {
+                return Ok(());
+            };
+            let last = range.get_last_id();
+            inputs.history.report_loss(last, inputs.roster, context)?;
+        }
+    }
+
+    fn finish_episode(&mut self, inputs: &mut RepairInputs, context: &mut Context) {
+        self.episode = None;
+        context.timers.stop(Timer::Repair);
+        if self.stored.has_requested {
+            self.stored.has_requested = false;
+            for peer in self.stored.peers.values_mut() {
+                peer.request = None;
+                peer.lacked.clear();
+            }
+            announce_to_all(inputs, context);
+        }
+    }
+
+    fn plan_request(&mut self, inputs: RepairInputs, context: &mut Context) -> StorageResult {
+        let ranges = list_ranges(inputs.history, &mut context.database)?;
+        let mut episode = self.episode.take().expect("records are missing");
+        let answer = episode.answer.take().filter(|(_, last_sent)| last_sent.is_some());
+        let is_repeat = |peer_id| self.get_request(peer_id).is_some_and(|request| request.ranges == ranges);
+        let mut candidates = Vec::from_iter(inputs.group.iterate_peer_ids().filter(|&peer_id| {
+            self.may_hold(peer_id, &ranges) && !(is_repeat(peer_id) && self.awaits_answer(peer_id))
+        }));
+        candidates.sort_by_cached_key(|&peer_id| {
+            let is_last_source = answer.is_some_and(|(source_id, _)| source_id == peer_id);
+            let mut streams = ranges.iter().filter_map(|range| inputs.history.get_stream(range.author));
+            let has_claim = streams.any(|stream| {
+                stream.claims.iter().any(|claim| claim.device_id == peer_id && claim.is_acknowledged)
+            });
+            let presence = inputs.liveness.get_heard_at(peer_id);
+            (!is_repeat(peer_id), is_last_source, !self.awaits_answer(peer_id), presence, has_claim)
+        });
+        context.timers.stop(Timer::Repair);
+        if let Some(peer_id) = candidates.pop() {
+            context.timers.start(Timer::Repair, REPLY_TIMEOUT);
+            if !is_repeat(peer_id) {
+                episode.backoff = Backoff::default();
+                self.send_request(peer_id, ranges, answer.is_some(), inputs.exchange, context);
+            } else if episode.backoff.is_ready(&context.timers) {
+                context.record_failure(&mut episode.backoff, REPAIR_BACKOFF);
+                self.send_request(peer_id, ranges, false, inputs.exchange, context);
+            } else {
+                context.timers.stop(Timer::Repair);
+                context.timers.start_at(Timer::Repair, episode.backoff.get_retry_time());
+            }
+        }
+        for &peer_id in candidates.iter().rev().take(MAX_POLLED_HOLDERS) {
+            if !episode.is_reported && !inputs.exchange.is_polled(peer_id) {
+                inputs.exchange.poll(peer_id, &mut context.timers);
+            }
+        }
+        self.episode = Some(Episode {
+            is_reported: true,
+            planned_at: context.timers.get_now(),
+            is_ping_open: false,
+            ..episode
+        });
+        Ok(())
+    }
+
+    /// With `is_continued`, a holder is supplying records, so the requests to the others are withdrawn.
+    fn send_request(
+        &mut self,
+        peer_id: DeviceId,
+        ranges: Vec<RecordRange>,
+        is_continued: bool,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) {
+        let stored = &mut *self.stored;
+        stored.has_requested = true;
+        let peer = stored.peers.entry(peer_id).or_default();
+        let previous = peer.request.as_ref().filter(|_| peer.is_answered);
+        let window_bytes = previous.map_or(FIRST_WINDOW_BYTES, |request| request.window_bytes * 2);
+        peer.request = Some(RepairRequest {
+            nonce: context.rng.random(),
+            ranges,
+            window_bytes: window_bytes.min(MAX_WINDOW_BYTES),
+        });
+        peer.is_answered = false;
+        exchange.announce(peer_id, &mut context.timers);
+        for (&other_id, other) in &mut stored.peers {
+            if is_continued && other_id != peer_id && !other.is_answered && other.request.take().is_some() {
+                context.timers.start(Timer::Status(other_id), Duration::ZERO);
+            }
+        }
+    }
+
+    pub fn is_without_heads(&self, peer_id: DeviceId) -> bool {
+        self.stored.peers.get(&peer_id).is_some_and(|peer| peer.is_without_heads)
+    }
+
+    /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.
+    fn may_hold(&self, peer_id: DeviceId, ranges: &[RecordRange]) -> bool {
+        let lacked = self.stored.peers.get(&peer_id).map_or(&[][..], |peer| &peer.lacked);
+        ranges.iter().any(|range| !lacked.contains(&range.get_last_id()))
+    }
+}
+
+fn list_ranges(history: &mut History, database: &mut Database) -> StorageResult<Vec<RecordRange>> {
+    let gaps = history.list_gaps(database)?.values();
+    let ranges = gaps.flat_map(|gaps| gaps.ranges.iter().copied());
+    Ok(ranges.take(MAX_REPAIR_RANGES).collect())
+}
+
+fn announce_to_all(inputs: &mut RepairInputs, context: &mut Context) {
+    for peer_id in inputs.group.iterate_peer_ids() {
+        inputs.exchange.announce(peer_id, &mut context.timers);
+    }
+}

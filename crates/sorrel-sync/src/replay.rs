@@ -1,0 +1,108 @@
+//! Repeats the claims and seals that a dormant peer needs, after the relay may have lost them.
+//!
+//! The peer would otherwise find its old mailbox unsealed and empty, and stay in its epoch for good.
+
+use sorrel_wire::mailbox::WriteOperation;
+use sorrel_wire::slot::SlotValue;
+
+use crate::context::Context;
+use crate::identity::DeviceId;
+use crate::membership::get_slot_value;
+use crate::request::Requests;
+use crate::roster::{Entry, Epoch, Roster};
+use crate::storage::StorageResult;
+
+/// Ends with its process. The peer's next probe starts it again.
+#[derive(Default)]
+pub(crate) struct Replay {
+    /// The next epoch whose beginning is repeated.
+    next_epoch: Option<u64>,
+    step: Option<(Step, Requests)>,
+}
+
+enum Step {
+    /// The claims of an entry, and of the invalid ones before it.
+    Claim(Epoch, SlotValue),
+    /// Its seals and its welcome.
+    Finish,
+}
+
+impl Replay {
+    /// Repeats the log from the oldest epoch that `peer_id` may be in.
+    pub fn start(&mut self, peer_id: DeviceId, undrained_epoch: u64, roster: &Roster) {
+        // A device that has never answered may lack its welcome too.
+        let is_new = roster.get_listing(peer_id).is_some_and(|listing| listing.first_epoch == undrained_epoch);
+        let epoch = (undrained_epoch + u64::from(!is_new)).max(roster.get_first_epoch() + 1);
+        self.next_epoch = Some(self.next_epoch.map_or(epoch, |next_epoch| next_epoch.min(epoch)));
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.step.is_some()
+    }
+
+    /// Marks the roster as forked if a slot has another valid entry.
+    pub fn drive(&mut self, roster: &mut Roster, context: &mut Context) -> StorageResult {
+        loop {
+            if let Some((_, requests)) = &mut self.step {
+                let Some(responses) = requests.poll(context) else {
+                    return Ok(());
+                };
+                if let Some((Step::Claim(epoch, expected), _)) = self.step.take() {
+                    let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
+                    if has_other_entry(&epoch, &values, &expected, roster, context)? {
+                        roster.mark_forked();
+                        self.next_epoch = None;
+                    } else {
+                        self.step = Some((Step::Finish, build_finish(&epoch, roster, context)?));
+                    }
+                }
+                continue;
+            }
+            let Some(number) = self.next_epoch.take().filter(|&number| Some(number) <= roster.get_epoch()) else {
+                return Ok(());
+            };
+            self.next_epoch = Some(number + 1);
+            let previous = Epoch::load(number - 1, &mut context.database)?;
+            let epoch = Epoch::load(number, &mut context.database)?;
+            let Some((attempt, entry)) = &epoch.entry else {
+                continue;
+            };
+            let (mut requests, expected) = (Requests::default(), previous.get_slot(*attempt).seal(entry));
+            for earlier_attempt in 0..*attempt {
+                let slot = previous.get_slot(earlier_attempt);
+                requests.push(&slot.get_address(), WriteOperation::ClaimSlot(slot.seal(&())));
+            }
+            let address = previous.get_slot(*attempt).get_address();
+            requests.push(&address, WriteOperation::ClaimSlot(expected.clone()));
+            self.step = Some((Step::Claim(epoch, expected), requests));
+        }
+    }
+}
+
+/// `values` are those of each attempt's slot.
+fn has_other_entry(
+    epoch: &Epoch,
+    values: &[SlotValue],
+    expected: &SlotValue,
+    roster: &Roster,
+    context: &mut Context,
+) -> StorageResult<bool> {
+    let previous = Epoch::load(epoch.number - 1, &mut context.database)?;
+    let Some((value, earlier_values)) = values.split_last() else {
+        return Ok(false);
+    };
+    let is_signed = |(attempt, value): (u32, &SlotValue)| {
+        let slot = previous.get_slot(attempt);
+        let members = roster.copy_members(previous.number);
+        slot.open::<Entry>(value).is_some_and(|entry| entry.verify(&slot, members).is_some())
+    };
+    Ok(value != expected || (0..).zip(earlier_values).any(is_signed))
+}
+
+fn build_finish(epoch: &Epoch, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
+    let mut requests = crate::membership::build_seals(epoch.number - 1, roster, context)?;
+    if let Some((slot, value)) = roster.build_welcome(epoch) {
+        requests.push(&slot.get_address(), WriteOperation::ClaimSlot(value));
+    }
+    Ok(requests)
+}

@@ -1,0 +1,454 @@
+//! Uploads records that this device holds: in answer to a repair request, or as a redeposit.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::codec;
+use sorrel_wire::mailbox::RefusalReason;
+
+use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::envelope::{CellSealer, MessageKind};
+use crate::group::Group;
+use crate::history::{BranchId, FORK_STEP_LENGTH, History, StoredRecord};
+use crate::identity::{DeviceId, Identity, Secret};
+use crate::message::{MAX_REPAIR_RANGES, RecordCopy, RecordRange, RepairAnswer, RepairRequest, ShareCopy};
+use crate::outbox::Outbox;
+use crate::outgoing::{MessageKeys, OutgoingMessage};
+use crate::record::{RecordHeader, RecordId};
+use crate::shares::Dealer;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+use crate::upload::Upload;
+
+/// Size at which a message takes no further record.
+pub(crate) const MAX_PACKED_BYTES: usize = 256 * 1024;
+
+/// The largest answer: half a default mailbox.
+pub(crate) const MAX_WINDOW_BYTES: usize = 32 * 1024 * 1024;
+
+/// A record's header and share, about.
+const RECORD_OVERHEAD_BYTES: usize = 200;
+
+#[derive(Default)]
+pub(crate) struct Transfers {
+    stored: Cached<StoredTransfers>,
+    uploads: BTreeMap<DeviceId, Upload<Label>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredTransfers {
+    /// The requests of the current epoch, until their senders withdraw them.
+    answers: BTreeMap<DeviceId, Answer>,
+    redeposits: BTreeMap<(DeviceId, BranchId), Redeposit>,
+    /// Counts the redeposits, so that none meets the tombstones of an earlier one.
+    redeposit_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    request: RepairRequest,
+    /// What remains after the confirmed messages.
+    progress: Progress,
+    /// The ends of the ranges that this device did not have when it began.
+    lacked: Vec<RecordId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Progress {
+    ranges: VecDeque<RecordRange>,
+    sent_bytes: usize,
+    last_sent: Option<RecordId>,
+}
+
+/// Released records of one branch, which their last holder puts back into a mailbox.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Redeposit {
+    pub number: u64,
+    pub after_seq: u64,
+    pub through_seq: u64,
+    confirmed_seq: u64,
+}
+
+/// What the confirmation of a message means.
+enum Label {
+    Answer { nonce: u64, progress: Progress },
+    Redeposit { id: BranchId, seq: u64 },
+}
+
+/// What transfers read of the other components.
+pub(crate) struct TransferInputs<'a> {
+    pub identity: &'a Identity,
+    pub group: &'a Group,
+    pub history: &'a History,
+    pub create_sealer: &'a mut dyn FnMut(DeviceId) -> CellSealer,
+}
+
+impl Transfers {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.stored.transfer(database, Singleton::Transfers, direction)
+    }
+
+    /// Forgets the requests. A peer repeats its own after its drains.
+    pub fn enter_epoch(&mut self) {
+        self.stored.answers.clear();
+    }
+
+    pub fn discard_uploads(&mut self) {
+        self.uploads.clear();
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.uploads.values().any(Upload::is_busy)
+    }
+
+    pub fn get_refusal(&self, peer_id: DeviceId) -> Option<RefusalReason> {
+        self.uploads.get(&peer_id)?.get_refusal()
+    }
+
+    pub fn retry_refused(&mut self, peer_id: DeviceId) {
+        if let Some(upload) = self.uploads.get_mut(&peer_id) {
+            upload.retry_refused();
+        }
+    }
+
+    /// Returns the answer for a status, once the relay has confirmed all its records.
+    pub fn get_answer(&self, peer_id: DeviceId) -> Option<RepairAnswer> {
+        let answer = self.stored.answers.get(&peer_id)?;
+        answer.progress.ranges.is_empty().then(|| RepairAnswer {
+            nonce: answer.request.nonce,
+            last_sent: answer.progress.last_sent,
+            lacked: answer.lacked.clone(),
+        })
+    }
+
+    /// Takes the request in the newest status of `peer_id`. [`Self::review_answers`] starts on it.
+    pub fn apply_request(&mut self, peer_id: DeviceId, request: Option<RepairRequest>) {
+        let known_nonce = self.stored.answers.get(&peer_id).map(|answer| answer.request.nonce);
+        if known_nonce == request.as_ref().map(|request| request.nonce) {
+            return;
+        }
+        self.uploads.remove(&peer_id);
+        self.stored.answers.remove(&peer_id);
+        if let Some(mut request) = request {
+            request.ranges.truncate(MAX_REPAIR_RANGES);
+            let answer = Answer {
+                progress: Progress::new(&request.ranges),
+                lacked: request.ranges.iter().map(RecordRange::get_last_id).collect(),
+                request,
+            };
+            self.stored.answers.insert(peer_id, answer);
+        }
+    }
+
+    /// Serves the requested ranges that this device has, or has gained in the streams of
+    /// `changed_authors`. All its mailboxes are drained, so it may say that it lacks the others.
+    pub fn review_answers(
+        &mut self,
+        changed_authors: Option<&BTreeSet<DeviceId>>,
+        (history, outbox): (&History, &Outbox),
+        context: &mut Context,
+    ) -> StorageResult {
+        for peer_id in Vec::from_iter(self.stored.answers.keys().copied()) {
+            let answer = &self.stored.answers[&peer_id];
+            let is_new = answer.progress.is_unreviewed(&answer.lacked);
+            let is_changed = |id: &RecordId| changed_authors.is_none_or(|authors| authors.contains(&id.author));
+            let mut gained = Vec::new();
+            for &id in answer.lacked.iter().filter(|id| is_new || is_changed(id)) {
+                gained.extend(StoredRecord::load_held(id, &mut context.database)?.map(|_| id));
+            }
+            if !is_new && gained.is_empty() {
+                continue;
+            }
+            let answer = self.stored.answers.get_mut(&peer_id).expect("the key was listed");
+            if is_new {
+                answer.progress.ranges.clear();
+            }
+            answer.lacked.retain(|id| !gained.contains(id));
+            for &range in answer.request.ranges.iter().filter(|range| gained.contains(&range.get_last_id())) {
+                let range = omit_outbox(range, peer_id, history, outbox, &mut context.database)?;
+                answer.progress.ranges.extend(range);
+            }
+            self.uploads.remove(&peer_id);
+            if answer.progress.ranges.is_empty() {
+                context.timers.start(Timer::Status(peer_id), Duration::ZERO);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deposits the records of the branch `id` from `after_seq` through `through_seq` for `owner_id`.
+    pub fn start_redeposit(&mut self, owner_id: DeviceId, id: BranchId, after_seq: u64, through_seq: u64) {
+        let known = self.stored.redeposits.get(&(owner_id, id));
+        if known.is_none_or(|redeposit| redeposit.through_seq < through_seq) {
+            let stored = &mut *self.stored;
+            stored.redeposit_count += 1;
+            let redeposit = stored.redeposits.entry((owner_id, id)).or_insert(Redeposit {
+                number: stored.redeposit_count,
+                after_seq,
+                through_seq,
+                confirmed_seq: after_seq,
+            });
+            redeposit.through_seq = through_seq;
+        }
+    }
+
+    /// Removes and returns the redeposits that satisfy `is_needless`, for their release.
+    pub fn take_redeposits(
+        &mut self,
+        is_needless: impl Fn(DeviceId, BranchId, &Redeposit) -> bool,
+    ) -> Vec<((DeviceId, BranchId), Redeposit)> {
+        let is_taken = |&(owner_id, id): &(DeviceId, BranchId), redeposit: &Redeposit| is_needless(owner_id, id, redeposit);
+        if !self.stored.redeposits.iter().any(|(key, redeposit)| is_taken(key, redeposit)) {
+            return Vec::new();
+        }
+        let taken = Vec::from_iter(self.stored.redeposits.extract_if(.., |key, value| is_taken(key, value)));
+        for ((owner_id, _), _) in &taken {
+            self.uploads.remove(owner_id);
+        }
+        taken
+    }
+
+    pub fn apply_replies(&mut self, context: &mut Context) {
+        for (&peer_id, upload) in &mut self.uploads {
+            upload.apply_replies(context);
+            while let Some(label) = upload.pop_confirmed() {
+                match label {
+                    Label::Answer { nonce, progress } => self.stored.record_progress(peer_id, nonce, progress, context),
+                    Label::Redeposit { id, seq } => {
+                        if let Some(redeposit) = self.stored.redeposits.get_mut(&(peer_id, id)) {
+                            redeposit.confirmed_seq = redeposit.confirmed_seq.max(seq);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Queues and sends messages. [`Self::review_answers`] has run.
+    pub fn send_records(&mut self, inputs: TransferInputs, context: &mut Context) -> StorageResult {
+        let owner_ids = self.stored.redeposits.keys().map(|&(owner_id, _)| owner_id);
+        let peer_ids = BTreeSet::from_iter(self.stored.answers.keys().copied().chain(owner_ids));
+        self.uploads.retain(|peer_id, _| peer_ids.contains(peer_id));
+        for peer_id in peer_ids {
+            let mut upload = self.uploads.remove(&peer_id).unwrap_or_else(|| Upload::new(None));
+            let mut sealer = None;
+            loop {
+                while upload.has_room()
+                    && let Some((message, label)) = self.build_message(peer_id, &upload, &inputs, context)?
+                {
+                    let is_first = upload.is_empty();
+                    upload.push_message(message, label);
+                    if is_first {
+                        upload.resume_message(0);
+                    }
+                }
+                if !upload.prepare_request(context) {
+                    break;
+                }
+                let sealer = sealer.get_or_insert_with(|| (inputs.create_sealer)(peer_id));
+                upload.send_request(inputs.group.get_address(peer_id), sealer, context);
+            }
+            self.uploads.insert(peer_id, upload);
+        }
+        Ok(())
+    }
+
+    /// Builds the message that follows those in `upload`.
+    fn build_message(
+        &mut self,
+        peer_id: DeviceId,
+        upload: &Upload<Label>,
+        inputs: &TransferInputs,
+        context: &mut Context,
+    ) -> StorageResult<Option<(OutgoingMessage, Label)>> {
+        // Stopping at pressure leaves room in the mailbox for new records and statuses.
+        let is_under_pressure = context.session.is_under_pressure(inputs.group.get_address(peer_id));
+        if let Some(answer) = self.stored.answers.get(&peer_id) {
+            let queued = upload.iterate_labels().rev().find_map(|label| match label {
+                Label::Answer { progress, .. } => Some(progress),
+                Label::Redeposit { .. } => None,
+            });
+            let previous = queued.unwrap_or(&answer.progress);
+            if !previous.ranges.is_empty() {
+                let (nonce, mut progress) = (answer.request.nonce, previous.clone());
+                let records = progress.take_records(inputs.history, context)?;
+                if is_under_pressure || progress.sent_bytes >= answer.request.window_bytes.min(MAX_WINDOW_BYTES) {
+                    progress.ranges.clear();
+                }
+                if !records.is_empty() {
+                    let message = pack_records(&records, (peer_id, nonce), inputs, context)?;
+                    return Ok(Some((message, Label::Answer { nonce, progress })));
+                }
+                if queued.is_none() {
+                    self.stored.record_progress(peer_id, nonce, progress, context);
+                }
+            }
+        }
+        let redeposits = self.stored.redeposits.iter();
+        for (&(_, id), redeposit) in redeposits.filter(|(key, _)| key.0 == peer_id && !is_under_pressure) {
+            let queued_seq = upload.iterate_labels().rev().find_map(|label| match *label {
+                Label::Redeposit { id: queued_id, seq } if queued_id == id => Some(seq),
+                _ => None,
+            });
+            let stream = inputs.history.get_stream_of(id);
+            let after_seq = queued_seq.unwrap_or(redeposit.confirmed_seq).max(stream.branches[id.index].pruned_seq);
+            let mut reader = stream.read_branch(id.index, after_seq, redeposit.through_seq);
+            if let Some(record) = reader.read_next(stream, &mut context.database)?
+                && record.header.payload_bytes as usize <= context.max_blob_bytes
+            {
+                let secret = derive_redeposit_secret(inputs.identity, redeposit.number, record.id);
+                let batch = encode_redeposit(record.header, record.payload_salt.unwrap_or_default());
+                let segments = vec![batch.into(), record.load_payload(&mut context.database)?];
+                let message = OutgoingMessage::new(MessageKind::Transfer, secret, segments);
+                #[cfg(feature = "simulation")]
+                context.hooks.trace_message(&message.keys, inputs.group.get_address(peer_id), Some(record.id));
+                return Ok(Some((message, Label::Redeposit { id, seq: record.id.position.seq })));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl StoredTransfers {
+    fn record_progress(&mut self, peer_id: DeviceId, nonce: u64, progress: Progress, context: &mut Context) {
+        if let Some(answer) = self.answers.get_mut(&peer_id).filter(|answer| answer.request.nonce == nonce) {
+            answer.progress = progress;
+            if answer.progress.ranges.is_empty() {
+                context.timers.start(Timer::Status(peer_id), Duration::ZERO);
+            }
+        }
+    }
+}
+
+impl Progress {
+    fn new(ranges: &[RecordRange]) -> Self {
+        Self {
+            ranges: ranges.iter().copied().collect(),
+            sent_bytes: 0,
+            last_sent: None,
+        }
+    }
+
+    /// A reviewed answer has no range that is lacked.
+    fn is_unreviewed(&self, lacked: &[RecordId]) -> bool {
+        self.ranges.front().is_some_and(|range| lacked.contains(&range.get_last_id()))
+    }
+
+    /// Advances past the records of one message, and returns them.
+    ///
+    /// A long range is sent from its start, so that the requester applies each message at once. A
+    /// short one may start with records that it has, and is sent from its end.
+    fn take_records(&mut self, history: &History, context: &mut Context) -> StorageResult<Vec<StoredRecord>> {
+        let (mut records, start_bytes) = (Vec::new(), self.sent_bytes);
+        let database = &mut context.database;
+        while let Some(range) = self.ranges.front_mut() {
+            let is_long = range.last.seq.saturating_sub(range.after_seq) > FORK_STEP_LENGTH;
+            let branch_id = history.locate_record(range.get_last_id(), database)?.filter(|_| is_long);
+            let mut reader = branch_id.map(|id| {
+                let stream = history.get_stream_of(id);
+                let after_seq = range.after_seq.max(stream.branches[id.index].pruned_seq);
+                (stream, stream.read_branch(id.index, after_seq, range.last.seq))
+            });
+            let mut has_read = false;
+            while range.after_seq < range.last.seq {
+                let record = match &mut reader {
+                    Some((stream, reader)) => reader.read_next(stream, database)?,
+                    None => StoredRecord::load_held(range.get_last_id(), database)?,
+                };
+                let Some(record) = record.filter(|record| record.header.payload_bytes as usize <= context.max_blob_bytes) else {
+                    break;
+                };
+                let record_bytes = record.header.payload_bytes as usize + RECORD_OVERHEAD_BYTES;
+                if !records.is_empty() && self.sent_bytes - start_bytes + record_bytes > MAX_PACKED_BYTES {
+                    return Ok(records);
+                }
+                match reader {
+                    Some(_) => range.after_seq = record.id.position.seq,
+                    None => range.last = record.header.parent,
+                }
+                self.sent_bytes += record_bytes;
+                self.last_sent = Some(record.id);
+                records.push(record);
+                has_read = true;
+            }
+            // The branch has pruned or never had the range's end, which an earlier branch may have.
+            if reader.is_some() && !has_read && range.after_seq + FORK_STEP_LENGTH < range.last.seq {
+                range.after_seq = range.last.seq - FORK_STEP_LENGTH;
+            } else {
+                self.ranges.pop_front();
+            }
+        }
+        Ok(records)
+    }
+}
+
+/// Returns the keys of the message with which the redeposit `number` carries `record`.
+pub(crate) fn derive_redeposit_keys(identity: &Identity, number: u64, record: &StoredRecord) -> MessageKeys {
+    let batch_bytes = encode_redeposit(record.header, Default::default()).len();
+    let secret = derive_redeposit_secret(identity, number, record.id);
+    MessageKeys::new(secret, batch_bytes + record.header.payload_bytes as usize)
+}
+
+fn derive_redeposit_secret(identity: &Identity, number: u64, id: RecordId) -> Secret {
+    identity.derive_secret("redeposit", &codec::encode(&(number, id)))
+}
+
+fn encode_redeposit(header: RecordHeader, payload_salt: [u8; 16]) -> Vec<u8> {
+    codec::encode(&[RecordCopy { header, payload_salt, share: None }][..])
+}
+
+/// Returns the part of `range` that the outbox is not still to upload for `peer_id`.
+fn omit_outbox(
+    range: RecordRange,
+    peer_id: DeviceId,
+    history: &History,
+    outbox: &Outbox,
+    database: &mut Database,
+) -> StorageResult<Option<RecordRange>> {
+    let id = history.locate_record(range.get_last_id(), database)?;
+    let own_stream = id.and_then(|id| outbox.find_stream(id));
+    let Some(stream) = own_stream.filter(|stream| range.last.seq <= stream.get_head_seq(history)) else {
+        return Ok(Some(range));
+    };
+    let seq = stream.get_uploaded_seq(peer_id, history).min(range.last.seq);
+    if seq <= range.after_seq {
+        return Ok(None);
+    }
+    let last = history.get_stream_of(stream.get_branch_id()).read_id(0, seq, database)?.position;
+    Ok(Some(RecordRange { last, ..range }))
+}
+
+/// Equal records for one request give equal cell IDs, so another process resumes the upload.
+fn pack_records(
+    records: &[StoredRecord],
+    (peer_id, nonce): (DeviceId, u64),
+    inputs: &TransferInputs,
+    context: &mut Context,
+) -> StorageResult<OutgoingMessage> {
+    let copy_record = |record: &StoredRecord| {
+        let own_share = || Dealer::new(inputs.identity, record.id.position.hash).derive_share(peer_id).value;
+        RecordCopy {
+            header: record.header,
+            payload_salt: record.payload_salt.unwrap_or_default(),
+            share: match &record.share {
+                _ if record.id.author == inputs.identity.device_id => Some(ShareCopy::Own(own_share())),
+                share => share.clone().map(ShareCopy::Forwarded),
+            },
+        }
+    };
+    let batch = Bytes::from(codec::encode(&Vec::from_iter(records.iter().map(copy_record))));
+    let secret = inputs.identity.derive_secret("transfer", &nonce.to_be_bytes()).derive("transfer", &batch);
+    let payloads = records.iter().map(|record| record.load_payload(&mut context.database));
+    let mut payloads = payloads.collect::<StorageResult<Vec<_>>>()?;
+    if payloads.len() > 1 {
+        payloads = vec![payloads.concat().into()];
+    }
+    payloads.insert(0, batch);
+    let message = OutgoingMessage::new(MessageKind::Transfer, secret, payloads);
+    #[cfg(feature = "simulation")]
+    context.hooks.trace_message(&message.keys, inputs.group.get_address(peer_id), records.iter().map(|record| record.id).max());
+    Ok(message)
+}
