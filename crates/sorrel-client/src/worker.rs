@@ -13,13 +13,14 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_net::device::GatewayConnector;
-use sorrel_sync::{BlobState, Device, DeviceError, Event, SendReceipt, StorageError, Timestamp};
+use sorrel_sync::{BlobId, Device, DeviceError, Event, SendReceipt, StorageError, Timestamp};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 
 pub(crate) use self::calls::{CALL_QUEUE_CAPACITY, Call, Control, Receivers, Write};
 use self::calls::{Completion, Reply};
 use crate::events::Subscriber;
+use crate::storage::CommitWatcher;
 use crate::{ClientError, ClientEvent, ClientOptions, Driver, Progress, SqliteStorage, SyncPhase};
 
 /// Time from a write to the truncation of the write-ahead log, which is what removes erased keys
@@ -36,7 +37,7 @@ struct UncommittedSend {
 
 pub(crate) struct Worker {
     driver: Driver<SqliteStorage>,
-    foreign_commit_interval: Duration,
+    commit_watcher: CommitWatcher,
     lock_timeout: Duration,
     read_clock: fn() -> SystemTime,
     wal_truncation_deadline: Option<Instant>,
@@ -59,17 +60,20 @@ impl Worker {
         device: Device<SqliteStorage>,
         relay_url: RelayUrl,
         options: &ClientOptions,
-        progress_sender: watch::Sender<Progress>,
     ) -> Self {
+        let progress = Progress::new(&device);
         Self {
-            driver: Driver::new(device, GatewayConnector::new(relay_url)),
-            foreign_commit_interval: options.foreign_commit_interval,
+            commit_watcher: (device.get_storage()).watch_commits(options.foreign_commit_interval),
+            driver: Driver::new(
+                device,
+                GatewayConnector::new(relay_url).with_proxy(options.proxy.clone()),
+            ),
             lock_timeout: options.storage.lock_timeout,
             read_clock: options.read_clock,
             wal_truncation_deadline: None,
             subscribers: Vec::new(),
-            progress: Progress::default(),
-            progress_sender,
+            progress_sender: watch::Sender::new(progress.clone()),
+            progress,
             uncommitted_operations: Vec::new(),
             uncommitted_sends: Vec::new(),
             is_commit_due: true,
@@ -79,17 +83,21 @@ impl Worker {
         }
     }
 
+    pub(crate) fn watch_progress(&self) -> watch::Receiver<Progress> {
+        self.progress_sender.subscribe()
+    }
+
     /// Runs `read` on the last committed state, without the write lock. Call it between commits.
     pub(crate) fn read_device<T>(
         &mut self,
-        read: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, DeviceError>,
-    ) -> Result<T, DeviceError> {
+        read: impl FnOnce(&mut Device<SqliteStorage>) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
         // The device takes in a foreign commit here, and reports its events in the next commit.
         self.is_commit_due |= self.get_storage().begin_read()?;
         let device = self.driver.get_device_mut();
         let result = read(device);
         device.finish_reads();
-        // An unknown cursor starts a restore check, and a storage error ends the connection.
+        // A storage error ends the connection.
         self.is_commit_due |= result.is_err();
         result
     }
@@ -114,6 +122,11 @@ impl Worker {
         self.driver.skip_backoff();
     }
 
+    /// Drops the connection. The next commit starts another.
+    pub(crate) fn reconnect(&mut self) {
+        self.driver.set_online(false);
+    }
+
     pub(crate) fn add_subscriber(&mut self, mut subscriber: Subscriber) {
         // The device reports an earlier removal at its first commit, before anyone can subscribe.
         if self.progress.phase == SyncPhase::Removed {
@@ -131,6 +144,12 @@ impl Worker {
         // A failure inside the device's transaction could roll it back without its knowledge.
         self.commit();
         Ok(self.get_storage().write_relay_url(&relay_url.to_string())?)
+    }
+
+    /// Returns the space of deleted entries to the file system. After a failure it stays available
+    /// to later writes, and the next call tries again.
+    pub(crate) fn release_free_pages(&self) {
+        let _ = self.get_storage().release_free_pages();
     }
 
     fn get_storage(&self) -> &SqliteStorage {
@@ -174,7 +193,7 @@ impl Worker {
     }
 
     fn commit(&mut self) {
-        let should_connect = self.is_online || self.connection_lease_count > 0;
+        let should_connect = self.should_connect();
         self.driver.set_online(should_connect);
         let now = Timestamp::from_system_time((self.read_clock)());
         let result = self.driver.commit_at(now).map_err(ClientError::from);
@@ -193,11 +212,6 @@ impl Worker {
         for event in &events {
             self.progress.apply_event(event);
         }
-        if !self.progress.is_added && !self.has_commit_failed {
-            // No event reports the add record before the mailbox is drained.
-            let status = self.read_device(Device::get_status);
-            self.progress.is_added = status.is_ok_and(|status| !status.members.is_empty());
-        }
         self.update_progress();
 
         // A repeated key is reported after the events, so that a blob's state never goes back.
@@ -205,14 +219,18 @@ impl Worker {
         for send in sends.iter().filter(|send| !send.receipt.is_repeat) {
             self.publish_accepted(send);
         }
-        for event in events {
-            self.publish_event(&ClientEvent::Device(event));
+        for event in &events {
+            self.publish_event(&ClientEvent::Device(event.clone()));
         }
         for send in sends.iter_mut().filter(|send| send.receipt.is_repeat) {
-            if send.receipt.seq <= self.progress.last_delivered_seq {
-                send.receipt.state = BlobState::Delivered;
-            } else if send.receipt.seq <= self.progress.last_sent_seq {
-                send.receipt.state = send.receipt.state.max(BlobState::Sent);
+            // The commit may have advanced the blob, and its events have said so.
+            let (sender, seq) = (send.receipt.sender, send.receipt.seq);
+            let read_state =
+                |device: &mut Device<_>| Ok(device.get_blob_state(BlobId { sender, seq })?);
+            if !events.is_empty()
+                && let Ok(Some(state)) = self.read_device(read_state)
+            {
+                send.receipt.state = state;
             }
             self.publish_accepted(send);
         }
@@ -227,11 +245,15 @@ impl Worker {
         }
     }
 
+    fn should_connect(&self) -> bool {
+        self.is_online || self.connection_lease_count > 0
+    }
+
     fn update_progress(&mut self) {
-        self.progress
-            .set_connection(self.driver.get_connection_state());
+        self.progress.connection = self.driver.get_connection_state();
         self.progress.is_idle = self.driver.is_idle();
-        self.progress.counters = self.driver.get_device().get_counters();
+        self.progress.transfer_progress_count = self.driver.get_transfer_progress_count();
+        self.progress.read_device(self.driver.get_device());
     }
 
     /// The size of the log decides, so the writes of a process that was killed are covered too.
@@ -255,7 +277,11 @@ impl Worker {
             && let Ok(relay_url) = read_relay_url(self.get_storage())
             && relay_url != *self.driver.get_connector().get_url()
         {
-            self.driver.set_connector(GatewayConnector::new(relay_url));
+            // Cancels an attempt with the old URL, and forgets its error.
+            self.driver.set_online(false);
+            self.driver
+                .set_connector(self.driver.get_connector().with_url(relay_url));
+            self.driver.set_online(self.should_connect());
         }
     }
 

@@ -31,12 +31,19 @@ pub struct ClientOptions {
     /// How long to wait for another process's transaction. Default: 10 s.
     #[uniffi(default = None)]
     pub lock_timeout: Option<Duration>,
-    /// How often to look for commits of other processes on the directory. Default: 20 ms.
+    /// How often to look for the last commit of another process that was killed. Default: 10 s.
     #[uniffi(default = None)]
     pub foreign_commit_interval: Option<Duration>,
     /// How long the relay can recognize writes to one mailbox as one writer's. Default: 1 hour.
     #[uniffi(default = None)]
     pub channel_lifetime: Option<Duration>,
+    /// An HTTP proxy, as `http://[USER:PASSWORD@]HOST:PORT`. Default: that of the environment variables.
+    #[uniffi(default = None)]
+    pub proxy: Option<String>,
+    /// Sync within 15 MiB of memory, for a notification extension. A blob above 1 MiB is stored, but
+    /// stays missing until a process without this option opens the directory.
+    #[uniffi(default = false)]
+    pub is_low_memory: bool,
 }
 
 impl From<DeviceConfig> for sorrel_client::DeviceConfig {
@@ -55,6 +62,9 @@ pub fn convert_options(
     let Some(options) = options else {
         return Ok(result);
     };
+    if options.is_low_memory {
+        result = result.with_low_memory();
+    }
     result.is_online = options.is_online;
     result.channel_lifetime = options.channel_lifetime;
     result.storage.max_database_bytes = options.max_database_bytes;
@@ -64,6 +74,10 @@ pub fn convert_options(
     }
     if let Some(interval) = options.foreign_commit_interval {
         result.foreign_commit_interval = interval;
+    }
+    if let Some(url) = options.proxy {
+        let proxy = url.parse();
+        result.proxy = proxy.map_err(|error| SorrelError::from_invalid_argument("proxy", error))?;
     }
     Ok(result)
 }
