@@ -61,13 +61,10 @@ class Cluster:
         ]
         self.processes[directory.name] = subprocess.Popen(command, stdin=subprocess.PIPE)
 
-    def query_nodes(self, *arguments: str) -> NodeStatuses:
-        """Returns each node's status by node ID."""
-        status = json.loads(self.run_command("status", "--json", *arguments))
-        return {node["node_id"]: node["status"] for node in status["nodes"]}
-
     def wait_until_settled(self) -> NodeStatuses:
-        return self.query_nodes("--wait", "--timeout", "5m")
+        """Returns each node's status by node ID."""
+        status = json.loads(self.run_command("status", "--json", "--wait", "--timeout", "5m"))
+        return {node["node_id"]: node["status"] for node in status["nodes"]}
 
     def stop_processes(self) -> None:
         for process in self.processes.values():

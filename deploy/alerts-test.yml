@@ -12,12 +12,56 @@ tests:
       - {series: 'sorrel_node_map_version{instance="b"}', values: 8+10x70}
       - {series: 'sorrel_node_failed_writes_total{instance="a"}', values: 0+1x70}
       - {series: 'sorrel_node_confirmed_updates_total{instance="a"}', values: 0+1000x70}
-      - {series: 'sorrel_gateway_failures_total{instance="gateway", reason="unavailable"}', values: 0+1x70}
+      - {series: 'sorrel_gateway_failed_writes_total{instance="gateway"}', values: 0+1x70}
       - {series: 'sorrel_gateway_writes_total{instance="gateway"}', values: 0+1000x70}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 16m
         exp_samples: []
+  - name: a rolling restart is normal at a quiet and at a busy gateway
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sorrel-gateway", instance="quiet"}', values: 1x70}
+      - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
+      - {series: 'sorrel_node_failed_writes_total{instance="a"}', values: 0+2x20}
+      - {series: 'sorrel_node_confirmed_updates_total{instance="a"}', values: 0+10x20}
+      - {series: 'sorrel_gateway_failures_total{instance="quiet", reason="unavailable"}', values: 0+2x20}
+      - {series: 'sorrel_gateway_failed_writes_total{instance="quiet"}', values: 0+2x20}
+      - {series: 'sorrel_gateway_writes_total{instance="quiet"}', values: 0+10x20}
+      - {series: 'sorrel_gateway_failures_total{instance="busy", reason="unavailable"}', values: 0+5000x20}
+      - {series: 'sorrel_gateway_failed_writes_total{instance="busy"}', values: 0x9 9000x10}
+      - {series: 'sorrel_gateway_writes_total{instance="busy"}', values: 0+100000x20}
+      - {series: 'sorrel_gateway_rejected_connections_total{instance="busy", reason="address_limit"}', values: 0x9 500x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[20m]))
+        eval_time: 20m
+        exp_samples: []
+  - name: capacities are about to be reached
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sorrel-gateway", instance="gateway"}', values: 1x70}
+      - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
+      - {series: 'sorrel_node_used_percent{instance="steady"}', values: 65x40}
+      - {series: 'sorrel_node_used_percent{instance="growing"}', values: 60+0.2x40}
+      - {series: 'sorrel_node_used_percent{instance="high"}', values: 76x40}
+      - {series: 'sorrel_node_used_percent{instance="rejoining"}', values: 28+1x40}
+      - {series: 'sorrel_node_incoming_shards{instance="rejoining"}', values: 2x40}
+      - {series: 'sorrel_node_saturated_ticks_total{instance="steady"}', values: 0+400x40}
+      - {series: 'sorrel_gateway_connections{instance="gateway"}', values: 800x40}
+      - {series: 'sorrel_gateway_connection_limit{instance="gateway"}', values: 1000x40}
+      - {series: 'sorrel_gateway_rejected_connections_total{instance="gateway", reason="address_limit"}', values: 0+5x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SorrelDiskFilling", instance="steady"}', value: 1}
+          - {labels: '{alertname="SorrelDiskFilling", instance="growing"}', value: 1}
+          - {labels: '{alertname="SorrelDiskFilling", instance="high"}', value: 1}
+          - {labels: '{alertname="SorrelDiskFullSoon", instance="growing"}', value: 1}
+          - {labels: '{alertname="SorrelDiskFullSoon", instance="high"}', value: 1}
+          - {labels: '{alertname="SorrelNodeSaturated", instance="steady"}', value: 1}
+          - {labels: '{alertname="SorrelGatewayFilling", instance="gateway"}', value: 1}
+          - {labels: '{alertname="SorrelAddressLimit", instance="gateway"}', value: 1}
   - name: every process is down
     interval: 1m
     input_series:
@@ -49,8 +93,7 @@ tests:
       - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
       - {series: 'sorrel_node_failed_writes_total{instance="a"}', values: 0+20x20}
       - {series: 'sorrel_node_confirmed_updates_total{instance="a"}', values: 0+1000x20}
-      - {series: 'sorrel_gateway_failures_total{instance="gateway", reason="unavailable"}', values: 0+6x20}
-      - {series: 'sorrel_gateway_failures_total{instance="gateway", reason="overloaded"}', values: 0+6x20}
+      - {series: 'sorrel_gateway_failed_writes_total{instance="gateway"}', values: 0+12x20}
       - {series: 'sorrel_gateway_writes_total{instance="gateway"}', values: 0+1000x20}
       - {series: 'sorrel_gateway_write_duration_seconds_bucket{instance="gateway", le="0.032"}', values: 0+900x20}
       - {series: 'sorrel_gateway_write_duration_seconds_bucket{instance="gateway", le="0.064"}', values: 0+1000x20}
@@ -87,8 +130,7 @@ tests:
       - {series: 'up{job="sorrel-gateway", instance="gateway"}', values: 1x70}
       - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
       - {series: 'sorrel_node_space_level{instance="a"}', values: 1x70}
-      - {series: 'sorrel_node_disk_bytes{instance="a"}', values: 85x70}
-      - {series: 'sorrel_node_available_bytes{instance="a"}', values: 15x70}
+      - {series: 'sorrel_node_used_percent{instance="a"}', values: 85x70}
       - {series: 'sorrel_node_corrupt_cells_total{instance="a"}', values: 0x30 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})

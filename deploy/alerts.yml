@@ -2,20 +2,23 @@
 groups:
   - name: sorrel
     rules:
+      # A restart fails a few writes at once. These two need failures in every 2 minutes out of 5, and
+      # at least 6 a minute.
       - alert: SorrelSendsFail
-        expr: rate(sorrel_node_failed_writes_total[5m]) > 0.01 * rate(sorrel_node_confirmed_updates_total[5m])
+        expr: rate(sorrel_node_failed_writes_total[2m]) > 0.1 > 0.01 * rate(sorrel_node_confirmed_updates_total[2m])
         for: 5m
         labels:
           severity: page
         annotations:
           summary: "Over 1% of writes fail: overload, or a shard without a majority."
       - alert: SorrelGatewayRequestsFail
-        expr: sum without (reason) (rate(sorrel_gateway_failures_total[5m])) > 0.01 * rate(sorrel_gateway_writes_total[5m])
+        # Not failures_total, which also counts each subscription that a restarting node ends.
+        expr: rate(sorrel_gateway_failed_writes_total[2m]) > 0.1 > 0.01 * rate(sorrel_gateway_writes_total[2m])
         for: 5m
         labels:
           severity: page
         annotations:
-          summary: "Over 1% of requests fail at this gateway. sorrel_gateway_failures_total has the reason."
+          summary: "Over 1% of writes fail at this gateway. sorrel_gateway_failures_total has the reason."
       - alert: SorrelNoGateway
         expr: absent(up{job="sorrel-gateway"} == 1)
         for: 1m
@@ -30,6 +33,17 @@ groups:
           severity: page
         annotations:
           summary: "Appends are being refused. Add nodes."
+      - alert: SorrelDiskFullSoon
+        # A node that rejoins or receives shards fills quickly, and stops by itself.
+        expr: >-
+          (sorrel_node_used_percent > 60 and predict_linear(sorrel_node_used_percent[30m], 4 * 3600) >= 80
+          unless max_over_time(sorrel_node_incoming_shards[30m]) > 0 or sorrel_node_used_percent >= 75)
+          unless sorrel_node_space_level > 0
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "Appends will be refused from 80%: the node is at 75%, or gets there within 4 hours. Add nodes."
       - alert: SorrelNoControlLeader
         expr: absent(sorrel_node_control_leader == 1)
         for: 5m
@@ -60,12 +74,34 @@ groups:
         annotations:
           summary: "The process is down or keeps restarting."
       - alert: SorrelDiskFilling
-        expr: sorrel_node_disk_bytes / (sorrel_node_disk_bytes + sorrel_node_available_bytes) > 0.6
-        for: 1h
+        expr: sorrel_node_used_percent > 60
+        for: 15m
         labels:
           severity: ticket
         annotations:
-          summary: "The disk is over 60% full, and may not absorb a dead node's shards. Add nodes."
+          summary: "The disk or the capacity is over 60% full, and may not absorb a dead node's shards. Add nodes."
+      - alert: SorrelNodeSaturated
+        # A tick is 100 ms.
+        expr: rate(sorrel_node_saturated_ticks_total[5m]) > 5
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Requests wait for the node's CPU over half of the time. Add nodes."
+      - alert: SorrelGatewayFilling
+        expr: sorrel_gateway_connections > 0.7 * sorrel_gateway_connection_limit
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "The gateway has over 70% of its connections. Add gateways, or raise its open-file limit."
+      - alert: SorrelAddressLimit
+        expr: rate(sorrel_gateway_rejected_connections_total{reason="address_limit"}[2m]) > 0
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "One address keeps reaching its connection limit. A load balancer needs the PROXY protocol."
       - alert: SorrelNodeSilent
         expr: sorrel_node_silent_peers > 0
         for: 10m

@@ -10,4 +10,4 @@ scrape_configs:
       - targets: ["127.0.0.1:7401", "127.0.0.1:7403", "127.0.0.1:7405"]
   - job_name: sorrel-gateway
     static_configs:
-      - targets: ["127.0.0.1:7501"]
+      - targets: ["127.0.0.1:7501", "127.0.0.1:7503"]

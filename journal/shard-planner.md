@@ -12,7 +12,26 @@ zones, move at most 1.2 times the minimum, and send nothing while idle. Rejected
 
 With real data and load (`benchmarks/resize-cluster`, one run), 3 to 10 nodes moved 1.028 times the minimum
 and 10 to 5 moved 1.036 times. The minimum is taken at the start of a step, so cells written during it count
-against the planner.
+against the planner. That run had 450,000 stored cell replicas, 4,000 simulated devices and 250 sends/s, with a
+development build on a heavily loaded 32-core machine, and no violation:
+
+| Step | Duration | Cells moved | Minimum |
+|---|---|---|---|
+| 3 to 10 | 12 s | 327,061 | 318,149 |
+| 10 to 5 | 11 s | 242,105 | 233,713 |
+
+The model, with 3 replicas and moves that finish in random order:
+
+| Nodes | Zones | Moves | Minimum | Fullest node / mean |
+|---|---|---|---|---|
+| 3 to 10 | 1 | 133 | 133 | 1.04 |
+| 10 to 5 | 1 | 97 | 97 | 1.02 |
+| 3 to 12 | 3 | 144 | 144 | 1.00 |
+| 900 to 1,000 | 10 | 1,200 | 1,200 | 1.06 |
+| 1,000 to 950 | 10 | 650 | 650 | 1.08 |
+| 30 to 300 | 1 | 5,550 | 5,514 | 1.07 |
+| 1,000, as created | 1 | | | 1.06 |
+| 1,000, as created | 3 | | | 1.14 |
 
 **Nodes are added in one step.** Growing from 3 to 10 one node at a time, balancing in between, moves
 1/4 + 1/5 + ... + 1/10 = 1.10 of the data instead of 0.70. So `add-node` commits all nodes at once, and a node

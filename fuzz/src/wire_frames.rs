@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::message::PeerMessage;
 use sorrel_wire::codec;
-use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
+use sorrel_wire::discovery::{GatewayQuery, NodeListAnswer};
 use sorrel_wire::frame::{
     DeviceFrame, GatewayFrame, GatewayLinkFrame, NodeLinkFrame, decode_frames,
 };
@@ -26,7 +26,7 @@ pub fn run_input(input: &[u8]) {
     check_round_trip::<SubscribeRequest>(input);
     check_round_trip::<Push>(input);
     check_round_trip::<Ack>(input);
-    check_round_trip::<NodeListQuery>(input);
+    check_round_trip::<GatewayQuery>(input);
     check_round_trip::<NodeListAnswer>(input);
     check_round_trip::<PeerMessage>(input);
     check_round_trip::<ClusterMap>(input);

@@ -15,6 +15,9 @@ use sorrel_wire::relay_key::SignedRelayKey;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
+    /// The number by which `sorrel cluster` knows the gateway. By default `aperture.gateway_index`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_id: Option<u32>,
     /// For devices.
     pub listen_address: SocketAddr,
     /// For `/metrics` and `/health`.

@@ -1,9 +1,14 @@
 //! Loads a configuration and rejects the values with which a gateway could not work.
 
 use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::ops::RangeBounds;
 use std::path::Path;
+use std::time::Duration;
 
+use bytesize::ByteSize;
 use sorrel_net::config::load_toml;
+use sorrel_net::process::MAX_THREAD_COUNT;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, Role};
 use sorrel_wire::CELL_BYTES;
@@ -11,10 +16,27 @@ use sorrel_wire::CELL_BYTES;
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
 
-/// Reads a configuration file. A relative `credentials_file` is relative to it.
+/// A device drops a connection that leaves a request unanswered for this long.
+const DEVICE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Above the interval of an idle device's pings, with a margin for a slow network.
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(35);
+
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// Holds the largest message, 128 KiB, in the three quarters that large writes may use.
+const MIN_QUEUE_SIZE: ByteSize = ByteSize::kib(256);
+
+/// Reads a configuration file, and rejects the values that do not work with real devices. A relative
+/// `credentials_file` is relative to the file.
 pub fn load_gateway_config(config_file: &Path) -> Result<GatewayConfig, GatewayError> {
     let mut config: GatewayConfig = load_toml(config_file)?;
     config.credentials_file = config_file.with_file_name(&config.credentials_file);
+    let result = validate_config(&config).and_then(|()| check_ranges(&config));
+    result.map_err(|cause| GatewayError::File {
+        path: config_file.to_owned(),
+        cause: cause.into(),
+    })?;
     Ok(config)
 }
 
@@ -40,6 +62,10 @@ pub(crate) fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError
         ("aperture.gateway_index", "is not below gateway_count")
     } else if (config.nodes.iter()).any(|node| node.address.parse::<HostPort>().is_err()) {
         ("nodes", "has an address that is not HOST:PORT")
+    } else if config.metrics_address.port() == config.listen_address.port()
+        && config.metrics_address.port() != 0
+    {
+        ("metrics_address", "has the port of listen_address")
     } else if let Some(key) = config.find_zero_key() {
         (key, "is zero, which does not turn the limit off")
     } else if let Some(key) = config.find_size_below_cell() {
@@ -48,6 +74,64 @@ pub(crate) fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError
         return Ok(());
     };
     Err(GatewayError::InvalidValue { key, cause })
+}
+
+fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {
+    let (limits, timeouts) = (&config.limits, &config.timeouts);
+    let from_ms = Duration::from_millis;
+    for (key, value, min_ms, max) in [
+        ("timeouts.batch", timeouts.batch, 0, from_ms(100)),
+        ("timeouts.slow", timeouts.slow, 0, MAX_TIMEOUT),
+        ("timeouts.suspect", timeouts.suspect, 1, MAX_TIMEOUT),
+        (
+            "timeouts.unresponsive",
+            timeouts.unresponsive,
+            1,
+            MAX_TIMEOUT,
+        ),
+        ("timeouts.link", timeouts.link, 500, MAX_TIMEOUT),
+        ("timeouts.rebalance", timeouts.rebalance, 0, MAX_TIMEOUT),
+        ("timeouts.hedge", timeouts.hedge, 0, MAX_TIMEOUT),
+        ("timeouts.write", timeouts.write, 100, DEVICE_TIMEOUT),
+        ("timeouts.handshake", timeouts.handshake, 500, MAX_TIMEOUT),
+    ] {
+        check_range(key, value, from_ms(min_ms)..=max)?;
+    }
+    check_range(
+        "timeouts.idle",
+        timeouts.idle,
+        MIN_IDLE_TIMEOUT..=MAX_TIMEOUT,
+    )?;
+    let answer_timeout = timeouts.queue.saturating_add(timeouts.write);
+    check_range(
+        "timeouts.queue + timeouts.write",
+        answer_timeout,
+        ..DEVICE_TIMEOUT,
+    )?;
+    for (key, size) in [
+        (
+            "limits.connection_output_bytes",
+            limits.connection_output_bytes,
+        ),
+        ("limits.worker_request_bytes", limits.worker_request_bytes),
+        ("limits.worker_output_bytes", limits.worker_output_bytes),
+    ] {
+        check_range(key, size.as_u64(), MIN_QUEUE_SIZE.as_u64()..)?;
+    }
+    let thread_count = config.worker_threads.map_or(1, usize::from);
+    check_range("worker_threads", thread_count, 1..=MAX_THREAD_COUNT)
+}
+
+fn check_range<T: PartialOrd + Debug>(
+    key: &'static str,
+    value: T,
+    range: impl RangeBounds<T> + Debug,
+) -> Result<(), GatewayError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (value, range) = (format!("{value:?}"), format!("{range:?}"));
+    Err(GatewayError::OutOfRange { key, value, range })
 }
 
 impl GatewayConfig {

@@ -1,12 +1,14 @@
-//! Follows the cluster's node list by asking one node at a time.
+//! Follows the cluster's node list by asking one node at a time, and reports the gateway's settings
+//! with each query.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
+use sorrel_net::{AccessToken, RELEASE_VERSION};
 use sorrel_wire::codec;
-use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
+use sorrel_wire::discovery::{GatewayQuery, GatewayReport, NodeListAnswer, NodeListQuery};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +30,7 @@ const SEND_QUEUE_BYTES: usize = 1 << 10;
 pub(crate) struct Discovery {
     connector: LinkConnector,
     config: watch::Receiver<Arc<GatewayConfig>>,
+    process_nonce: u32,
     /// An idle link, and the number of queries that it has left.
     link: Option<(LinkReader, LinkSender, u32)>,
     /// The newest map version, and when a node last had it.
@@ -39,6 +42,7 @@ impl Discovery {
         Self {
             connector,
             config,
+            process_nonce: rand::random(),
             link: None,
             newest: None,
         }
@@ -87,14 +91,30 @@ impl Discovery {
     }
 
     /// Closes the link unless its answer is current.
-    async fn query_link(&mut self, query: NodeListQuery) -> Option<NodeListAnswer> {
+    async fn query_link(&mut self, node_list: NodeListQuery) -> Option<NodeListAnswer> {
         let (mut reader, sender, query_count) = self.link.take()?;
+        let query = GatewayQuery {
+            node_list,
+            report: self.build_report(),
+        };
         sender.send_frame(&query).await.ok()?;
         let message = timeout(QUERY_TIMEOUT, reader.read_message()).await.ok()?;
         let answer = codec::decode(&message.ok()?).ok();
         let answer = answer.filter(|answer| self.accept_version(answer))?;
         self.link = (query_count > 1).then_some((reader, sender, query_count - 1));
         Some(answer)
+    }
+
+    fn build_report(&self) -> GatewayReport {
+        let config = self.config.borrow();
+        let tokens = config.access_tokens.iter();
+        GatewayReport {
+            gateway_id: config.gateway_id.unwrap_or(config.aperture.gateway_index),
+            process_nonce: self.process_nonce,
+            version: RELEASE_VERSION.to_owned(),
+            key_epoch: config.relay_key.get_key_epoch(),
+            token_digests: tokens.map(AccessToken::compute_digest).collect(),
+        }
     }
 
     fn accept_version(&mut self, answer: &NodeListAnswer) -> bool {

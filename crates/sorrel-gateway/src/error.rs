@@ -1,6 +1,7 @@
 //! The errors of a gateway process.
 
 use std::io;
+use std::path::PathBuf;
 
 use sorrel_net::Role;
 use sorrel_net::config::ConfigError;
@@ -21,6 +22,26 @@ pub enum GatewayError {
         key: &'static str,
         /// What is wrong.
         cause: &'static str,
+    },
+
+    /// A configured value is one with which devices cannot stay connected or send.
+    #[error("{key}={value} is outside {range}")]
+    OutOfRange {
+        /// The dotted path of the key.
+        key: &'static str,
+        /// The configured value.
+        value: String,
+        /// The values that work.
+        range: String,
+    },
+
+    /// One of the two errors above, for a file.
+    #[error("{path:?}: {cause}")]
+    File {
+        /// The configuration file.
+        path: PathBuf,
+        /// The error.
+        cause: Box<GatewayError>,
     },
 
     /// The credentials file is unusable.

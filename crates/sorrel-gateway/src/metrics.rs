@@ -22,11 +22,14 @@ pub(crate) struct AnswerCounter {
 /// The help texts in [`Self::build_registry`] describe the fields.
 pub(crate) struct Metrics {
     pub connections: Gauge,
+    pub connection_limit: Gauge,
     pub accepted_connections: Counter,
+    pub old_token_connections: Counter,
     pub rejected_connections: ReasonCounter,
     pub closed_connections: ReasonCounter,
     pub admission_rate: Gauge,
     pub writes: Counter,
+    pub failed_writes: Counter,
     pub write_duration: Histogram,
     pub write_retries: ReasonCounter,
     pub failures: ReasonCounter,
@@ -87,11 +90,14 @@ impl Metrics {
     pub fn new() -> Self {
         Self {
             connections: Gauge::default(),
+            connection_limit: Gauge::default(),
             accepted_connections: Counter::default(),
-            rejected_connections: ReasonCounter::default(),
+            old_token_connections: Counter::default(),
+            rejected_connections: ReasonCounter::with_reasons(&["address_limit"]),
             closed_connections: ReasonCounter::default(),
             admission_rate: Gauge::default(),
             writes: Counter::default(),
+            failed_writes: Counter::default(),
             write_duration: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             write_retries: ReasonCounter::default(),
             failures: ReasonCounter::with_reasons(&["unavailable", "overloaded"]),
@@ -120,11 +126,14 @@ impl Metrics {
         }
         register! {
             connections: "Open device connections",
+            connection_limit: "Most device connections that may be open",
             accepted_connections: "Device connections that completed the handshake",
             rejected_connections.0: "Device connections that did not",
+            old_token_connections: "Accepted connections whose access token is being replaced",
             closed_connections.0: "Accepted device connections that ended",
             admission_rate: "New connections per second that the gateway admits now",
             writes: "Write requests from devices",
+            failed_writes: "Those that ended with a failure",
             write_retries.0: "Writes that were sent to a further node",
             failures.0: "Writes and subscriptions that ended with a failure",
             subscriptions: "Open subscriptions",

@@ -103,6 +103,9 @@ impl Gateway {
 
         let config = Arc::new(config);
         let metrics = Arc::new(Metrics::new());
+        metrics
+            .connection_limit
+            .set(config.limits.connections as i64);
         let mut gateway = Self {
             listen_address: socket.local_addr()?,
             metrics_address: metrics_socket.local_addr()?,

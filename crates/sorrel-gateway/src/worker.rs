@@ -244,7 +244,12 @@ impl Worker {
         let config = Arc::clone(&self.context.config.borrow());
         let handshake = self.context.acceptor.accept(stream, &config.access_tokens);
         match timeout(self.timeouts.handshake, handshake).await {
-            Ok(Ok(connection)) => Ok(connection),
+            Ok(Ok((socket, access_token))) => {
+                if config.access_tokens.last() != Some(&access_token) {
+                    self.context.metrics.old_token_connections.inc();
+                }
+                Ok((socket, access_token))
+            }
             Ok(Err(AcceptError::Unauthorized)) => Err("unauthorized"),
             Ok(Err(AcceptError::UnsupportedVersion)) => Err("version"),
             Ok(Err(AcceptError::Malformed | AcceptError::Io(_))) => Err("handshake"),

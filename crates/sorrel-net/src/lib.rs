@@ -30,3 +30,6 @@ mod tls;
 pub use credentials::{CertificateAuthority, Credentials, Role};
 pub use relay_url::{AccessToken, RelayUrl};
 pub use tls::TrustAnchor;
+
+/// The release that this process runs.
+pub const RELEASE_VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -33,9 +34,11 @@ pub struct Page {
 /// Serves `GET /metrics`, and `GET /health` with status 200 or 503, until it is dropped.
 pub async fn serve_metrics(
     listener: TcpListener,
-    registry: Registry,
+    mut registry: Registry,
     is_healthy: impl Fn() -> bool + Send + Sync + 'static,
 ) {
+    let info = Info::new([("version", crate::RELEASE_VERSION)]);
+    registry.register("build", "The release that the process runs", info);
     let state = Arc::new((registry, is_healthy));
     let mut requests = JoinSet::new();
     loop {

@@ -5,6 +5,9 @@ use std::io;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// Most worker threads of one process. Each has its own runtime and links.
+pub const MAX_THREAD_COUNT: usize = 1024;
+
 /// Raises the soft limit of open files to the hard limit, and returns it.
 pub fn raise_open_file_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;

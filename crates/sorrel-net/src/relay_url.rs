@@ -9,6 +9,7 @@ use std::str::FromStr;
 
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::signature::VerifyingKey;
 
 use crate::tls::TrustAnchor;
@@ -68,6 +69,11 @@ impl AccessToken {
     /// Generates a random token.
     pub fn generate() -> Self {
         Self(rand::random())
+    }
+
+    /// Returns a name for the token that does not reveal it.
+    pub fn compute_digest(&self) -> String {
+        data_encoding::HEXLOWER.encode(&derive_bytes::<8>("access token", &[&self.0]))
     }
 }
 
@@ -185,7 +191,7 @@ macro_rules! serialize_as_string {
     )*};
 }
 
-serialize_as_string!(RelayUrl, AccessToken);
+serialize_as_string!(RelayUrl, HostPort, AccessToken);
 
 pub(crate) fn decode_part<const LENGTH: usize>(
     name: &'static str,

@@ -8,11 +8,15 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use sorrel_net::config::{ConfigError, load_toml};
+use sorrel_net::process::MAX_THREAD_COUNT;
 use sorrel_store::ShardLayout;
 use sorrel_wire::frame::NodeId;
 
 const DEFAULT_SHARD_COUNT: u32 = 64;
 const MAX_REASSIGN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The file may be checked on another machine than it is used on, so the bound is one for all.
+const MAX_STORE_MEMORY: ByteSize = ByteSize::tib(4);
 
 /// The configuration of one node process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,7 +131,36 @@ pub struct MemberConfig {
     pub zone: String,
 }
 
+/// A configured value with which a node cannot work.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidValue(String);
+
 impl NodeConfig {
+    /// Checks the values that neither their types nor the cluster map constrain.
+    pub fn check_values(&self) -> Result<(), InvalidValue> {
+        let (node_id, port) = (self.node_id.0, self.listen_address.port());
+        let thread_count = self.worker_threads.map_or(1, usize::from);
+        let mut members = self.cluster.nodes.iter().chain(&self.member);
+        let message = if self.store_memory > MAX_STORE_MEMORY {
+            format!(
+                "store_memory={} exceeds {MAX_STORE_MEMORY}",
+                self.store_memory
+            )
+        } else if self.tombstone_retention_s == 0 {
+            "tombstone_retention_s=0 lets a delayed write restore a removed cell".to_owned()
+        } else if thread_count > MAX_THREAD_COUNT {
+            format!("worker_threads={thread_count} exceeds {MAX_THREAD_COUNT}")
+        } else if port != 0 && self.metrics_address.port() == port {
+            format!("metrics_address has the port={port} of listen_address")
+        } else if !members.any(|member| member.node_id == self.node_id) {
+            format!("node_id={node_id} is neither in cluster.nodes nor in member")
+        } else {
+            return Ok(());
+        };
+        Err(InvalidValue(message))
+    }
+
     /// Returns a configuration with default limits whose directories are `data` and
     /// `credentials` in `node_directory`.
     pub fn new(

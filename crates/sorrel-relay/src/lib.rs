@@ -16,7 +16,9 @@ mod server;
 mod session;
 
 pub use channel_cache::ChannelCache;
-pub use config::{ClusterConfig, ControlConfig, FounderList, MemberConfig, NodeConfig};
+pub use config::{
+    ClusterConfig, ControlConfig, FounderList, InvalidValue, MemberConfig, NodeConfig,
+};
 pub use control::{ClusterStatus, MemberStatus};
 pub use node::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeOptions, NodeStatus,

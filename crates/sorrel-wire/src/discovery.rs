@@ -1,4 +1,5 @@
-//! How a gateway learns the relay nodes: one query and one answer at a time, on a control link.
+//! How a gateway learns the relay nodes and reports its settings to them: one query and one answer
+//! at a time, on a control link.
 //!
 //! The answer says nothing about shards, so a gateway still cannot tell where a write goes.
 
@@ -9,6 +10,30 @@ use crate::frame::NodeId;
 use crate::keys::derive_bytes;
 
 /// From a gateway to a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayQuery {
+    /// What the gateway asks.
+    pub node_list: NodeListQuery,
+    /// What the node passes on to an operator.
+    pub report: GatewayReport,
+}
+
+/// The settings that a gateway process has loaded. None depends on a device.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// The number of its directory, `gateway-N`.
+    pub gateway_id: u32,
+    /// Random. It separates processes that were started from copies of one directory.
+    pub process_nonce: u32,
+    /// The release that it runs.
+    pub version: String,
+    /// The generation of the relay key that it announces.
+    pub key_epoch: u32,
+    /// The digests of the access tokens that it accepts, oldest first.
+    pub token_digests: Vec<String>,
+}
+
+/// Asks for the nodes that a gateway links to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeListQuery {
     /// Selects the pod that the gateway links to.

@@ -52,6 +52,11 @@ impl RelayPublicKey {
 }
 
 impl SignedRelayKey {
+    /// Returns the generation that the key claims, without checking the signature.
+    pub fn get_key_epoch(&self) -> u32 {
+        self.key.key_epoch
+    }
+
     /// Returns the key if `pinned_key` signed it.
     pub fn verify(&self, pinned_key: &VerifyingKey) -> Option<RelayPublicKey> {
         pinned_key

@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sorrel_fixtures::Fixtures;
 use sorrel_wire::channel::{Channel, ChannelHeader, Context, Sealed};
-use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
+use sorrel_wire::discovery::{GatewayQuery, NodeListAnswer, NodeListQuery};
 use sorrel_wire::frame::{DeviceFrame, GatewayFrame, GatewayLinkFrame, NodeId, NodeLinkFrame};
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteRequest, WriteResponse};
 use sorrel_wire::relay_key::RelayPrivateKey;
@@ -23,7 +23,7 @@ fn decodes_stored_frames() {
     fixtures.assert_samples::<GatewayFrame>("gateway-frame.txt");
     fixtures.assert_samples::<GatewayLinkFrame>("gateway-link-frame.txt");
     fixtures.assert_samples::<NodeLinkFrame>("node-link-frame.txt");
-    fixtures.assert_samples::<NodeListQuery>("node-list-query.txt");
+    fixtures.assert_samples::<GatewayQuery>("gateway-query.txt");
     fixtures.assert_samples::<NodeListAnswer>("node-list-answer.txt");
 }
 

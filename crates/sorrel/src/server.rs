@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use sorrel_gateway::{check_gateway_config, load_gateway_config};
+use sorrel_net::RELEASE_VERSION;
 use sorrel_net::config::load_toml;
 use sorrel_net::process::listen_for_shutdown;
 use sorrel_relay::{NodeConfig, NodeError, check_node_config};
@@ -45,6 +46,11 @@ pub struct ServerArguments {
     #[arg(long, value_name = "LIST", value_delimiter = ',')]
     cpus: Vec<usize>,
 
+    /// Write no core dump, even where the system pipes them to a program; only root can then trace
+    /// the process (Linux)
+    #[arg(long)]
+    no_core_dump: bool,
+
     /// Exit when standard input closes, so that the process never outlives its parent
     #[arg(long)]
     exit_on_stdin_close: bool,
@@ -65,7 +71,11 @@ impl ServerCommand {
             set_affinity(&arguments.cpus)
                 .with_context(|| format!("cannot run on cpus={:?}", arguments.cpus))?;
         }
+        if arguments.no_core_dump {
+            disable_core_dumps().context("cannot disable core dumps")?;
+        }
         install_logger(arguments.log_file.as_deref())?;
+        tracing::info!(version = RELEASE_VERSION, "starting");
         if arguments.exit_on_stdin_close {
             std::thread::spawn(|| {
                 // An error means the same as the end of the input. Servers tolerate a sudden exit.
@@ -166,5 +176,17 @@ fn set_affinity(cpus: &[usize]) -> io::Result<()> {
 
 #[cfg(not(target_os = "linux"))]
 fn set_affinity(_cpus: &[usize]) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+/// The core size limit is not enforced for a dump that is piped to a program: see `core(5)`.
+#[cfg(target_os = "linux")]
+fn disable_core_dumps() -> io::Result<()> {
+    use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+    Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn disable_core_dumps() -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

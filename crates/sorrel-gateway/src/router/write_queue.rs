@@ -30,6 +30,7 @@ impl Router {
         let tag = self.generate_link_tag();
         let connection = self.connections.get_mut(origin.connection_id);
         if connection.writes.len() >= MAX_OPEN_REQUESTS {
+            self.metrics.failed_writes.inc();
             return self.send_failure(origin, OVERLOADED, now);
         }
         let mut write = Write::new(origin, connection.message_index, channel, sealed, now);
@@ -42,6 +43,7 @@ impl Router {
         };
         if (self.request_bytes + write_bytes) as u64 > max_bytes {
             self.metrics.light_writes.record_answer(true);
+            self.metrics.failed_writes.inc();
             return self.send_failure(origin, OVERLOADED, now);
         }
         connection.writes.insert(origin.device_tag, tag);

@@ -262,6 +262,9 @@ impl Router {
         let write = self.remove_write(tag);
         let duration = now - write.started_at;
         self.metrics.write_duration.observe(duration.as_secs_f64());
+        if matches!(body, DownstreamBody::Failure(_)) {
+            self.metrics.failed_writes.inc();
+        }
         if write.is_light {
             (self.metrics.light_writes).record_answer(is_congested(&body, duration));
         }

@@ -66,6 +66,7 @@ impl Harness {
         let credentials = authority.issue_credentials(Role::Gateway).unwrap();
         let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
         let mut config = GatewayConfig {
+            gateway_id: None,
             listen_address: any_port,
             metrics_address: any_port,
             credentials_file: directory.path().join("tls.pem"),

@@ -53,6 +53,10 @@ impl ControlPlane {
     /// initiator does. With it, the operator has chosen this node.
     pub(super) async fn form_group(&self, recovery: Option<&Recovery>) -> Result<(), Refusal> {
         let _guard = self.formation_lock.lock().await;
+        // The old group is deleted below, so this node must be able to start the new one.
+        if !self.is_writable() {
+            return Err(Refusal::NotWritable);
+        }
         let Recovery { lost_ids, members } = recovery.unwrap_or(&NO_RECOVERY);
         let mut seeds = list_all_targets(&self.core.get_map());
         seeds.extend(list_member_targets(members));

@@ -4,9 +4,13 @@
 //! hand committed versions to their own replication core, which gossips them. Nothing on the data
 //! path waits for this module. `docs/control-plane.md` has the rules and their reasons.
 
+mod activity;
 mod client;
 mod core_port;
+mod disk_check;
 mod formation;
+mod health;
+mod key_check;
 mod member;
 mod operator;
 pub mod planner;
@@ -21,7 +25,8 @@ mod voters;
 
 use std::fmt;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use sorrel_net::link::LinkConnector;
@@ -29,12 +34,14 @@ use sorrel_net::secrets::NodeSecrets;
 use sorrel_wire::frame::NodeId;
 use tokio::time::{sleep, timeout};
 
+pub use activity::GATEWAY_REPORT_LIFETIME;
 pub(crate) use core_port::{CorePort, CoreRequest, connect_core};
 pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;
-pub use status::{ClusterStatus, MapSpread, MemberStatus};
+pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
 
+use self::activity::Activity;
 use self::client::Client;
 use self::core_port::CoreHandle;
 use self::member::Member;
@@ -51,6 +58,27 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The same on a node that is not a member, which only has idle links to close.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Why the control plane stopped its node.
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    /// The state of the control group could not be read or deleted.
+    #[error(transparent)]
+    StateFile(#[from] StateFileError),
+
+    /// The node's credentials are from before a rotation of the relay key.
+    #[error(
+        "this node's newest relay key has key_epoch={key_epoch}, but the cluster has rotated to \
+         key_epoch={required_epoch}; copy its credentials/secrets.toml from the current operator \
+         directory"
+    )]
+    MissingKey {
+        /// The node's newest key.
+        key_epoch: u32,
+        /// The key that gateways announce.
+        required_epoch: u32,
+    },
+}
 
 /// One node's part of the control plane.
 pub(crate) struct ControlPlane {
@@ -69,6 +97,11 @@ pub(crate) struct ControlPlane {
     hints: Mutex<Hints>,
     /// Signals that `member` was set.
     admitted: tokio::sync::Notify,
+    /// Signals that a gateway announces a relay key that is later than all of `key_epochs`.
+    later_key_announced: tokio::sync::Notify,
+    /// Set when a member is discarded after a failed write.
+    has_write_failed: AtomicBool,
+    activity: Mutex<Activity>,
 }
 
 impl ControlPlane {
@@ -78,7 +111,7 @@ impl ControlPlane {
         secrets: &NodeSecrets,
         connector: LinkConnector,
         core: CoreHandle,
-    ) -> Result<Arc<Self>, StateFileError> {
+    ) -> Result<Arc<Self>, ControlError> {
         let state_file = config.data_directory.join(STATE_FILE_NAME);
         let member = GroupStore::open(&state_file)?.map(|store| Arc::new(Member::new(store)));
         Ok(Arc::new(Self {
@@ -94,13 +127,18 @@ impl ControlPlane {
             formation_lock: Default::default(),
             hints: Default::default(),
             admitted: Default::default(),
+            later_key_announced: Default::default(),
+            has_write_failed: Default::default(),
+            activity: Default::default(),
         }))
     }
 
-    /// Runs the background tasks. It returns only if unusable state cannot be deleted.
-    pub async fn run(self: Arc<Self>) -> StateFileError {
+    /// Runs the background tasks. It returns only if the node must stop.
+    pub async fn run(self: Arc<Self>) -> ControlError {
         tokio::select! {
-            error = self.supervise_member() => error,
+            error = self.supervise_member() => error.into(),
+            error = self.watch_relay_key() => error,
+            never = self.watch_disk() => match never {},
             never = self.watch_group() => match never {},
             never = self.forward_proposals() => match never {},
             never = self.send_periodic_requests() => match never {},
@@ -119,6 +157,10 @@ impl ControlPlane {
     /// Returns this node's role in the control group.
     pub fn get_role(&self) -> Option<ControlRole> {
         self.find_member().map(|member| member.get_role())
+    }
+
+    fn lock_activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock().expect("not poisoned")
     }
 
     fn find_member(&self) -> Option<Arc<Member>> {
@@ -160,6 +202,9 @@ impl ControlPlane {
     /// Replaces this node's member with an empty one, unless it has a later admission.
     async fn admit_member(&self, admission: Admission) -> Result<Arc<Member>, Refusal> {
         let dissolved_group = self.admission_lock.lock().await;
+        if !self.is_writable() {
+            return Err(Refusal::NotWritable);
+        }
         let previous = self.find_member();
         let is_stale = |member: &Arc<Member>| !admission.is_later_than(&member.get_admission());
         if *dissolved_group == Some(admission.group_id) || previous.as_ref().is_some_and(is_stale) {
@@ -187,6 +232,9 @@ impl ControlPlane {
         let member = self.find_member();
         if let Some(member) = member.filter(|member| member.get_id() == member_id) {
             member.stop().await;
+            if member.get_store().has_write_failed() {
+                self.has_write_failed.store(true, Ordering::SeqCst);
+            }
             member.get_store().delete_file().await?;
             *self.member.write().expect("not poisoned") = None;
             return Ok(true);

@@ -35,6 +35,7 @@ impl ControlPlane {
             let Some((status, map)) = self.core.query_status().await else {
                 continue;
             };
+            self.lock_activity().record_tick(&status.counters);
             let mut silences = status.silent_peers.iter();
             if let Some(member) = &self.registration
                 && map.find_node(self.node_id).is_none()

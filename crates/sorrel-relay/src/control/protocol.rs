@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use sorrel_wire::discovery::GatewayReport;
 use sorrel_wire::frame::NodeId;
 
 use super::raft::{Admission, MemberId, RaftRequest, RaftResponse, VoterView, WriteCounts};
@@ -70,6 +71,10 @@ pub enum Refusal {
     /// The node was declared lost.
     #[error("node_id={} answers, so it is not lost", .0.0)]
     NotLost(NodeId),
+
+    /// The node takes no part in the control group until a write to its disk succeeds again.
+    #[error("the node cannot write to its data directory")]
+    NotWritable,
 }
 
 /// What an operator knows after nodes were lost for good.
@@ -91,6 +96,21 @@ pub struct Report {
     /// When its map arrived, by its own clock, unless the process started with it.
     pub map_received_at: Option<SystemTime>,
     pub map: Option<Arc<ClusterMap>>,
+    /// The release that it runs.
+    pub version: String,
+    /// False from a failed write of the control group's state until its disk accepts writes again.
+    pub is_writable: bool,
+    pub recent_writes: WriteTotals,
+    /// The last report of each gateway process that has asked it recently, and the age of that.
+    pub gateways: Vec<(GatewayReport, Duration)>,
+}
+
+/// Mailbox writes that a node has coordinated.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteTotals {
+    pub answered_count: u64,
+    /// Timed out or shed.
+    pub failed_count: u64,
 }
 
 /// The state of a node's member of the control group.

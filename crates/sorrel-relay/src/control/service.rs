@@ -1,9 +1,9 @@
 //! Answers the requests on accepted control links.
 
-use sorrel_net::Role;
 use sorrel_net::link::{Link, LinkSender};
+use sorrel_net::{RELEASE_VERSION, Role};
 use sorrel_wire::codec;
-use sorrel_wire::discovery::{NodeListAnswer, NodeListQuery};
+use sorrel_wire::discovery::{GatewayQuery, NodeListAnswer, NodeListQuery};
 use tokio::time::timeout;
 
 use super::ControlPlane;
@@ -11,6 +11,9 @@ use super::client::{IDLE_TIMEOUT, SEND_QUEUE_BYTES, list_targets};
 use super::protocol::{Refusal, Report, Request, Response};
 use super::raft::{MemberId, RaftRequest, WriteCounts, handle_raft_request};
 use crate::map::{MapChange, MapVersion};
+
+/// Bounds what a node stores for one gateway. It allows over 200 access tokens.
+const MAX_GATEWAY_QUERY_BYTES: usize = 4096;
 
 impl ControlPlane {
     /// Returns when the link ends, stays idle or carries a malformed request.
@@ -27,7 +30,13 @@ impl ControlPlane {
 
     async fn answer_message(&self, role: Role, message: &[u8], sender: &LinkSender) -> Option<()> {
         if role == Role::Gateway {
-            let answer = self.build_node_list(codec::decode(message).ok()?);
+            let message = (message.len() <= MAX_GATEWAY_QUERY_BYTES).then_some(message)?;
+            let GatewayQuery { node_list, report } = codec::decode(message).ok()?;
+            if report.key_epoch > self.get_newest_key_epoch() {
+                self.later_key_announced.notify_one();
+            }
+            self.lock_activity().record_gateway(report);
+            let answer = self.build_node_list(node_list);
             return sender.send_frame(&answer).await.ok();
         }
         let request = codec::decode(message).ok()?;
@@ -85,7 +94,12 @@ impl ControlPlane {
         // The member is read first: if it is gone, the map includes everything that it applied.
         let member = self.find_member().map(|member| member.build_report());
         let (status, map) = self.core.query_status().await.ok_or(Refusal::Unavailable)?;
+        let activity = self.lock_activity();
         Ok(Response::Report(Box::new(Report {
+            version: RELEASE_VERSION.to_owned(),
+            is_writable: self.is_writable(),
+            recent_writes: activity.count_recent_writes(&status.counters),
+            gateways: activity.list_gateways(),
             status,
             member,
             key_epochs: self.key_epochs.clone(),

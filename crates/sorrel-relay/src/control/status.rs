@@ -4,20 +4,25 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
+use sorrel_wire::discovery::GatewayReport;
 
 use super::ControlRole;
 use super::client::Reports;
+use super::health::{find_failure_problem, list_refusal_problems, list_replication_problems};
 use super::planner::plan_moves;
-use super::voters::get_voter_count;
 use crate::map::{ClusterMap, MapVersion, NodeState, PodId, Topology};
 use crate::{MemberConfig, NodeStatus};
 
 /// The state of a cluster.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct ClusterStatus {
+    /// The cluster is replicated and accepts writes.
+    pub healthy: bool,
+    /// Why it is not healthy.
+    pub problems: Vec<String>,
     /// Every shard has all its replicas, caught up, no move is in progress, and the control group
     /// has a leader and all its voters.
-    pub healthy: bool,
+    pub is_replicated: bool,
     /// Live cells, summed over all reachable replicas.
     pub stored_cells: u64,
     /// Shards with a move or a join in progress.
@@ -32,6 +37,8 @@ pub struct ClusterStatus {
     pub map_spread: Option<MapSpread>,
     /// Every member, in ID order.
     pub nodes: Vec<MemberStatus>,
+    /// The gateway processes that have reported to a node recently, in ID order.
+    pub gateways: Vec<GatewayStatus>,
     /// The newest map, if any node answered.
     #[serde(skip)]
     pub map: Option<Arc<ClusterMap>>,
@@ -50,6 +57,16 @@ pub struct MapSpread {
     pub duration_ms: u64,
 }
 
+/// The state of one gateway process.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct GatewayStatus {
+    /// Its last report.
+    #[serde(flatten)]
+    pub report: GatewayReport,
+    /// The time from that report until the node answered. A running gateway reports each second.
+    pub report_age_ms: u64,
+}
+
 /// The state of one member.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct MemberStatus {
@@ -64,6 +81,8 @@ pub struct MemberStatus {
     pub is_lost: bool,
     /// Its role in the control group, if it answered and has one.
     pub control_role: Option<ControlRole>,
+    /// The release that it runs, if it answered.
+    pub version: Option<String>,
     /// The generations of the relay key that it has loaded, if it answered.
     pub key_epochs: Vec<u32>,
     /// `None` if it did not answer.
@@ -80,6 +99,9 @@ impl ClusterStatus {
             let build_member = |member| MemberStatus::new(member, NodeState::Active, reports);
             return Self {
                 healthy: false,
+                problems: vec!["no node answers".to_owned()],
+                is_replicated: false,
+                gateways: Vec::new(),
                 stored_cells: 0,
                 changing_shards: 0,
                 planned_moves: 0,
@@ -106,19 +128,20 @@ impl ClusterStatus {
         let list_statuses = || nodes.iter().filter_map(|node| node.status.as_ref());
         let list_entries = || map.list_shards().map(|(_, entry)| entry);
         let changing_shards = list_entries().filter(|entry| !entry.is_stable()).count();
-        let replica_count: usize = list_entries().map(|entry| entry.replicas.len()).sum();
-        let synced_count: usize = list_statuses()
-            .filter(|status| status.map_version == map.get_version())
-            .map(|status| status.synced_shard_count)
-            .sum();
+        let gateways = list_gateways(reports);
+        let mut problems = list_replication_problems(&map, reports);
+        let is_replicated = problems.is_empty();
+        problems.extend(find_failure_problem(reports));
+        problems.extend(list_refusal_problems(reports, &gateways));
         // A silent node without shards has been replaced, or has not been started yet.
         let holders = map.list_holders();
         let absent_ids = (map.list_nodes().map(|(node_id, _)| node_id))
             .filter(|node_id| !holders.contains(node_id) && !reports.contains_key(node_id));
         Self {
-            healthy: changing_shards == 0
-                && synced_count == replica_count
-                && is_group_complete(&map, reports),
+            healthy: problems.is_empty(),
+            problems,
+            is_replicated,
+            gateways,
             stored_cells: list_statuses().map(|status| status.cell_count).sum(),
             changing_shards,
             planned_moves: plan_moves(&map, &absent_ids.collect(), &BTreeSet::new()).len(),
@@ -130,12 +153,12 @@ impl ClusterStatus {
         }
     }
 
-    /// Returns whether the cluster is healthy, no move remains and every active node answers.
+    /// Returns whether the cluster is replicated, no move remains and every active node answers.
     pub fn is_settled(&self) -> bool {
         let is_absent = |node: &MemberStatus| {
             node.status.is_none() && node.state == NodeState::Active && !node.is_lost
         };
-        self.healthy && self.planned_moves == 0 && !self.nodes.iter().any(is_absent)
+        self.is_replicated && self.planned_moves == 0 && !self.nodes.iter().any(is_absent)
     }
 
     /// Returns the leader of the control group.
@@ -174,6 +197,7 @@ impl MemberStatus {
             pod: None,
             is_lost: false,
             control_role: report.and_then(|report| Some(report.member.as_ref()?.role)),
+            version: report.map(|report| report.version.clone()),
             key_epochs: report.map_or_else(Vec::new, |report| report.key_epochs.clone()),
             status: report.map(|report| report.status.clone()),
         }
@@ -186,20 +210,19 @@ fn compute_max_shard_ratio(map: &ClusterMap) -> f64 {
     (max_count * counts.len()) as f64 / counts.values().sum::<usize>() as f64
 }
 
-/// Returns whether the leader's voters are those in the map, are enough, and all vote.
-fn is_group_complete(map: &ClusterMap, reports: &Reports) -> bool {
-    let list_members = || reports.values().filter_map(|report| report.member.as_ref());
-    let leader = list_members().find(|member| member.role == ControlRole::Leader);
-    let Some(view) = leader.and_then(|leader| leader.view.as_ref()) else {
-        return false;
-    };
-    let voters = view.list_voters();
-    let voting = list_members().filter(|member| member.role >= ControlRole::Voter);
-    let voting: BTreeSet<_> = voting.map(|member| member.admission.member_id).collect();
-    view.voter_sets.len() == 1
-        && voters.len() >= get_voter_count(map).min(reports.len())
-        && voters.is_subset(&voting)
-        && (voters.iter().map(|voter| voter.node_id)).eq(map.list_group_voters())
+/// Returns the newest report of each gateway process. A gateway asks the nodes in turn.
+fn list_gateways(reports: &Reports) -> Vec<GatewayStatus> {
+    let gateways = reports.values().flat_map(|report| &report.gateways);
+    let gateways = gateways.map(|(report, age)| GatewayStatus {
+        report: report.clone(),
+        report_age_ms: age.as_millis() as u64,
+    });
+    let mut gateways: Vec<_> = gateways.collect();
+    let get_key =
+        |gateway: &GatewayStatus| (gateway.report.gateway_id, gateway.report.process_nonce);
+    gateways.sort_by_key(|gateway| (get_key(gateway), gateway.report_age_ms));
+    gateways.dedup_by_key(|gateway| get_key(gateway));
+    gateways
 }
 
 #[cfg(test)]
@@ -224,6 +247,7 @@ mod tests {
             incoming_shard_count: 0,
             silent_peers: Vec::new(),
             space_level: Default::default(),
+            used_percent: 0,
             cell_count: 0,
             mailbox_count: 0,
             tombstone_count: 0,
@@ -240,6 +264,23 @@ mod tests {
             key_epochs: Vec::new(),
             map_received_at: Some(UNIX_EPOCH + Duration::from_millis(arrival_time_ms)),
             map: None,
+            version: String::new(),
+            is_writable: true,
+            recent_writes: Default::default(),
+            gateways: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn reports_failed_writes_above_a_count_and_a_share() {
+        for (failed_count, answered_count, expected) in
+            [(9, 0, false), (10, 0, true), (10, 2000, false)]
+        {
+            let mut report = build_report(MapVersion::NONE, 0);
+            report.recent_writes.failed_count = failed_count;
+            report.recent_writes.answered_count = answered_count;
+            let problem = find_failure_problem(&[(NodeId(0), report)].into());
+            assert_eq!(problem.is_some(), expected, "{problem:?}");
         }
     }
 

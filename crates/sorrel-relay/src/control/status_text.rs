@@ -1,8 +1,9 @@
 //! The status of a cluster as text for an operator.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use super::{ClusterStatus, MemberStatus};
+use super::{ClusterStatus, GatewayStatus, MemberStatus};
 use crate::map::NodeState;
 use crate::message::SpaceLevel;
 use crate::{MemberConfig, NodeStatus};
@@ -18,9 +19,13 @@ impl fmt::Display for ClusterStatus {
             "{health}, {} stored cells, {} changing shards, {} planned moves",
             self.stored_cells, self.changing_shards, self.planned_moves
         )?;
-        if self.find_leader().is_none() {
-            formatter.write_str("\nthe control group has no leader, so the map cannot change")?;
+        for problem in &self.problems {
+            write!(formatter, "\nproblem: {problem}")?;
         }
+        let versions = self.nodes.iter().filter_map(|node| node.version.as_ref());
+        write_versions(formatter, "nodes", versions)?;
+        let versions = self.gateways.iter().map(|gateway| &gateway.report.version);
+        write_versions(formatter, "gateways", versions)?;
         if let Some(spread) = self.map_spread.filter(|_| self.pod_count > 1) {
             write!(
                 formatter,
@@ -43,10 +48,33 @@ impl fmt::Display for ClusterStatus {
             write!(formatter, "\n{node}")?;
             omitted_count -= 1;
         }
+        match self.gateways.len() {
+            0..=MAX_LISTED_COUNT => {
+                (self.gateways.iter()).try_for_each(|gateway| write!(formatter, "\n{gateway}"))?
+            }
+            gateway_count => omitted_count += gateway_count,
+        }
         match omitted_count {
             0 => Ok(()),
-            _ => write!(formatter, "\n{omitted_count} more nodes; --json lists all"),
+            _ => write!(
+                formatter,
+                "\n{omitted_count} more processes; --json lists all"
+            ),
         }
+    }
+}
+
+impl fmt::Display for GatewayStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "gateway {}: version {}, key epoch {}, {} access tokens, reported {} s ago",
+            self.report.gateway_id,
+            self.report.version.escape_debug(),
+            self.report.key_epoch,
+            self.report.token_digests.len(),
+            self.report_age_ms / 1000,
+        )
     }
 }
 
@@ -72,13 +100,14 @@ impl fmt::Display for MemberStatus {
         };
         write!(
             formatter,
-            ": {:?}, {} of {} shards caught up, {} incoming, {} cells, space {:?}",
+            ": {:?}, version {}, {} of {} shards caught up, {} incoming, {} cells, {}% full",
             self.state,
+            self.version.as_deref().unwrap_or_default().escape_debug(),
             status.synced_shard_count,
             status.shard_count,
             status.incoming_shard_count,
             status.cell_count,
-            status.space_level,
+            status.used_percent,
         )?;
         (self.control_role.iter()).try_for_each(|role| write!(formatter, ", control {role:?}"))
     }
@@ -96,4 +125,22 @@ impl MemberStatus {
             && self.control_role.is_none()
             && self.status.as_ref().is_some_and(is_ready)
     }
+}
+
+fn write_versions<'status>(
+    formatter: &mut fmt::Formatter<'_>,
+    kind: &str,
+    versions: impl Iterator<Item = &'status String>,
+) -> fmt::Result {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for version in versions {
+        *counts.entry(version).or_default() += 1;
+    }
+    counts.iter().try_for_each(|(version, count)| {
+        write!(
+            formatter,
+            "\n{count} {kind} run version {}",
+            version.escape_debug()
+        )
+    })
 }

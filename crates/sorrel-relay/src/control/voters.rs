@@ -78,7 +78,9 @@ impl ControlPlane {
         let selected_nodes = select_voters(&map, current_nodes, is_available);
         let involved_nodes = &member_nodes | &selected_nodes;
         let targets = list_targets(&map, involved_nodes.iter().copied());
-        let reports = self.client.collect_reports(targets).await;
+        let mut reports = self.client.collect_reports(targets).await;
+        // A node that cannot store the log is of as little use as a silent one.
+        reports.retain(|_, report| report.is_writable);
         // A node that is not a member is tried again after a while.
         silences.retain(|id, since| {
             member_nodes.contains(id) || since.elapsed() < self.config.get_reassign_timeout()

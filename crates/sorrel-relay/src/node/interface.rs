@@ -133,6 +133,8 @@ pub struct NodeStatus {
     pub silent_peers: Vec<(NodeId, Duration)>,
     /// How full it is.
     pub space_level: SpaceLevel,
+    /// The used share of its disk or of its capacity, whichever is larger. It determines `space_level`.
+    pub used_percent: u8,
     /// Live cells.
     pub cell_count: u64,
     /// Mailboxes with live cells.

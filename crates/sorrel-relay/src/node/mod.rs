@@ -160,6 +160,7 @@ impl<S: Store + 'static> Node<S> {
             incoming_shard_count: self.components.transfers.count_transfers(),
             silent_peers: context.peers.list_silent_neighbors(context.now),
             space_level: context.space.get_level(),
+            used_percent: context.space.get_used_percent(),
             cell_count: usage.cell_count,
             mailbox_count: usage.mailbox_count,
             tombstone_count: usage.tombstone_count,

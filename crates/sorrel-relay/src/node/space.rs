@@ -10,8 +10,8 @@ use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 use super::context::Context;
 use crate::message::SpaceLevel;
 
-const WATERMARK_PERCENT: u64 = 80;
-const CRITICAL_PERCENT: u64 = 90;
+const WATERMARK_PERCENT: u8 = 80;
+const CRITICAL_PERCENT: u8 = 90;
 
 /// Cells up to which a mailbox grows above the watermark: any one request fits an empty mailbox.
 const RESERVE_MAILBOX_CELLS: u64 = MAX_BATCH_CELLS as u64;
@@ -22,8 +22,8 @@ const CRITICAL_MAILBOX_CELLS: u64 = 8;
 pub struct Space {
     capacity_cells: Option<u64>,
     cell_count: u64,
-    disk_level: SpaceLevel,
-    level: SpaceLevel,
+    disk_percent: u8,
+    used_percent: u8,
 }
 
 impl Space {
@@ -31,28 +31,37 @@ impl Space {
         let mut space = Self {
             capacity_cells,
             cell_count: 0,
-            disk_level: SpaceLevel::Normal,
-            level: SpaceLevel::Normal,
+            disk_percent: 0,
+            used_percent: 0,
         };
         space.record_usage(usage);
         space
     }
 
     pub fn get_level(&self) -> SpaceLevel {
-        self.level
+        match self.used_percent {
+            100.. => SpaceLevel::Full,
+            CRITICAL_PERCENT.. => SpaceLevel::Critical,
+            WATERMARK_PERCENT.. => SpaceLevel::AboveWatermark,
+            _ => SpaceLevel::Normal,
+        }
+    }
+
+    pub fn get_used_percent(&self) -> u8 {
+        self.used_percent
     }
 
     pub fn record_usage(&mut self, usage: Usage) {
         let total_bytes = usage.disk_bytes.saturating_add(usage.available_bytes);
-        self.disk_level = compute_level(usage.disk_bytes, total_bytes);
+        self.disk_percent = compute_percent(usage.disk_bytes, total_bytes);
         self.cell_count = usage.cell_count;
         self.record_update(0, 0);
     }
 
     pub fn record_update(&mut self, inserted_count: u64, removed_count: u64) {
         self.cell_count = (self.cell_count + inserted_count).saturating_sub(removed_count);
-        self.level = self.capacity_cells.map_or(self.disk_level, |capacity| {
-            compute_level(self.cell_count, capacity).max(self.disk_level)
+        self.used_percent = self.capacity_cells.map_or(self.disk_percent, |capacity| {
+            compute_percent(self.cell_count, capacity).max(self.disk_percent)
         });
     }
 }
@@ -83,15 +92,10 @@ pub fn is_under_pressure(level: SpaceLevel, cell_count: u64, quota_cells: u64) -
     level > SpaceLevel::Normal || u128::from(cell_count) * 4 > u128::from(quota_cells) * 3
 }
 
-fn compute_level(used: u64, total: u64) -> SpaceLevel {
-    let is_at_least = |percent| u128::from(used) * 100 >= u128::from(total) * u128::from(percent);
-    if used >= total {
-        SpaceLevel::Full
-    } else if is_at_least(CRITICAL_PERCENT) {
-        SpaceLevel::Critical
-    } else if is_at_least(WATERMARK_PERCENT) {
-        SpaceLevel::AboveWatermark
-    } else {
-        SpaceLevel::Normal
+/// Rounds down, so 100 means that nothing is left.
+fn compute_percent(used: u64, total: u64) -> u8 {
+    match used >= total {
+        true => 100,
+        false => (u128::from(used) * 100 / u128::from(total)) as u8,
     }
 }

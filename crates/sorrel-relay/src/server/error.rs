@@ -11,7 +11,8 @@ use sorrel_store::StoreError;
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
 
-use crate::control::StateFileError;
+use crate::InvalidValue;
+use crate::control::ControlError;
 use crate::map::ClusterConfigError;
 
 /// Why a node could not start, or stopped. Safe to log.
@@ -20,6 +21,10 @@ pub enum NodeError {
     /// The `cluster` section describes no cluster.
     #[error("invalid [cluster] section")]
     Cluster(#[from] ClusterConfigError),
+
+    /// A value is outside what works.
+    #[error(transparent)]
+    InvalidValue(#[from] InvalidValue),
 
     /// A size or rate is below one cell.
     #[error("{name} is below cell_bytes={CELL_BYTES}; a number without a unit counts bytes")]
@@ -66,9 +71,9 @@ pub enum NodeError {
     #[error(transparent)]
     Store(#[from] StoreError),
 
-    /// The state of the control group could not be read or deleted.
+    /// The control plane cannot continue on this node.
     #[error(transparent)]
-    Control(#[from] StateFileError),
+    Control(#[from] ControlError),
 
     /// A later release wrote the note of the log position.
     #[error("{path:?} has format_version={version}, which this release does not support")]

@@ -55,7 +55,7 @@ impl Collector for StatusCollector {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &NodeStatus) -> [Sample; 15] {
+fn list_gauges(status: &NodeStatus) -> [Sample; 16] {
     [
         ("map_version", "Version of the cluster map", status.map_version.0),
         ("shards", "Shards of which this node is a replica", status.shard_count as u64),
@@ -64,6 +64,7 @@ fn list_gauges(status: &NodeStatus) -> [Sample; 15] {
         ("incoming_shards", "Shards being copied or joined", status.incoming_shard_count as u64),
         ("silent_peers", "Neighbors without a heartbeat", status.silent_peers.len() as u64),
         ("space_level", "0 normal, 1 watermark, 2 critical, 3 full", status.space_level as u64),
+        ("used_percent", "Used share of the disk or the capacity; appends are restricted from 80", status.used_percent.into()),
         ("cells", "Live cells", status.cell_count),
         ("mailboxes", "Mailboxes with live cells", status.mailbox_count),
         ("tombstones", "Tombstones that have not expired", status.tombstone_count),

@@ -34,6 +34,7 @@ pub fn check_node_config(config: &NodeConfig) -> Result<NodeCredentials, NodeErr
         }
     }
     ClusterMap::from_config(&config.cluster)?;
+    config.check_values()?;
     build_options(config, &credentials.secrets)?;
     Ok(credentials)
 }

@@ -84,6 +84,7 @@ impl Model {
             mailbox_count: 0,
             tombstone_count: 0,
             disk_bytes: 0,
+            used_percent: 0,
             available_bytes: 0,
             subscription_count: 0,
             forwarded_subscription_count: 0,

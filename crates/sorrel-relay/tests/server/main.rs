@@ -130,7 +130,10 @@ async fn serves_health_and_aggregate_metrics() {
     let page = tokio::time::timeout(TIMEOUT, wait_for_metrics)
         .await
         .unwrap();
-    assert!(!page.body.contains('{'), "no metric has a label");
+    let labelled_lines = Vec::from_iter(page.body.lines().filter(|line| line.contains('{')));
+    let version = sorrel_net::RELEASE_VERSION;
+    let expected_line = format!("sorrel_node_build_info{{version=\"{version}\"}} 1");
+    assert_eq!(labelled_lines, [expected_line]);
     let health = fetch_page(&format!("{base_url}/health")).await.unwrap();
     assert_eq!(health.status_code, 200);
 }

@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use sorrel_net::duration::parse_duration;
+use sorrel_net::relay_url::HostPort;
 use sorrel_wire::frame::NodeId;
 
-use super::endpoint::Location;
+use super::endpoint::{Location, parse_address};
 use super::rotation::{KeyStep, TokenStep};
 use crate::json::FormatArguments;
 
@@ -37,7 +38,9 @@ pub enum ClusterCommand {
     /// off from this machine.
     Form(FormArguments),
 
-    /// Show whether every shard has all its replicas, and how many cells they store
+    /// Show whether every shard has all its replicas and accepts writes, and what each process runs
+    ///
+    /// It exits non-zero, after printing, if the cluster is not healthy.
     Status(StatusArguments),
 
     /// Add nodes to a running cluster, and print their directories
@@ -46,8 +49,19 @@ pub enum ClusterCommand {
     /// all new nodes in one command, so that no shard moves twice.
     AddNode(AddNodeArguments),
 
-    /// Write the files of further gateways, and print the relay URL that includes them
+    /// Write the files of further gateways, and print the relay URL
     AddGateway(AddGatewayArguments),
+
+    /// Remove gateways for good, and print the relay URL; then stop them
+    RemoveGateway(RemoveGatewayArguments),
+
+    /// Set the addresses in the relay URL, such as a load balancer's, and print it
+    SetPublicAddress(PublicAddressArguments),
+
+    /// Bring a restored backup of DIR up to date, and print the relay URL
+    ///
+    /// First copy each node-N and gateway-N back from its machine, without a node's data.
+    Refresh(DirectoryArgument),
 
     /// Move all shards off nodes, which stay members
     ///
@@ -119,9 +133,17 @@ pub struct CreateArguments {
     #[arg(long = "node", value_name = "HOST:PORT[@ZONE]", required = true, num_args = 1..)]
     pub(super) nodes: Vec<Location>,
 
-    /// Where devices reach each gateway
+    /// Where devices, or the load balancer, reach each gateway
     #[arg(long = "gateway", value_name = "HOST:PORT", required = true, num_args = 1..)]
     pub(super) gateways: Vec<Location>,
+
+    /// The addresses in the relay URL, such as a load balancer's [default: those of the gateways]
+    #[arg(long = "public-address", value_name = "HOST:PORT", num_args = 1.., value_parser = parse_address)]
+    pub(super) public_addresses: Vec<HostPort>,
+
+    /// Make gateways expect a PROXY protocol header from the load balancer
+    #[arg(long, requires = "public_addresses")]
+    pub(super) proxy_protocol: bool,
 
     /// Replicas per shard: 1, 3 or 5 [default: 3, or 1 with fewer than 3 nodes]
     #[arg(long)]
@@ -222,12 +244,34 @@ pub struct AddGatewayArguments {
     #[command(flatten)]
     pub(super) directory: DirectoryArgument,
 
-    /// Where devices reach each new gateway
+    /// Where devices, or the load balancer, reach each new gateway
     #[arg(value_name = "HOST:PORT", required = true)]
     pub(super) gateways: Vec<Location>,
 
     #[command(flatten)]
     pub(super) metrics: MetricsArgument,
+}
+
+/// The arguments of `sorrel cluster remove-gateway`.
+#[derive(Debug, Args)]
+pub struct RemoveGatewayArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// The gateways, by the numbers of their directories
+    #[arg(value_name = "GATEWAY_ID", required = true, value_parser = parse_gateway_id)]
+    pub(super) gateway_ids: Vec<u32>,
+}
+
+/// The arguments of `sorrel cluster set-public-address`.
+#[derive(Debug, Args)]
+pub struct PublicAddressArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// What devices dial; adding and removing gateways no longer changes it
+    #[arg(value_name = "HOST:PORT", required = true, value_parser = parse_address)]
+    pub(super) addresses: Vec<HostPort>,
 }
 
 /// The arguments of `sorrel cluster remove`.
@@ -299,4 +343,9 @@ fn parse_node_id(text: &str) -> Result<NodeId, std::num::ParseIntError> {
         .unwrap_or(text)
         .parse()
         .map(NodeId)
+}
+
+/// Accepts `3`, and the directory name `gateway-3`.
+fn parse_gateway_id(text: &str) -> Result<u32, std::num::ParseIntError> {
+    text.strip_prefix("gateway-").unwrap_or(text).parse()
 }

@@ -1,6 +1,7 @@
 //! Runs the subcommands of `sorrel cluster`. Results go to standard output, and what to do next to
 //! standard error.
 
+use std::fs::File;
 use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::Duration;
@@ -11,11 +12,12 @@ use sorrel_relay::ControlConfig;
 use sorrel_relay::map::NodeState;
 
 use super::arguments::*;
+use super::diagnosis::{check_directory, list_warnings};
 use super::endpoint::{Endpoint, Location};
 use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
 use super::progress::wait_for_status;
 use super::provisioning::{Shape, build_size_settings};
-use super::{ClusterOptions, ClusterStatus, LocalCluster, membership, rotation};
+use super::{ClusterOptions, ClusterStatus, LocalCluster, gateways, membership, rotation};
 use crate::output::{print_line, print_note};
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,6 +42,9 @@ impl ClusterCommand {
                 Self::Status(arguments) => print_status(arguments).await,
                 Self::AddNode(arguments) => add_nodes(arguments).await,
                 Self::AddGateway(arguments) => add_gateways(arguments).await,
+                Self::RemoveGateway(arguments) => remove_gateways(arguments).await,
+                Self::SetPublicAddress(arguments) => set_public_addresses(arguments).await,
+                Self::Refresh(directory) => refresh_directory(directory).await,
                 Self::Drain(arguments) => drain_nodes(arguments).await,
                 Self::Remove(arguments) => remove_nodes(arguments).await,
                 Self::Recover(arguments) => recover_cluster(arguments).await,
@@ -97,6 +102,8 @@ fn create_cluster(arguments: CreateArguments) -> Result<()> {
         replica_count: arguments.replicas,
         shard_count: arguments.shards,
         pod_size: arguments.pod_size,
+        public_addresses: arguments.public_addresses.clone(),
+        has_proxy_protocol: arguments.proxy_protocol,
     };
     let settings = build_node_settings(&arguments)?;
     let layout = Layout::create(directory, &nodes, &gateways, &shape, settings)?;
@@ -143,15 +150,26 @@ async fn form_cluster(arguments: FormArguments) -> Result<()> {
 }
 
 async fn print_status(arguments: StatusArguments) -> Result<()> {
-    let operator = Layout::load(&arguments.directory.path)?.build_operator()?;
+    let layout = Layout::load(&arguments.directory.path)?;
+    let operator = layout.build_operator()?;
+    let is_done = |status: &ClusterStatus| status.is_settled() && status.healthy;
     let status = match arguments.wait {
-        true => wait_for_status(&operator, arguments.timeout, ClusterStatus::is_settled).await?,
+        true => wait_for_status(&operator, arguments.timeout, is_done).await?,
         false => operator.query_status().await,
     };
     match arguments.json {
-        true => print_line(serde_json::to_string(&status)?),
-        false => print_line(status),
+        true => print_line(serde_json::to_string(&status)?)?,
+        false => print_line(&status)?,
     }
+    for warning in list_warnings(&layout, &status) {
+        print_note(format_args!("warning: {warning}"));
+    }
+    ensure!(
+        status.healthy,
+        "the cluster is unhealthy: {}",
+        status.problems.join("; ")
+    );
+    Ok(())
 }
 
 async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
@@ -171,14 +189,46 @@ async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
 }
 
 async fn add_gateways(arguments: AddGatewayArguments) -> Result<()> {
-    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
     let endpoints = build_endpoints(&arguments.gateways, &arguments.metrics);
     for id in layout.create_gateways(&endpoints)? {
         print_note(format_args!("wrote {:?}", layout.get_process_directory(id)));
     }
-    print_note(format_args!(
-        "{START_GATEWAYS}; devices use a gateway once their URL lists it"
-    ));
+    let next_step = match layout.summary.has_public_address {
+        true => "then add it to the load balancer or the public name",
+        false => "devices use a gateway once their URL lists it",
+    };
+    print_note(format_args!("{START_GATEWAYS}; {next_step}"));
+    print_line(layout.get_url())
+}
+
+async fn remove_gateways(arguments: RemoveGatewayArguments) -> Result<()> {
+    let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
+    gateways::remove_gateways(&mut layout, &arguments.gateway_ids.into_iter().collect())?;
+    print_note(
+        "removed: stop the gateways, and delete their directories here and on their machines. Copy \
+         the other gateway-N/config.toml out before their next restart",
+    );
+    print_line(layout.get_url())
+}
+
+/// It writes no process's files, so it also works on a directory that `refresh` has yet to update.
+async fn set_public_addresses(arguments: PublicAddressArguments) -> Result<()> {
+    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    layout.summary.url.gateways = arguments.addresses;
+    layout.summary.has_public_address = true;
+    layout.save_summary()?;
+    print_note("devices keep dialing the previous addresses until they get this URL");
+    print_line(layout.get_url())
+}
+
+async fn refresh_directory(directory: DirectoryArgument) -> Result<()> {
+    let (mut layout, _lock) = Layout::load_exclusively(&directory.path).await?;
+    let map = layout.build_operator()?.fetch_map().await;
+    layout.refresh_summary(&*map.map_err(membership::explain_error)?)?;
+    check_directory(&layout).await?;
+    rotation::copy_credentials(&layout)?;
+    layout.save_nodes()?;
     print_line(layout.get_url())
 }
 
@@ -212,15 +262,22 @@ async fn recover_cluster(arguments: RecoverArguments) -> Result<()> {
 }
 
 async fn rotate_token(arguments: RotateTokenArguments) -> Result<()> {
-    let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
     print_note(rotation::rotate_token(&mut layout, arguments.step).await?);
     print_line(layout.get_url())
 }
 
 async fn rotate_key(arguments: RotateKeyArguments) -> Result<()> {
-    let (layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    let (layout, _lock) = load_current_layout(&arguments.directory).await?;
     print_note(rotation::rotate_key(&layout, arguments.step).await?);
     Ok(())
+}
+
+/// Returns the directory with its lock, unless the cluster shows that it is out of date.
+async fn load_current_layout(directory: &DirectoryArgument) -> Result<(Layout, File)> {
+    let (layout, lock) = Layout::load_exclusively(&directory.path).await?;
+    check_directory(&layout).await?;
+    Ok((layout, lock))
 }
 
 fn build_endpoints(locations: &[Location], metrics: &MetricsArgument) -> Vec<Endpoint> {

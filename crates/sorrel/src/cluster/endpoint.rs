@@ -29,19 +29,11 @@ impl FromStr for Location {
 
     fn from_str(text: &str) -> Result<Self> {
         let (address, zone) = text.trim().split_once('@').unwrap_or((text.trim(), ""));
-        let address = address.to_ascii_lowercase().parse::<HostPort>();
-        let address = address.ok().context("expected HOST:PORT")?;
+        let address = parse_address(address)?;
         ensure!(
-            (1..u16::MAX).contains(&address.port),
+            address.port < u16::MAX,
             "port={} is outside 1..=65534; metrics use the next port",
             address.port
-        );
-        ensure!(
-            !address
-                .host
-                .parse()
-                .is_ok_and(|ip: IpAddr| ip.is_unspecified()),
-            "expected the host that others dial, not a wildcard address"
         );
         let zone = zone.to_lowercase();
         Ok(Self { address, zone })
@@ -82,17 +74,33 @@ impl Endpoint {
     }
 }
 
-/// Fails if two of `endpoints` need the same port of one host.
-pub(super) fn check_ports<'list>(endpoints: impl Iterator<Item = &'list Endpoint>) -> Result<()> {
-    let mut used_ports = BTreeSet::new();
-    for Endpoint { address, bind, .. } in endpoints {
-        for port in [bind.listen.port(), bind.metrics.port()] {
-            ensure!(
-                used_ports.insert((&address.host, port)),
-                "port={port} of host={} is used twice; a process also needs the next port, for metrics",
-                address.host
-            );
-        }
+/// Parses a `HOST:PORT` that others can dial.
+pub(super) fn parse_address(text: &str) -> Result<HostPort> {
+    let address = text.trim().to_ascii_lowercase().parse::<HostPort>();
+    let address = address.ok().context("expected HOST:PORT")?;
+    ensure!(address.port > 0, "port=0 cannot be dialed");
+    ensure!(
+        !(address.host.parse()).is_ok_and(|ip: IpAddr| ip.is_unspecified()),
+        "expected the host that others dial, not a wildcard address"
+    );
+    Ok(address)
+}
+
+/// Fails if one of `added` needs a port of its host that another one, or one of `existing`, needs.
+pub(super) fn check_ports<'list>(
+    existing: &'list [Endpoint],
+    added: impl Iterator<Item = &'list Endpoint>,
+) -> Result<()> {
+    let list_ports = |Endpoint { address, bind, .. }: &'list Endpoint| {
+        [bind.listen, bind.metrics].map(|socket| (&address.host, socket.port()))
+    };
+    let mut used_ports: BTreeSet<_> = existing.iter().flat_map(list_ports).collect();
+    for (host, port) in added.flat_map(list_ports) {
+        ensure!(
+            used_ports.insert((host, port)),
+            "port={port} of host={host} is used twice; a process also needs the next port, for \
+             metrics, and a name that several gateways share belongs in --public-address"
+        );
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 //! know, which works on any machine that it is copied to.
 //!
 //! ```text
-//! cluster.toml   the URL and the nodes; written last, so it marks a complete cluster
+//! cluster.toml   the URL and the processes; written last, so it marks a complete cluster
 //! operator/      ca.pem, tls.pem, signing-key.toml, and in a large cluster founders.toml
 //! node-N/        config.toml, credentials/, a hard link to that list, and once it has run here,
 //!                data/ and process.log
@@ -19,13 +19,13 @@ use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
 use sorrel_net::relay_url::HostPort;
+use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
 use sorrel_net::{Credentials, RelayUrl};
-use sorrel_relay::MemberConfig;
 use sorrel_relay::control::Operator;
-use sorrel_wire::frame::NodeId;
 use toml_edit::{DocumentMut, Item};
 
 use super::files::lock_directory;
+use super::summary::{GatewayEntry, Summary};
 use super::{Manifest, ProcessId};
 
 pub(super) const SUMMARY_FILE_NAME: &str = "cluster.toml";
@@ -44,28 +44,11 @@ pub(super) struct Addresses {
     pub metrics: SocketAddr,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Summary {
-    /// It lists the gateways by number.
-    pub url: RelayUrl,
-    pub replica_count: usize,
-    pub removed_node_ids: Vec<NodeId>,
-    /// In ID order. The running cluster's map decides; commands start from this list to find it.
-    pub nodes: Vec<MemberConfig>,
-}
-
 impl Layout {
-    /// Returns a cluster without processes. It is not saved yet.
-    pub fn new(directory: &Path, url: RelayUrl, replica_count: usize) -> Self {
-        Self {
-            directory: directory.to_owned(),
-            summary: Summary {
-                url,
-                replica_count,
-                removed_node_ids: Vec::new(),
-                nodes: Vec::new(),
-            },
-        }
+    /// It is not saved yet.
+    pub fn new(directory: &Path, summary: Summary) -> Self {
+        let directory = directory.to_owned();
+        Self { directory, summary }
     }
 
     /// Returns the cluster in `directory`, if there is one.
@@ -76,8 +59,9 @@ impl Layout {
         }
         let summary: Summary = load_toml(&path)?;
         ensure!(!summary.nodes.is_empty(), "{path:?} lists no nodes");
-        let directory = directory.to_owned();
-        Ok(Some(Self { directory, summary }))
+        let mut layout = Self::new(directory, summary);
+        layout.complete_summary()?;
+        Ok(Some(layout))
     }
 
     pub fn load(directory: &Path) -> Result<Self> {
@@ -111,7 +95,7 @@ impl Layout {
     }
 
     pub fn get_gateway_count(&self) -> usize {
-        self.summary.url.gateways.len()
+        self.summary.gateways.len()
     }
 
     pub fn list_node_ids(&self) -> Vec<ProcessId> {
@@ -120,9 +104,8 @@ impl Layout {
     }
 
     pub fn list_gateway_ids(&self) -> Vec<ProcessId> {
-        (0..self.get_gateway_count())
-            .map(ProcessId::Gateway)
-            .collect()
+        let gateways = self.summary.gateways.iter();
+        gateways.map(GatewayEntry::get_process_id).collect()
     }
 
     pub fn list_process_ids(&self) -> Vec<ProcessId> {
@@ -130,7 +113,7 @@ impl Layout {
     }
 
     /// Returns each process with the address that others dial.
-    pub fn list_public_addresses(&self) -> Result<Vec<(ProcessId, HostPort)>> {
+    pub fn list_addresses(&self) -> Result<Vec<(ProcessId, HostPort)>> {
         let mut addresses = Vec::new();
         for node in &self.summary.nodes {
             let (id, address) = (ProcessId::from(node.node_id), node.address.parse());
@@ -139,8 +122,9 @@ impl Layout {
                 address.with_context(|| format!("invalid address of {id}"))?,
             ));
         }
-        let gateway_ids = self.list_gateway_ids().into_iter();
-        addresses.extend(gateway_ids.zip(self.get_url().gateways.clone()));
+        for gateway in &self.summary.gateways {
+            addresses.push((gateway.get_process_id(), gateway.address.clone()));
+        }
         Ok(addresses)
     }
 
@@ -195,7 +179,15 @@ impl Layout {
 
     /// Returns the first gateway's configuration, from which the others' are derived.
     pub fn load_gateway_config(&self) -> Result<GatewayConfig> {
-        Ok(load_toml(&self.get_config_file(ProcessId::Gateway(0)))?)
+        Ok(load_toml(
+            &self.get_config_file(self.list_gateway_ids()[0]),
+        )?)
+    }
+
+    /// Returns the first node's secrets, which all nodes share apart from the storage key.
+    pub fn load_node_secrets(&self) -> Result<NodeSecrets> {
+        let directory = self.get_credentials_directory(self.list_node_ids()[0]);
+        Ok(NodeCredentials::load(&directory)?.secrets)
     }
 
     /// Sets `key` in the configuration of each of `ids`. Other keys and comments stay as written.
@@ -206,11 +198,24 @@ impl Layout {
         value: impl Serialize,
     ) -> Result<()> {
         let value = toml::Value::try_from(value).with_context(|| format!("invalid {key}"))?;
-        for path in ids.iter().map(|id| self.get_config_file(*id)) {
-            if load_toml::<toml::Table>(&path)?.get(key) != Some(&value) {
-                let text = replace_key(&std::fs::read_to_string(&path)?, key, &value)?;
-                write_file_atomically(&path, text)?;
-            }
+        let settings = toml::Table::from_iter([(key.to_owned(), value)]);
+        (ids.iter()).try_for_each(|id| self.set_config_keys(*id, &settings))
+    }
+
+    /// The same for several keys of one process, in one write.
+    pub fn set_config_keys(&self, id: ProcessId, settings: &toml::Table) -> Result<()> {
+        let path = self.get_config_file(id);
+        let config: toml::Table = load_toml(&path)?;
+        let changes = settings
+            .iter()
+            .filter(|(key, value)| config.get(*key) != Some(value));
+        let old_text = std::fs::read_to_string(&path)?;
+        let mut text = old_text.clone();
+        for (key, value) in changes {
+            text = replace_key(&text, key, value)?;
+        }
+        if text != old_text {
+            write_file_atomically(&path, text)?;
         }
         Ok(())
     }

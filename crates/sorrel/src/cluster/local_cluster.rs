@@ -113,11 +113,12 @@ impl LocalCluster {
     }
 
     /// Waits until every shard has all its replicas, caught up, and the running gateways have links.
+    /// It does not wait for free space, so that a full cluster starts.
     pub async fn wait_until_healthy(&mut self) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
         loop {
             let status = self.get_status().await?;
-            if status.healthy {
+            if status.is_replicated {
                 break;
             }
             for process in self.processes.values_mut() {

@@ -26,8 +26,8 @@ pub(super) fn create_or_reopen(
             let gateways = reserve_endpoints("gateways", options.gateway_count, ports)?;
             let shape = Shape {
                 replica_count: options.replica_count,
-                shard_count: None,
                 pod_size: options.pod_size,
+                ..Shape::default()
             };
             Layout::create(directory, &nodes, &gateways, &shape, toml::Table::new())?
         }

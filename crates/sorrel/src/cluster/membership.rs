@@ -10,9 +10,11 @@ use sorrel_relay::map::NodeState;
 use sorrel_wire::frame::NodeId;
 
 use super::ClusterStatus;
+use super::diagnosis::{check_directory, find_zone_warning};
 use super::endpoint::Endpoint;
 use super::layout::Layout;
 use super::progress::wait_for_status;
+use crate::output::print_note;
 
 /// Writes the files of new nodes and adds them to the cluster map.
 pub(super) async fn add_nodes(
@@ -22,10 +24,16 @@ pub(super) async fn add_nodes(
     let operator = layout.build_operator()?;
     // An empty change fails here, before any file is written, if the map cannot change.
     operator.add_nodes(&[]).await.map_err(explain_error)?;
+    check_directory(layout).await?;
     let members = layout.create_nodes(endpoints)?;
-    let result = operator.add_nodes(&members).await;
-    result.context("the new nodes' files are written; they add themselves when they start")?;
-    Ok(members)
+    match operator.add_nodes(&members).await {
+        Ok(()) => Ok(members),
+        Err(error @ OperatorError::Rejected(_)) => {
+            Err(error).context("the cluster rejects the new nodes; do not start them")
+        }
+        Err(error) => Err(error)
+            .context("the new nodes' files are written; they add themselves when they start"),
+    }
 }
 
 /// Sets the nodes' state to draining, and waits until they hold no shard and do not vote.
@@ -38,6 +46,12 @@ pub(super) async fn drain_nodes(
         .set_node_states(node_ids, NodeState::Draining)
         .await;
     result.map_err(explain_error)?;
+    let map = operator.fetch_map().await.map_err(explain_error)?;
+    if let Some(warning) = find_zone_warning(&map, node_ids) {
+        print_note(format_args!(
+            "warning: {warning}; `sorrel cluster drain --cancel` undoes the drain"
+        ));
+    }
     let is_drained = |status: &ClusterStatus| {
         status.map.as_ref().is_some_and(|map| {
             map.list_holders().is_disjoint(node_ids)
@@ -57,6 +71,7 @@ pub(super) async fn remove_nodes(
 ) -> Result<()> {
     let operator = layout.build_operator()?;
     let map = operator.fetch_map().await.map_err(explain_error)?;
+    check_directory(layout).await?;
     let mut member_ids = node_ids.clone();
     member_ids
         .retain(|id| (map.find_node(*id)).is_none_or(|node| node.state != NodeState::Removed));

@@ -4,8 +4,10 @@
 
 mod arguments;
 mod command;
+mod diagnosis;
 mod endpoint;
 mod files;
+mod gateways;
 mod layout;
 mod local_cluster;
 mod local_layout;
@@ -17,6 +19,7 @@ mod process;
 mod progress;
 mod provisioning;
 mod rotation;
+mod summary;
 
 use std::time::Duration;
 

@@ -54,31 +54,21 @@ pub(super) async fn wait_for_status(
         bar.set_length(total_count);
         bar.set_position(total_count - remaining_count);
         bar.set_message(message);
-        sleep(POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * status.nodes.len() as u32)).await;
+        sleep(get_poll_interval(&status)).await;
     }
 }
 
+pub(super) fn get_poll_interval(status: &ClusterStatus) -> Duration {
+    POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * status.nodes.len() as u32)
+}
+
 fn describe_pending_work(status: &ClusterStatus) -> String {
-    let list_statuses = || status.nodes.iter().filter_map(|node| node.status.as_ref());
-    let behind_count: usize = (list_statuses())
-        .map(|status| status.shard_count - status.synced_shard_count)
-        .sum();
-    let full_count = (list_statuses())
-        .filter(|status| status.space_level > Default::default())
+    let mut parts = status.problems.clone();
+    let absent_count = status
+        .nodes
+        .iter()
+        .filter(|node| node.status.is_none())
         .count();
-    let counts = [
-        (
-            status.nodes.len() - list_statuses().count(),
-            "nodes unreachable",
-        ),
-        (full_count, "nodes full"),
-        (behind_count, "replicas catching up"),
-    ];
-    let mut parts = vec![format!("{} in progress", status.changing_shards)];
-    let counts = counts.iter().filter(|(count, _)| *count > 0);
-    parts.extend(counts.map(|(count, text)| format!("{count} {text}")));
-    if status.find_leader().is_none() {
-        parts.push("no control leader".to_owned());
-    }
-    parts.join(", ")
+    parts.extend((absent_count > 0).then(|| format!("{absent_count} nodes are unreachable")));
+    parts.join("; ")
 }

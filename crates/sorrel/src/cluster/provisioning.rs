@@ -8,6 +8,7 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use sorrel_gateway::{Aperture, GatewayConfig, NodeAddress};
 use sorrel_net::config::{create_private_directory, load_toml, save_toml, write_file_atomically};
+use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets, RelayKeySeed, Secret};
 use sorrel_net::{AccessToken, CertificateAuthority, RelayUrl, Role};
 use sorrel_relay::map::{ClusterMap, Topology};
@@ -20,11 +21,15 @@ use sorrel_wire::signature::SigningKey;
 use super::ProcessId;
 use super::endpoint::{Endpoint, check_ports};
 use super::layout::{Addresses, Layout, SUMMARY_FILE_NAME, TLS_FILE_NAME};
+use super::summary::{Summary, build_gateway_entries};
 
 const AUTHORITY_FILE_NAME: &str = "ca.pem";
 const SIGNING_KEY_FILE_NAME: &str = "signing-key.toml";
 
 const FOUNDERS_FILE_NAME: &str = "founders.toml";
+
+/// Exists while a cluster is being created, so its other files may be replaced.
+const INCOMPLETE_FILE_NAME: &str = "incomplete";
 
 /// With more founders than this, the nodes' directories share one list through hard links. A copy in
 /// each would make the cluster's directory grow with the square of its size.
@@ -42,6 +47,9 @@ pub(super) struct Shape {
     pub replica_count: Option<usize>,
     pub shard_count: Option<u32>,
     pub pod_size: Option<usize>,
+    /// What devices dial. If it is empty, they dial the gateways.
+    pub public_addresses: Vec<HostPort>,
+    pub has_proxy_protocol: bool,
 }
 
 /// Signs the relay key. No server process has it.
@@ -59,18 +67,18 @@ impl Layout {
         shape: &Shape,
         settings: toml::Table,
     ) -> Result<Self> {
-        check_ports(nodes.iter().chain(gateways))?;
+        check_ports(&[], nodes.iter().chain(gateways))?;
         let mut cluster = build_cluster_config(nodes, shape)?;
         let authority = CertificateAuthority::generate()?;
         let operator_credentials = authority.issue_credentials(Role::Operator)?;
         let seed = Secret::generate();
         let url = RelayUrl {
-            gateways: Vec::new(),
+            gateways: shape.public_addresses.clone(),
             trust_anchor: operator_credentials.get_trust_anchor(),
             verifying_key: SigningKey::from_seed(&seed.0).get_verifying_key(),
             access_token: AccessToken::generate(),
         };
-        let mut layout = Self::new(directory, url, cluster.replication_factor);
+        let mut layout = Self::new(directory, Summary::new(url, cluster.replication_factor));
         // New credentials would make existing data unreadable.
         for member in &cluster.nodes {
             let data_directory = layout.get_default_data_directory(member.node_id.into());
@@ -90,6 +98,16 @@ impl Layout {
         node_config.extend(settings);
 
         let operator_directory = layout.get_operator_directory();
+        let incomplete_file = directory.join(INCOMPLETE_FILE_NAME);
+        if !incomplete_file.exists() {
+            ensure!(
+                !operator_directory.exists(),
+                "{operator_directory:?} exists, but {SUMMARY_FILE_NAME} is missing; restore it from a backup"
+            );
+            layout.check_new_directories(nodes.len(), gateways.len())?;
+        }
+        create_private_directory(directory)?;
+        write_file_atomically(&incomplete_file, "")?;
         create_private_directory(&operator_directory)?;
         write_file_atomically(
             &operator_directory.join(AUTHORITY_FILE_NAME),
@@ -113,13 +131,14 @@ impl Layout {
         };
         layout.write_nodes(nodes, node_config, &secrets, false)?;
         let gateway_config = GatewayConfig {
+            gateway_id: None,
             listen_address: listen,
             metrics_address: metrics,
             credentials_file: TLS_FILE_NAME.into(),
             access_tokens: vec![layout.get_url().access_token.clone()],
             relay_key: layout.sign_relay_key(&secrets.relay_keys[0])?,
             worker_threads: None,
-            proxy_protocol: false,
+            proxy_protocol: shape.has_proxy_protocol,
             aperture: Default::default(),
             limits: Default::default(),
             timeouts: Default::default(),
@@ -127,15 +146,16 @@ impl Layout {
         };
         layout.write_gateways(gateways, toml::Table::try_from(gateway_config)?)?;
         layout.save_summary()?;
+        std::fs::remove_file(incomplete_file)?;
         Ok(layout)
     }
 
     /// Writes nodes with the settings and shared secrets of the first node, and returns them.
     pub fn create_nodes(&mut self, endpoints: &[Endpoint]) -> Result<Vec<MemberConfig>> {
         self.check_new_ports(endpoints)?;
-        let first_id = self.list_node_ids()[0];
-        let config = load_toml(&self.get_config_file(first_id))?;
-        let secrets = NodeCredentials::load(&self.get_credentials_directory(first_id))?.secrets;
+        self.check_new_directories(endpoints.len(), 0)?;
+        let config = load_toml(&self.get_config_file(self.list_node_ids()[0]))?;
+        let secrets = self.load_node_secrets()?;
         let members = self.write_nodes(endpoints, config, &secrets, true)?;
         self.save_nodes()?;
         Ok(members)
@@ -144,8 +164,9 @@ impl Layout {
     /// Writes gateways with the settings of the first gateway, and returns them.
     pub fn create_gateways(&mut self, endpoints: &[Endpoint]) -> Result<Vec<ProcessId>> {
         self.check_new_ports(endpoints)?;
+        self.check_new_directories(0, endpoints.len())?;
         let previous_count = self.get_gateway_count();
-        let config = load_toml(&self.get_config_file(ProcessId::Gateway(0)))?;
+        let config = load_toml(&self.get_config_file(self.list_gateway_ids()[0]))?;
         self.write_gateways(endpoints, config)?;
         self.save_summary()?;
         Ok(self.list_gateway_ids().split_off(previous_count))
@@ -154,13 +175,7 @@ impl Layout {
     /// Saves the node list, also as the one that gateways start from.
     pub fn save_nodes(&self) -> Result<()> {
         self.save_summary()?;
-        let gateways = self
-            .list_gateway_ids()
-            .into_iter()
-            .zip(self.list_seed_lists(self.get_gateway_count())?);
-        write_in_parallel(&Vec::from_iter(gateways), |(id, nodes)| {
-            self.set_config_key(&[*id], "nodes", nodes)
-        })
+        self.update_gateway_configs()
     }
 
     pub fn sign_relay_key(&self, key: &RelayKeySeed) -> Result<SignedRelayKey> {
@@ -178,9 +193,7 @@ impl Layout {
         is_added: bool,
     ) -> Result<Vec<MemberConfig>> {
         let authority = self.load_authority()?;
-        let used_ids = self.summary.nodes.iter().map(|node| &node.node_id);
-        let last_id = used_ids.chain(&self.summary.removed_node_ids).max();
-        let members = build_members(last_id.map_or(0, |id| id.0 + 1), endpoints);
+        let members = build_members(self.summary.get_next_node_id().0, endpoints);
         let founders_file = self.get_operator_directory().join(FOUNDERS_FILE_NAME);
         let nodes: Vec<_> = members.iter().zip(endpoints).collect();
         write_in_parallel(&nodes, |(member, endpoint)| {
@@ -210,40 +223,64 @@ impl Layout {
         Ok(members)
     }
 
-    /// Also updates the aperture of the existing gateways, which counts the new ones.
+    /// Also updates the existing gateways, whose apertures count the new ones.
     fn write_gateways(&mut self, endpoints: &[Endpoint], config: toml::Table) -> Result<()> {
         let authority = self.load_authority()?;
-        let previous_count = self.get_gateway_count();
-        let gateway_count = previous_count + endpoints.len();
-        let template: Aperture = match config.get("aperture") {
-            Some(value) => value.clone().try_into()?,
-            None => Aperture::default(),
-        };
-        let seed_lists = self.list_seed_lists(gateway_count)?;
-        write_in_parallel(&Vec::from_iter(0..gateway_count), |&index| {
-            let id = ProcessId::Gateway(index);
-            let aperture = toml::Value::try_from(Aperture {
-                gateway_index: index.try_into()?,
-                gateway_count: u32::try_from(gateway_count)?.try_into()?,
-                ..template
-            })?;
-            let Some(new_index) = index.checked_sub(previous_count) else {
-                return self.set_config_key(&[id], "aperture", aperture);
-            };
+        let addresses = endpoints.iter().map(|endpoint| endpoint.address.clone());
+        let entries = build_gateway_entries(self.summary.get_next_gateway_id(), addresses);
+        let gateways = Vec::from_iter(entries.iter().zip(endpoints));
+        write_in_parallel(&gateways, |(entry, endpoint)| {
+            let id = entry.get_process_id();
             let directory = self.get_process_directory(id);
             create_private_directory(&directory)?;
             let credentials = authority.issue_credentials(Role::Gateway)?;
             write_file_atomically(&directory.join(TLS_FILE_NAME), credentials.to_pem())?;
-            let mut config = config.clone();
-            config.insert("aperture".to_owned(), aperture);
-            config.insert(
-                "nodes".to_owned(),
-                toml::Value::try_from(&seed_lists[index])?,
-            );
-            self.write_config(id, config, endpoints[new_index].bind)
+            self.write_config(id, config.clone(), endpoint.bind)
         })?;
-        let addresses = endpoints.iter().map(|endpoint| endpoint.address.clone());
-        self.summary.url.gateways.extend(addresses);
+        (self.summary).set_gateways([&self.summary.gateways[..], &entries].concat());
+        self.update_gateway_configs()
+    }
+
+    /// Sets the keys that depend on the lists of nodes and gateways.
+    pub fn update_gateway_configs(&self) -> Result<()> {
+        let gateway_count = self.get_gateway_count();
+        let template = self.load_gateway_config()?.aperture;
+        let seed_lists = self.list_seed_lists(gateway_count)?;
+        let gateways = Vec::from_iter(self.summary.gateways.iter().enumerate());
+        write_in_parallel(&gateways, |&(index, gateway)| {
+            let aperture = Aperture {
+                gateway_index: index.try_into()?,
+                gateway_count: u32::try_from(gateway_count)?.try_into()?,
+                ..template
+            };
+            let settings = toml::Table::from_iter([
+                ("gateway_id".to_owned(), gateway.gateway_id.into()),
+                ("aperture".to_owned(), toml::Value::try_from(aperture)?),
+                (
+                    "nodes".to_owned(),
+                    toml::Value::try_from(&seed_lists[index])?,
+                ),
+            ]);
+            self.set_config_keys(gateway.get_process_id(), &settings)
+        })
+    }
+
+    /// An existing directory may be the only copy of a running process's keys.
+    fn check_new_directories(&self, node_count: usize, gateway_count: usize) -> Result<()> {
+        let node_ids = (self.summary.get_next_node_id().0 as usize..).map(ProcessId::Node);
+        let gateway_ids = (self.summary.get_next_gateway_id() as usize..).map(ProcessId::Gateway);
+        for id in node_ids
+            .take(node_count)
+            .chain(gateway_ids.take(gateway_count))
+        {
+            let directory = self.get_process_directory(id);
+            ensure!(
+                directory.symlink_metadata().is_err(),
+                "{directory:?} exists, but {SUMMARY_FILE_NAME} does not list it; delete it if an \
+                 interrupted command left it, and otherwise restore {SUMMARY_FILE_NAME} and run \
+                 `sorrel cluster refresh`"
+            );
+        }
         Ok(())
     }
 
@@ -298,14 +335,14 @@ impl Layout {
 
     fn check_new_ports(&self, endpoints: &[Endpoint]) -> Result<()> {
         let mut existing = Vec::new();
-        for (id, address) in self.list_public_addresses()? {
+        for (id, address) in self.list_addresses()? {
             existing.push(Endpoint {
                 address,
                 zone: String::new(),
                 bind: self.load_addresses(id)?,
             });
         }
-        check_ports(existing.iter().chain(endpoints))
+        check_ports(&existing, endpoints.iter())
     }
 }
 

@@ -3,14 +3,13 @@
 //! Each step rewrites files, which the operator then deploys. A step that is repeated, after an
 //! interruption too, leads to the same files. A step that would lock devices out is refused.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use sorrel_gateway::GatewayConfig;
-use sorrel_net::device::{ConnectOptions, GatewayConnector};
+use sorrel_net::AccessToken;
 use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
-use sorrel_net::{AccessToken, RelayUrl};
-use sorrel_wire::frame::{GatewayFrame, decode_frames};
 
+use super::gateways::check_gateways;
 use super::layout::Layout;
 use super::provisioning::generate_relay_key;
 use crate::output::print_note;
@@ -25,8 +24,10 @@ const RESTART_NODES: &str = "copy each node-N/credentials/secrets.toml to its ma
 pub(super) enum TokenStep {
     /// Make gateways accept a new token too, and print the new relay URL
     Start,
-    /// Make gateways accept only the new token
+    /// Make gateways accept only the new token, once the running ones have it
     Finish,
+    /// Succeed only if no gateway accepts an old token
+    Verify,
 }
 
 /// A step of `sorrel cluster rotate-key`.
@@ -43,30 +44,59 @@ pub(super) enum KeyStep {
 /// Returns what the operator does next.
 pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result<String> {
     let mut tokens = layout.load_gateway_config()?.access_tokens;
-    let next_step = match step {
+    let current_token = layout.get_url().access_token.clone();
+    let current_digest = current_token.compute_digest();
+    match step {
         TokenStep::Start => {
             if tokens.len() < 2 {
                 tokens.push(AccessToken::generate());
             }
-            ", give devices the new URL, then run `sorrel cluster rotate-token finish`"
+            layout.set_config_key(&layout.list_gateway_ids(), "access_tokens", &tokens)?;
+            layout.summary.url.access_token = tokens.pop().context("access_tokens is empty")?;
+            layout.save_summary()?;
+            Ok(format!(
+                "{RELOAD_GATEWAYS}, give devices the new URL, then run `sorrel cluster \
+                 rotate-token finish`"
+            ))
         }
         TokenStep::Finish => {
             // A gateway that has not accepted the new token yet would lock everyone out at once.
-            fetch_key_epochs(layout.get_url()).await?;
-            tokens = vec![layout.get_url().access_token.clone()];
-            "; devices with the old URL are then refused"
+            check_gateways(layout, |report| {
+                (!report.token_digests.contains(&current_digest))
+                    .then(|| format!("does not accept the new token; {RELOAD_GATEWAYS}"))
+            })
+            .await?;
+            let revoked_digests = &mut layout.summary.revoked_token_digests;
+            for digest in tokens.iter().map(AccessToken::compute_digest) {
+                if digest != current_digest && !revoked_digests.contains(&digest) {
+                    revoked_digests.push(digest);
+                }
+            }
+            layout.save_summary()?;
+            layout.set_config_key(&layout.list_gateway_ids(), "access_tokens", [current_token])?;
+            Ok(format!(
+                "the old token is still valid: {RELOAD_GATEWAYS}, then run `sorrel cluster \
+                 rotate-token verify`"
+            ))
         }
-    };
-    layout.set_config_key(&layout.list_gateway_ids(), "access_tokens", &tokens)?;
-    layout.summary.url.access_token = tokens.pop().context("access_tokens is empty")?;
-    layout.save_summary()?;
-    Ok(format!("{RELOAD_GATEWAYS}{next_step}"))
+        TokenStep::Verify => {
+            ensure!(
+                tokens.len() == 1,
+                "the old token is still valid; run `sorrel cluster rotate-token finish` first"
+            );
+            check_gateways(layout, |report| {
+                (report.token_digests != std::slice::from_ref(&current_digest))
+                    .then(|| format!("still accepts an old token; {RELOAD_GATEWAYS}"))
+            })
+            .await?;
+            Ok("every gateway accepts only the token of this URL".to_owned())
+        }
+    }
 }
 
 /// Returns what the operator does next.
 pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String> {
-    let directory = layout.get_credentials_directory(layout.list_node_ids()[0]);
-    let mut keys = NodeCredentials::load(&directory)?.secrets.relay_keys;
+    let mut keys = layout.load_node_secrets()?.relay_keys;
     let newest_key = keys.last().context("relay_keys is empty")?.clone();
     match step {
         KeyStep::Start => {
@@ -91,20 +121,28 @@ pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String>
         }
         KeyStep::Finish => {
             let key_epoch = newest_key.key_epoch;
-            let announced_epochs = fetch_key_epochs(layout.get_url()).await?;
-            if let Some(index) = announced_epochs
-                .iter()
-                .position(|epoch| *epoch != key_epoch)
-            {
-                bail!(
-                    "gateway-{index} does not announce key_epoch={key_epoch}; run \
-                     `sorrel cluster rotate-key activate`, then {RELOAD_GATEWAYS}"
-                );
-            }
+            check_gateways(layout, |report| {
+                (report.key_epoch != key_epoch).then(|| {
+                    format!(
+                        "does not announce key_epoch={key_epoch}; run `sorrel cluster rotate-key \
+                         activate`, then {RELOAD_GATEWAYS}"
+                    )
+                })
+            })
+            .await?;
             write_relay_keys(layout, &[newest_key])?;
             Ok(RESTART_NODES.to_owned())
         }
     }
+}
+
+/// Gives every process the keys and tokens that the first of its kind has.
+pub(super) fn copy_credentials(layout: &Layout) -> Result<()> {
+    write_relay_keys(layout, &layout.load_node_secrets()?.relay_keys)?;
+    let mut settings = toml::Table::try_from(layout.load_gateway_config()?)?;
+    settings.retain(|key, _| ["access_tokens", "relay_key"].contains(&key));
+    let mut ids = layout.list_gateway_ids().into_iter();
+    ids.try_for_each(|id| layout.set_config_keys(id, &settings))
 }
 
 fn write_relay_keys(layout: &Layout, keys: &[RelayKeySeed]) -> Result<()> {
@@ -138,38 +176,9 @@ async fn check_nodes_have_key(layout: &Layout, key_epoch: u32) -> Result<()> {
                 "node-{node_id} has not loaded key_epoch={key_epoch}; {RESTART_NODES}"
             ),
             None => print_note(format_args!(
-                "warning: node-{node_id} is unreachable; update it before it starts"
+                "warning: node-{node_id} is unreachable; it will not run without its new secrets.toml"
             )),
         }
     }
     Ok(())
-}
-
-/// Connects to each gateway as a device does, and returns the key epochs that they announce.
-async fn fetch_key_epochs(url: &RelayUrl) -> Result<Vec<u32>> {
-    let mut key_epochs = Vec::new();
-    for (index, gateway) in url.gateways.iter().enumerate() {
-        let url = RelayUrl {
-            gateways: vec![gateway.clone()],
-            ..url.clone()
-        };
-        let key_epoch = fetch_key_epoch(url).await;
-        key_epochs.push(key_epoch.with_context(|| {
-            format!("cannot connect to gateway-{index} with the current relay URL")
-        })?);
-    }
-    Ok(key_epochs)
-}
-
-async fn fetch_key_epoch(url: RelayUrl) -> Result<u32> {
-    let (verifying_key, options) = (url.verifying_key, ConnectOptions::default());
-    let mut socket = GatewayConnector::new(url).connect(options).await?;
-    let message = tokio::time::timeout(options.timeout, socket.receive_message()).await??;
-    let Some(Ok(GatewayFrame::RelayKey(key))) = decode_frames(&message).next() else {
-        bail!("the first frame is not the relay key");
-    };
-    let key = key.verify(&verifying_key);
-    Ok(key
-        .context("the relay key has an invalid signature")?
-        .key_epoch)
 }

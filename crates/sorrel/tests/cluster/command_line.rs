@@ -49,6 +49,16 @@ pub async fn get_failure_message(mut command: Command) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
+pub async fn assert_failure(
+    subcommand: &str,
+    directory: &Path,
+    arguments: &[&str],
+    expected: &str,
+) {
+    let message = get_failure_message(create_command(subcommand, directory, arguments)).await;
+    assert!(message.contains(expected), "{message}");
+}
+
 /// Returns the standard output of a command that must succeed.
 pub async fn run_command(subcommand: &str, directory: &Path, arguments: &[&str]) -> String {
     let output = create_command(subcommand, directory, arguments).output();
@@ -64,7 +74,8 @@ async fn is_healthy(directory: &Path) -> bool {
         .unwrap();
     let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(status["stored_cells"], 0);
-    status["healthy"].as_bool().unwrap()
+    assert_eq!(status["healthy"], output.status.success());
+    output.status.success()
 }
 
 fn list_entries(manifest: &Manifest) -> impl Iterator<Item = &ProcessEntry> {
@@ -230,13 +241,8 @@ async fn creates_movable_directories_for_a_cluster_on_several_machines() {
     let arguments = "--node a.invalid:7400@East b.invalid:7400@west [2001:db8::1]:7400 \
                      --gateway g.invalid:443 --replace-after 1h --mailbox-quota 1MB";
     let arguments: Vec<_> = arguments.split(' ').collect();
-    let first_url = run_command("create", root, &arguments).await;
-    let second_url = run_command("add-gateway", root, &["h.invalid:443"]).await;
-    assert_eq!(
-        second_url,
-        first_url.replace(":443/", ":443,h.invalid:443/")
-    );
-    assert!(root.join("gateway-1/tls.pem").exists());
+    let url = run_command("create", root, &arguments).await;
+    assert!(url.starts_with("sorrel1://g.invalid:443/"), "{url}");
 
     let config_file = root.join("node-2/config.toml");
     let mut config: sorrel_relay::NodeConfig = sorrel_net::config::load_toml(&config_file).unwrap();
@@ -248,13 +254,7 @@ async fn creates_movable_directories_for_a_cluster_on_several_machines() {
     assert_eq!(config.mailbox_quota.as_u64(), 1_000_000);
     assert!(config.data_directory.is_relative() && config.credentials_directory.is_relative());
 
-    for (subcommand, arguments, expected) in [
-        ("create", arguments.as_slice(), "already holds a cluster"),
-        ("add-gateway", &["a.invalid:7401"], "is used twice"),
-    ] {
-        let message = get_failure_message(create_command(subcommand, root, arguments)).await;
-        assert!(message.contains(expected), "{message}");
-    }
+    assert_failure("create", root, &arguments, "already holds a cluster").await;
 
     config.data_directory = ".".into();
     config.listen_address = "127.0.0.1:0".parse().unwrap();
@@ -298,12 +298,20 @@ async fn names_the_cause_of_a_failure() {
             &["--node", "a:1", "--gateway", "b:1", "--data-dir", "."],
             "nothing else",
         ),
+        (
+            "create",
+            &["--node", "a:1", "--gateway", "b:443", "b:443"],
+            "belongs in --public-address",
+        ),
+        (
+            "create",
+            &["--node", "a:1", "--gateway", "b:1", "--proxy-protocol"],
+            "--public-address",
+        ),
         ("up", &["--nodes", "0"], "nodes=0 is outside"),
         ("up", &["--replicas", "5"], "replicas=5 must be"),
         ("up", &["--mailbox-quota", "lots"], "--mailbox-quota"),
     ] {
-        let message =
-            get_failure_message(create_command(subcommand, directory.path(), arguments)).await;
-        assert!(message.contains(expected), "{message}");
+        assert_failure(subcommand, directory.path(), arguments, expected).await;
     }
 }

@@ -53,6 +53,24 @@ async fn error_names_file_key_and_cause() {
         ("node", "data_directory", "'.'", "is inside"),
         ("node", "address", "'relay'", "not HOST:PORT"),
         ("node", "replication_factor", "2", "not 1, 3 or 5"),
+        ("node", "store_memory", "'900TiB'", "exceeds"),
+        ("node", "tombstone_retention_s", "0", "removed cell"),
+        ("node", "worker_threads", "1000000", "exceeds"),
+        ("node", "metrics_address", "'127.0.0.1:1'", "has the port"),
+        (
+            "gateway",
+            "metrics_address",
+            "'127.0.0.1:3'",
+            "has the port",
+        ),
+        ("gateway", "worker_threads", "1000000", "is outside"),
+        ("gateway", "worker_request_bytes", "'64KiB'", "is outside"),
+        ("gateway", "idle", "'1s'", "is outside"),
+        ("gateway", "idle", "'1000years'", "is outside"),
+        ("gateway", "queue", "'1h'", "is outside"),
+        ("gateway", "queue", "'15s'", "is outside"),
+        ("gateway", "batch", "'1h'", "is outside"),
+        ("gateway", "handshake", "'1ms'", "is outside"),
         ("gateway", "address", "'relay'", "not HOST:PORT"),
         ("gateway", "connections", "0", "is zero"),
         ("gateway", "worker_output_bytes", "256", "counts bytes"),
@@ -62,7 +80,10 @@ async fn error_names_file_key_and_cause() {
     ] {
         let original = directory.path().join(format!("{kind}-0/config.toml"));
         let text = fs::read_to_string(&original).unwrap();
-        let text = text.replace(&format!("\n{key} = "), &format!("\n{key} = {value} # "));
+        let text = match text.contains(&format!("\n{key} = ")) {
+            true => text.replace(&format!("\n{key} = "), &format!("\n{key} = {value} # ")),
+            false => format!("{key} = {value}\n{text}"),
+        };
         let path = original.with_file_name("edited.toml");
         fs::write(&path, text).unwrap();
 

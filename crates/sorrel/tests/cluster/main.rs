@@ -9,10 +9,12 @@ mod fixtures;
 mod mailbox_client;
 mod membership;
 mod monitoring;
+mod operator_directory;
 mod overload;
 mod pods;
 mod rejoin;
 mod rotation;
+mod status;
 
 use std::time::Duration;
 

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -54,6 +55,7 @@ struct Shared {
     path: PathBuf,
     /// Held during a write. The value is true once the store is closed.
     write_lock: Mutex<bool>,
+    has_write_failed: AtomicBool,
     /// What the file holds, so a reader never sees a write that is not durable.
     state: Mutex<Arc<State>>,
     /// Includes what was learned since the last write.
@@ -181,6 +183,10 @@ impl GroupStore {
         remembered > Some(self.get_state().write_count)
     }
 
+    pub fn has_write_failed(&self) -> bool {
+        self.0.has_write_failed.load(Ordering::SeqCst)
+    }
+
     /// Saves the counts that were learned since the last write.
     pub async fn save_write_counts(&self) -> io::Result<()> {
         let is_saved = {
@@ -217,6 +223,7 @@ impl GroupStore {
         Self(Arc::new(Shared {
             path: path.to_owned(),
             write_lock: Mutex::new(false),
+            has_write_failed: AtomicBool::new(false),
             write_counts: Mutex::new(state.write_counts.clone()),
             state: Mutex::new(Arc::new(state)),
         }))
@@ -254,7 +261,10 @@ impl GroupStore {
             state.write_counts = store.0.write_counts.lock().expect("not poisoned").clone();
             let mut bytes = codec::encode(&(FORMAT_VERSION, &state));
             bytes.extend(compute_checksum(&bytes));
-            write_file_atomically(&store.0.path, bytes).inspect_err(|_| *is_closed = true)?;
+            write_file_atomically(&store.0.path, bytes).inspect_err(|_| {
+                *is_closed = true;
+                store.0.has_write_failed.store(true, Ordering::SeqCst);
+            })?;
             *store.0.state.lock().expect("not poisoned") = Arc::new(state);
             Ok(())
         };

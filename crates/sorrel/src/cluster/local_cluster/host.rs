@@ -19,7 +19,7 @@ impl LocalCluster {
         let layout = Layout::load(&std::path::absolute(directory)?)?;
         let options = ClusterOptions::new(executable);
         let mut processes = BTreeMap::new();
-        for (id, address) in layout.list_public_addresses()? {
+        for (id, address) in layout.list_addresses()? {
             if address.host.eq_ignore_ascii_case(host) {
                 let mut process = Process::new(id, &layout, layout.load_addresses(id)?, &options)?;
                 process.spawn()?;

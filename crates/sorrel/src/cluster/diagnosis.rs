@@ -1,0 +1,151 @@
+//! Compares an operator's directory with the running cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use sorrel_net::AccessToken;
+use sorrel_relay::map::ClusterMap;
+use sorrel_wire::frame::NodeId;
+
+use super::ClusterStatus;
+use super::layout::Layout;
+use crate::output::print_note;
+
+/// Fails if the cluster has changes that the directory lacks, as a restored backup does. Files that
+/// are written from it would reuse IDs, and bring back revoked keys and tokens.
+pub(super) async fn check_directory(layout: &Layout) -> Result<()> {
+    let status = layout.build_operator()?.query_status().await;
+    if status.map.is_none() {
+        print_note("warning: no node answers, so the directory was not compared with the cluster");
+    }
+    match find_staleness(layout, &status)? {
+        Some(message) => bail!(message),
+        None => Ok(()),
+    }
+}
+
+/// Returns what needs an operator's attention although it does not make the cluster unhealthy.
+pub(super) fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Vec<String> {
+    let Some(map) = &status.map else {
+        return Vec::new();
+    };
+    let staleness = find_staleness(layout, status);
+    let staleness = staleness.unwrap_or_else(|error| Some(format!("{error:#}")));
+    let mut warnings = Vec::from_iter(staleness);
+    warnings.extend(find_zone_warning(map, &BTreeSet::new()));
+    let summary = &layout.summary;
+    let list_reports = || status.gateways.iter().map(|gateway| &gateway.report);
+    let mut silent_ids = Vec::from_iter(summary.gateways.iter().map(|entry| entry.gateway_id));
+    silent_ids.retain(|id| list_reports().all(|report| report.gateway_id != *id));
+    if !silent_ids.is_empty() {
+        warnings.push(format!(
+            "gateway_ids={silent_ids:?} have not reported to a node"
+        ));
+    }
+    for report in list_reports() {
+        let gateway_id = report.gateway_id;
+        if summary.removed_gateway_ids.contains(&gateway_id) {
+            warnings.push(format!(
+                "gateway-{gateway_id} was removed, but has reported recently"
+            ));
+        }
+        let mut digests = report.token_digests.iter();
+        if digests.any(|digest| summary.revoked_token_digests.contains(digest)) {
+            warnings.push(format!(
+                "gateway-{gateway_id} still accepts a replaced access token"
+            ));
+        }
+    }
+    warnings
+}
+
+/// Returns a warning if the members could survive the loss of any zone, but those that stay active
+/// without `draining_ids` cannot.
+pub(super) fn find_zone_warning(
+    map: &ClusterMap,
+    draining_ids: &BTreeSet<NodeId>,
+) -> Option<String> {
+    let replica_count = map.get_replication_factor();
+    // Each zone may hold a minority of a shard's replicas.
+    let is_redundant = |zones: &[&str]| {
+        let mut node_counts = BTreeMap::<_, usize>::new();
+        zones
+            .iter()
+            .for_each(|zone| *node_counts.entry(zone).or_default() += 1);
+        let counts = node_counts
+            .values()
+            .map(|count| (*count).min(replica_count / 2));
+        counts.sum::<usize>() >= replica_count
+    };
+    let all_zones = Vec::from_iter(map.list_nodes().map(|(_, node)| node.zone.as_str()));
+    let active_nodes =
+        (map.list_nodes()).filter(|(id, node)| node.is_active() && !draining_ids.contains(id));
+    let active_zones = Vec::from_iter(active_nodes.map(|(_, node)| node.zone.as_str()));
+    (is_redundant(&all_zones) && !is_redundant(&active_zones)).then(|| {
+        format!(
+            "zone redundancy is lost: with the remaining zones={:?}, one zone holds a majority of a \
+             shard's replicas={replica_count}, and its failure stops writes",
+            Vec::from_iter(BTreeSet::from_iter(active_zones))
+        )
+    })
+}
+
+fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+    let change = find_node_change(layout, status)?.or(find_gateway_change(layout, status)?);
+    Ok(change.map(|change| {
+        format!(
+            "{:?} is older than the cluster: {change}; use the current copy, or copy each node-N \
+             and gateway-N back from its machine and run `sorrel cluster refresh`",
+            layout.get_directory()
+        )
+    }))
+}
+
+fn find_node_change(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+    let next_id = layout.summary.get_next_node_id();
+    if (status.map.as_ref()).is_some_and(|map| map.find_node(next_id).is_some()) {
+        return Ok(Some(format!("it lacks node-{}", next_id.0)));
+    }
+    let keys = layout.load_node_secrets()?.relay_keys;
+    let key_epochs = Vec::from_iter(keys.iter().map(|key| key.key_epoch));
+    // A node gains and loses a key only after the directory has.
+    let node = status.nodes.iter().find(|node| {
+        node.key_epochs.iter().max() > key_epochs.iter().max()
+            || node.key_epochs.iter().min() > key_epochs.iter().min()
+    });
+    Ok(node.map(|node| {
+        format!(
+            "it has key_epochs={key_epochs:?}, and the running node-{} has {:?}",
+            node.member.node_id.0, node.key_epochs
+        )
+    }))
+}
+
+fn find_gateway_change(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+    let (summary, config) = (&layout.summary, layout.load_gateway_config()?);
+    let digests = Vec::from_iter(config.access_tokens.iter().map(AccessToken::compute_digest));
+    let is_known =
+        |digest| digests.contains(digest) || summary.revoked_token_digests.contains(digest);
+    let key_epoch = config.relay_key.get_key_epoch();
+    Ok(status.gateways.iter().find_map(|gateway| {
+        let report = &gateway.report;
+        let is_accepted = |digest: Option<&String>| {
+            digest.is_some_and(|digest| report.token_digests.contains(digest))
+        };
+        let change = if report.gateway_id >= summary.get_next_gateway_id() {
+            "is not in its list".to_owned()
+        } else if report.key_epoch > key_epoch {
+            format!("announces key_epoch={}, not {key_epoch}", report.key_epoch)
+        } else if !report.token_digests.last().is_some_and(is_known) {
+            "accepts an access token that it lacks".to_owned()
+        } else if is_accepted(digests.last()) && !is_accepted(digests.first()) {
+            "has revoked one of its access tokens".to_owned()
+        } else {
+            return None;
+        };
+        Some(format!(
+            "the running gateway-{} {change}",
+            report.gateway_id
+        ))
+    }))
+}
