@@ -56,6 +56,7 @@ async fn ends_a_redirect_loop() {
     harness.receive_request().await.redirect(&[0]);
     assert_eq!(device.receive().await, (1, UNAVAILABLE));
     harness.wait_for_metric("subscriptions", 0).await;
+    assert_eq!(harness.get_metric("failed_writes_total").await, 0);
 }
 
 #[tokio::test]

@@ -176,6 +176,7 @@ async fn fails_an_unanswered_write_at_its_deadline() {
     device.send(1, create_write(0, 10)).await;
     assert_eq!(device.receive().await, (1, UNAVAILABLE));
     harness.wait_for_metric("request_bytes", 0).await;
+    assert_eq!(harness.get_metric("failed_writes_total").await, 1);
 }
 
 #[tokio::test]

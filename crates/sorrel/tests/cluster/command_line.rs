@@ -315,3 +315,30 @@ async fn names_the_cause_of_a_failure() {
         assert_failure(subcommand, directory.path(), arguments, expected).await;
     }
 }
+
+/// The kernel gives the files in `/proc/PID` to root if the process cannot be dumped: see `proc(5)`.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn server_with_no_core_dump_is_not_dumpable() {
+    use std::os::unix::fs::MetadataExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = sorrel::cluster::ClusterOptions::new(EXECUTABLE);
+    options.node_count = 1;
+    let cluster = sorrel::cluster::LocalCluster::start(&directory, options);
+    let mut cluster = cluster.await.unwrap();
+    cluster.stop().await.unwrap();
+    let node = &cluster.get_manifest().nodes[0];
+    for (arguments, is_dumpable) in [([].as_slice(), true), (&["--no-core-dump"], false)] {
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).args(arguments);
+        if rustix::process::getegid().is_root() {
+            command.gid(1);
+        }
+        let child = command.kill_on_drop(true).spawn().unwrap();
+        wait_until(async || fetch_page(&node.metrics_url).await.is_ok()).await;
+        let metadata = std::fs::metadata(format!("/proc/{}/status", child.id().unwrap()));
+        assert_eq!(metadata.unwrap().gid() != 0, is_dumpable);
+        stop_process(child).await;
+    }
+}

@@ -7,6 +7,7 @@ use sorrel_gateway::GatewayConfig;
 use sorrel_net::RelayUrl;
 use sorrel_net::config::{load_toml, save_toml};
 use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector};
+use sorrel_net::metrics::fetch_page;
 use sorrel_net::relay_url::HostPort;
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -167,6 +168,10 @@ async fn rotates_the_access_token_with_an_overlap() {
     cluster.reload_gateway(0).unwrap();
     wait_until(async || !is_unauthorized(&new_url).await).await;
     devices.send_blob().await;
+    let metrics = fetch_page(&cluster.get_manifest().gateways[0].metrics_url)
+        .await
+        .unwrap();
+    assert!(metrics.get_sample("sorrel_gateway_old_token_connections_total") >= Some(1.0));
     for name in ["sender", "recipient"] {
         (devices.run_command(name, "set-relay", &["--relay", output.trim()])).await;
     }

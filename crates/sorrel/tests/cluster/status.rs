@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use futures_util::future::join_all;
 use serde_json::Value;
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
 use sorrel_net::RELEASE_VERSION;
@@ -138,4 +139,21 @@ async fn warns_when_a_drain_ends_zone_redundancy() {
             "{message}"
         );
     }
+}
+
+#[tokio::test]
+async fn names_failed_writes_as_a_problem() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start(&directory, ClusterOptions::new(EXECUTABLE));
+    let mut cluster = cluster.await.unwrap();
+    let mut clients = join_all((0..30).map(|_| Client::connect(&cluster))).await;
+    for id in [1, 2].map(ProcessId::Node) {
+        cluster.kill(id).await.unwrap();
+    }
+    wait_until(async || {
+        join_all(clients.iter_mut().map(|client| client.append(0))).await;
+        let problems = query_status(directory.path()).await["problems"].to_string();
+        problems.contains("writes failed in the last 5 s")
+    })
+    .await;
 }
