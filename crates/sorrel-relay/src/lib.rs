@@ -21,7 +21,8 @@ pub use config::{
 };
 pub use control::{ClusterStatus, MemberStatus};
 pub use node::{
-    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeOptions, NodeStatus,
+    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription, Node,
+    NodeOptions, NodeStatus,
 };
 pub use server::{NodeError, check_node_config, run_node, serve_node};
 pub use session::{GatewaySession, SessionOutput};

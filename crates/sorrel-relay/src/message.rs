@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sorrel_store::{EntryState, LogPosition, MailboxRange, ShardId, Summary};
-use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS, RefusalReason};
+use sorrel_store::{EntryState, LogPosition, MailboxRange, Record, ShardId, Summary};
+use sorrel_wire::mailbox::{
+    MAX_BATCH_CELLS, MAX_BATCH_IDS, MAX_READER_TOKENS, RefusalReason, TokenUpdate,
+};
+use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, CellId, MailboxId};
 
 use crate::map::{Epoch, Incarnation, MapDelta, MapVersion};
@@ -36,25 +39,26 @@ pub enum PeerMessage {
         vote: Vote,
     },
     /// Replicates an ack. It has no answer, and no epoch because a tombstone is valid in any.
-    Remove {
-        /// The mailbox.
-        mailbox_id: MailboxId,
-        /// The acked cells.
-        cell_ids: Vec<CellId>,
-    },
+    Remove(Arc<Removal>),
     /// One step of a pull from another holder of a shard.
     SyncRequest(Box<SyncRequest>),
     /// Answers a `SyncRequest`.
-    SyncResponse {
-        /// From the request.
-        request_id: RequestId,
-        /// The answer.
-        answer: SyncAnswer,
-    },
+    SyncResponse(Box<SyncResponse>),
     /// Part of a tunnel, through which a node passes requests for another pod.
     Tunnel(Box<TunnelMessage>),
     /// Asks for the complete map, because a `Map` did not continue the history of the sender's.
     MapRequest,
+}
+
+/// The effect of an ack, which a replica applies entirely or not at all.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The mailbox.
+    pub mailbox_id: MailboxId,
+    /// The acked cells.
+    pub cell_ids: Vec<CellId>,
+    /// The ack's token.
+    pub token_update: TokenUpdate,
 }
 
 /// One message of a tunnel. The node that opens it acts as a gateway of the other.
@@ -141,7 +145,7 @@ pub enum SpaceLevel {
 /// An authorized write request, without its keys.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MailboxWrite {
-    /// The mailbox.
+    /// The mailbox or slot.
     pub mailbox_id: MailboxId,
     /// What to do in it.
     pub operation: Operation,
@@ -159,6 +163,49 @@ pub enum Operation {
     },
     /// Asks for the durable state of cells.
     Probe(Vec<CellId>),
+    /// An `Update` that may exceed the mailbox's limit by the reserve.
+    ReservedUpdate {
+        /// Cells to store.
+        append: Vec<Cell>,
+        /// Cells to remove.
+        remove: Vec<CellId>,
+    },
+    /// Seals the mailbox.
+    Seal,
+    /// Changes the mailbox's tokens, unless it is sealed.
+    AddToken(TokenUpdate),
+    /// A request to a slot, or one phase of it.
+    Slot(SlotOperation),
+}
+
+/// A device asks a coordinator for `Claim` or `Read`, which asks the replicas for the others or `Read`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotOperation {
+    /// Proposes a value.
+    Claim(SlotValue),
+    /// Asks for the value. A replica stores nothing for it.
+    Read,
+    /// Asks for a promise to reject lower ballots.
+    Prepare(Ballot),
+    /// Proposes a value, after a majority has promised the ballot.
+    Accept(Ballot, SlotValue),
+    /// Announces the value that a majority has accepted.
+    Commit(SlotValue),
+}
+
+/// Orders the rounds of one slot, as a big-endian number.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot(pub [u8; 16]);
+
+/// A replica's durable answer to a [`SlotOperation`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotVote {
+    /// The operation is applied. For `Read` and `Prepare` it has the last accepted proposal.
+    Granted(Option<(Ballot, SlotValue)>),
+    /// The replica has promised this higher ballot.
+    Rejected(Ballot),
+    /// The slot is decided.
+    Chosen(SlotValue),
 }
 
 /// A replica's answer to a [`MailboxWrite`].
@@ -177,6 +224,10 @@ pub enum Vote {
     Busy,
     /// The replica has another epoch, or has not caught up. Retry shortly.
     Abstained,
+    /// The replica has a durable seal, and has applied nothing else of the request.
+    Sealed,
+    /// Answers [`Operation::Slot`].
+    Slot(Box<SlotVote>),
 }
 
 /// One step of a pull.
@@ -194,10 +245,30 @@ pub struct SyncRequest {
     pub query: SyncQuery,
 }
 
+/// The answer to a [`SyncRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncResponse {
+    /// From the request.
+    pub request_id: RequestId,
+    /// What the query asked for.
+    pub answer: SyncAnswer,
+    /// Present if the query is about one mailbox's cells, and was not rejected.
+    pub mailbox: Option<MailboxState>,
+}
+
+/// What explains the absence of cells from a [`SyncAnswer`], as of that answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MailboxState {
+    /// The responder's record, or the default. It has the tokens of the acks that it has applied.
+    pub record: Record,
+    /// Changes whenever anything but an ack removes a live cell of the mailbox at the responder.
+    pub release_count: u32,
+}
+
 /// The question of a [`SyncRequest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncQuery {
-    /// Compares a range of mailboxes with the requester's summary of it.
+    /// Compares a range of mailboxes with the requester's summary of its cells and records.
     Mailboxes(MailboxRange, Summary),
     /// Compares a range of one mailbox's cells with the requester's summary of it.
     Cells(MailboxId, CellRange, Summary),
@@ -211,7 +282,11 @@ pub enum SyncQuery {
         remove: Vec<CellId>,
         /// Live only at the requester, so the responder may have a tombstone.
         check: Vec<CellId>,
+        /// The requester's record if `remove` has cells. The responder merges it before they go.
+        record: Option<Record>,
     },
+    /// Seals the mailbox, and then is like `Cells` for all of it. The answer waits for the fsync.
+    Seal(MailboxId, Summary),
 }
 
 /// The cell IDs above `after`, up to and including `through`. `None` is unbounded.
@@ -230,7 +305,7 @@ pub enum SyncAnswer {
     Equal,
     /// The summaries of the equal parts of the mailbox range.
     MailboxRanges(Vec<Summary>),
-    /// Every mailbox in the range.
+    /// Every mailbox in the range that has cells or a record, with the summary of both.
     Mailboxes(Vec<(MailboxId, Summary)>),
     /// The summaries of consecutive parts of the cell range, each with its `through` bound.
     CellRanges(Vec<(Option<CellId>, Summary)>),
@@ -280,10 +355,24 @@ impl MailboxWrite {
     /// Returns whether the batch sizes are within the limits of the device protocol.
     pub fn is_within_limits(&self) -> bool {
         match &self.operation {
-            Operation::Update { append, remove } => {
+            Operation::Update { append, remove } | Operation::ReservedUpdate { append, remove } => {
                 append.len() <= MAX_BATCH_CELLS && remove.len() <= MAX_BATCH_IDS
             }
             Operation::Probe(cell_ids) => cell_ids.len() <= MAX_BATCH_IDS,
+            Operation::AddToken(update) => update.replaced.len() <= MAX_READER_TOKENS,
+            Operation::Seal | Operation::Slot(_) => true,
+        }
+    }
+}
+
+impl Operation {
+    /// Returns the cells that it appends and those that it removes.
+    pub fn get_changes(&self) -> (&[Cell], &[CellId]) {
+        match self {
+            Self::Update { append, remove } | Self::ReservedUpdate { append, remove } => {
+                (append, remove)
+            }
+            _ => (&[], &[]),
         }
     }
 }
@@ -293,9 +382,9 @@ impl SyncQuery {
     pub fn get_mailbox_range(&self) -> MailboxRange {
         match *self {
             Self::Mailboxes(range, _) => range,
-            Self::Cells(mailbox_id, ..) | Self::Exchange { mailbox_id, .. } => {
-                MailboxRange::from_mailbox(mailbox_id)
-            }
+            Self::Cells(mailbox_id, ..)
+            | Self::Seal(mailbox_id, _)
+            | Self::Exchange { mailbox_id, .. } => MailboxRange::from_mailbox(mailbox_id),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The sealed channels of one gateway link.
 //!
 //! All channel cryptography happens here, apart from the [`Node`](crate::Node), so that each link
-//! can use its own CPU. Keys end here too: the node sees only mailbox IDs and cell IDs.
+//! can use its own CPU. Authorization ends here too, and so do all keys but the write key of a
+//! subscription, which orders its pushes.
 
 use std::sync::Arc;
 
@@ -15,11 +16,11 @@ use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayLinkFrame, MAX_MESSAGE_BYTES, NodeLinkFrame,
     Tag, UpstreamBody, UpstreamFrame,
 };
-use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS, SubscribeRequest, WriteOperation, WriteRequest};
+use sorrel_wire::mailbox::{Ack, SubscribeRequest, WriteOperation, WriteRequest};
 
 use crate::ChannelCache;
-use crate::message::{MailboxWrite, Operation};
-use crate::node::{GatewayEvent, GatewayRequest, PUSH_REPORT_CELLS};
+use crate::message::{MailboxWrite, Operation, SlotOperation};
+use crate::node::{GatewayEvent, GatewayRequest, MailboxSubscription, PUSH_REPORT_CELLS};
 use crate::prefetch::prefetch_value;
 
 /// Opens the frames of one gateway link and seals the answers.
@@ -157,8 +158,11 @@ impl GatewaySession {
             {
                 return;
             }
-            UpstreamBody::Write(header, sealed) | UpstreamBody::ReservedWrite(header, sealed) => {
-                self.open_write(tag, build_request(header, sealed))
+            UpstreamBody::Write(header, sealed) => {
+                self.open_write(tag, build_request(header, sealed), false)
+            }
+            UpstreamBody::ReservedWrite(header, sealed) => {
+                self.open_write(tag, build_request(header, sealed), true)
             }
             UpstreamBody::Subscribe(header, sealed) => {
                 self.open_subscription(tag, build_request(header, sealed))
@@ -209,31 +213,27 @@ impl GatewaySession {
         })
     }
 
-    fn open_write(&mut self, tag: Tag, request: SealedRequest) -> Result<GatewayRequest, Failure> {
+    fn open_write(
+        &mut self,
+        tag: Tag,
+        request: SealedRequest,
+        is_reserved: bool,
+    ) -> Result<GatewayRequest, Failure> {
         let request_nonce = request.sealed.nonce;
         let (secret, request): (_, WriteRequest) = request.open(&self.cache, Context::Write)?;
-        if !request.operation.is_within_limits() {
+        let operation = &request.operation;
+        if !operation.is_within_limits() || operation.needs_reserved_write() && !is_reserved {
             return Err(Failure::Malformed);
         }
-        let mailbox_id = request.write_key.derive_mailbox_id();
-        let operation = match request.operation {
-            WriteOperation::Update { append, release } => Operation::Update {
-                append,
-                remove: (release.iter().map(|key| key.derive_cell_id(&mailbox_id))).collect(),
-            },
-            WriteOperation::Probe { cell_ids } => Operation::Probe(cell_ids),
-            _ => return Err(Failure::Malformed),
-        };
         let open_write = OpenWrite {
             secret,
             request_nonce,
         };
         self.writes.insert(tag, open_write);
-        let write = MailboxWrite {
-            mailbox_id,
-            operation,
-        };
-        Ok(GatewayRequest::Write(tag, write))
+        Ok(GatewayRequest::Write(
+            tag,
+            remove_keys(request, is_reserved),
+        ))
     }
 
     fn open_subscription(
@@ -244,7 +244,7 @@ impl GatewaySession {
         let request_nonce = request.sealed.nonce;
         let (secret, request): (_, SubscribeRequest) =
             request.open(&self.cache, Context::Subscribe)?;
-        if !request.authorization.is_valid() || request.should_seal {
+        if !request.authorization.is_valid() {
             return Err(Failure::Malformed);
         }
         let subscription = OpenSubscription {
@@ -253,11 +253,14 @@ impl GatewaySession {
             push_chain: PushChain::new(request_nonce),
         };
         self.subscriptions.insert(tag, subscription);
-        Ok(GatewayRequest::Subscribe {
-            tag,
-            mailbox_id: request.authorization.derive_write_key().derive_mailbox_id(),
+        let write_key = request.authorization.derive_write_key();
+        let request = MailboxSubscription {
+            mailbox_id: write_key.derive_mailbox_id(),
+            write_key,
             credit_cells: request.credit_cells,
-        })
+            should_seal: request.should_seal,
+        };
+        Ok(GatewayRequest::Subscribe(tag, request))
     }
 
     fn end_subscription(&mut self, tag: Tag, output: &mut SessionOutput) {
@@ -285,10 +288,37 @@ impl OpenSubscription {
     fn open_ack(&self, tag: Tag, sealed: Sealed) -> Result<GatewayRequest, Failure> {
         let request_nonce = self.request_nonce;
         let ack: Ack = open_payload(&self.secret, Context::Ack { request_nonce }, sealed)?;
-        if ack.cell_ids.len() > MAX_BATCH_IDS {
+        if !ack.is_well_formed() {
             return Err(Failure::Malformed);
         }
         Ok(GatewayRequest::Ack(tag, ack))
+    }
+}
+
+fn remove_keys(request: WriteRequest, is_reserved: bool) -> MailboxWrite {
+    let mailbox_id = match request.operation {
+        WriteOperation::ClaimSlot(_) | WriteOperation::ReadSlot => {
+            request.write_key.derive_slot_id()
+        }
+        _ => request.write_key.derive_mailbox_id(),
+    };
+    let operation = match request.operation {
+        WriteOperation::Update { append, release } => {
+            let remove = (release.iter().map(|key| key.derive_cell_id(&mailbox_id))).collect();
+            match is_reserved {
+                true => Operation::ReservedUpdate { append, remove },
+                false => Operation::Update { append, remove },
+            }
+        }
+        WriteOperation::Probe { cell_ids } => Operation::Probe(cell_ids),
+        WriteOperation::Seal => Operation::Seal,
+        WriteOperation::AddToken(update) => Operation::AddToken(update),
+        WriteOperation::ClaimSlot(value) => Operation::Slot(SlotOperation::Claim(value)),
+        WriteOperation::ReadSlot => Operation::Slot(SlotOperation::Read),
+    };
+    MailboxWrite {
+        mailbox_id,
+        operation,
     }
 }
 

@@ -14,7 +14,8 @@ pub const MAX_BATCH_IDS: usize = 2048;
 /// Most credit that a subscription holds, in cells. A node ignores the excess.
 pub const MAX_CREDIT_CELLS: u32 = 2048;
 
-/// Most tokens that one [`TokenUpdate`] replaces, and most that such updates leave in a mailbox.
+/// Most tokens that one [`TokenUpdate`] replaces. One that would grow a mailbox's set beyond this
+/// count is refused with [`RefusalReason::MailboxQuota`], or dropped with its ack.
 pub const MAX_READER_TOKENS: usize = 64;
 
 /// Cells by which a [reserved write](crate::frame::UpstreamBody::ReservedWrite) may exceed the limit
@@ -68,7 +69,8 @@ pub struct TokenUpdate {
     /// The new token.
     pub token: ReaderToken,
     /// At most [`MAX_READER_TOKENS`]. No replica removes them without having `token`, or a token
-    /// that has replaced it.
+    /// that has replaced it. Repair restores them if a replica has missed this update, and every
+    /// subscription then reports them.
     pub replaced: Vec<ReaderToken>,
 }
 
@@ -110,7 +112,7 @@ pub enum RefusalReason {
 pub enum CellState {
     /// Durable on a majority of the replicas, and no answering replica has a tombstone.
     Stored,
-    /// A replica has a tombstone: the cell was acked or released.
+    /// Acked or released: a replica has a tombstone, and a majority has that or the cell.
     Removed,
     /// Neither. The cell may be on a minority of the replicas.
     Unknown,
@@ -135,8 +137,9 @@ pub struct SubscribeRequest {
 pub struct Push {
     /// Each uses one credit.
     pub cells: Vec<Cell>,
-    /// Set once per subscription: every cell that was confirmed before it opened, and is not
-    /// removed, has now been pushed.
+    /// Set once per subscription. For some time after it opened, every cell and seal that was confirmed
+    /// before that time has now been pushed, unless an ack, or a release sent before that time, has
+    /// removed the cell.
     pub is_caught_up: bool,
     /// Tokens of the mailbox that this subscription has neither reported nor added by an ack. The
     /// first push has those of the majority read, even if that leaves it empty. If the subscription
@@ -158,6 +161,18 @@ pub struct Ack {
     pub credit_cells: u32,
     /// Applied atomically with the removal. `None` only grants credit: `cell_ids` must be empty.
     pub token_update: Option<TokenUpdate>,
+}
+
+impl Ack {
+    /// Returns whether the batch sizes are within the protocol's limits, and cells have a token.
+    pub fn is_well_formed(&self) -> bool {
+        match &self.token_update {
+            Some(update) => {
+                self.cell_ids.len() <= MAX_BATCH_IDS && update.replaced.len() <= MAX_READER_TOKENS
+            }
+            None => self.cell_ids.is_empty(),
+        }
+    }
 }
 
 impl TokenUpdate {

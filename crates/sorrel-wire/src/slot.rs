@@ -11,7 +11,7 @@ use crate::codec;
 pub const SLOT_BYTES: usize = 16 * 1024;
 
 /// Exactly [`SLOT_BYTES`] of ciphertext. Cloning shares the buffer.
-#[derive(Clone, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct SlotValue(Bytes);
 
 /// A slot value of the wrong length.

@@ -251,6 +251,7 @@ mod tests {
             cell_count: 0,
             mailbox_count: 0,
             tombstone_count: 0,
+            record_count: 0,
             disk_bytes: 0,
             available_bytes: 0,
             subscription_count: 0,

@@ -10,7 +10,7 @@ use sorrel_store::{ShardId, StoreError, Summary};
 use sorrel_wire::frame::NodeId;
 
 use super::context::Context;
-use super::sync::{PullOutcome, PullResult, Pulls, Purpose};
+use super::sync::{PullOutcome, PullResult, Pulls, Purpose, summarize_shard};
 use crate::map::Epoch;
 use crate::message::SyncQuery;
 
@@ -202,17 +202,14 @@ impl AntiEntropy {
 
 /// Returns the summary of the shards of which both this node and `peer_id` are replicas.
 pub fn summarize_shared_shards(context: &Context, peer_id: NodeId) -> Summary {
-    let layout = context.map.get_layout();
     let shards = context.peers.list_shared_shards(peer_id).iter();
-    shards
-        .map(|shard| context.store.summarize_range(layout.get_range(*shard)))
-        .sum()
+    shards.map(|shard| summarize_shard(context, *shard)).sum()
 }
 
 /// Returns the query that starts a pull of all of `shard`.
 pub fn build_shard_query(context: &Context, shard: ShardId) -> SyncQuery {
     let range = context.map.get_layout().get_range(shard);
-    SyncQuery::Mailboxes(range, context.store.summarize_range(range))
+    SyncQuery::Mailboxes(range, summarize_shard(context, shard))
 }
 
 /// Shards rotate at independent times, so a generation is no common timestamp of mailboxes.

@@ -13,7 +13,7 @@ use sorrel_wire::mailbox::Ack;
 
 use super::context::Context;
 use super::subscriptions::SubscriptionId;
-use crate::message::{Operation, PeerMessage};
+use crate::message::PeerMessage;
 
 /// Beyond this many parked messages, further ones are dropped, as a full link drops them. They hold
 /// up to 64 KiB each. Acks and releases free space, so they may wait up to twice this count.
@@ -49,9 +49,9 @@ pub struct ColdReads {
 impl Work {
     fn is_removal(&self) -> bool {
         match self {
-            Self::Ack(..) | Self::Message(_, PeerMessage::Remove { .. }) => true,
+            Self::Ack(..) | Self::Message(_, PeerMessage::Remove(_)) => true,
             Self::Message(_, PeerMessage::Write { write, .. }) => {
-                matches!(&write.operation, Operation::Update { remove, .. } if !remove.is_empty())
+                !write.operation.get_changes().1.is_empty()
             }
             Self::Message(..) | Self::Scan(_) => false,
         }

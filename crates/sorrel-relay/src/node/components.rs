@@ -79,7 +79,7 @@ impl Components {
             Input::Peer(node_id, message) => {
                 let is_answer = matches!(
                     message,
-                    PeerMessage::Vote { .. } | PeerMessage::SyncResponse { .. }
+                    PeerMessage::Vote { .. } | PeerMessage::SyncResponse(_)
                 );
                 let peer = context.peers.get_peer(node_id);
                 peer.record_message(context.now, is_answer);
@@ -111,13 +111,13 @@ impl Components {
             GatewayRequest::Write(tag, write) => {
                 (self.coordinator).start_write(context, gateway_id, tag, write);
             }
-            GatewayRequest::Subscribe {
-                tag,
-                mailbox_id,
-                credit_cells,
-            } => {
-                let (pulls, id) = (&mut self.pulls, (gateway_id, tag));
-                subscriptions.open_subscription(context, pulls, id, mailbox_id, credit_cells);
+            GatewayRequest::Subscribe(tag, request) => {
+                subscriptions.open_subscription(
+                    context,
+                    &mut self.pulls,
+                    (gateway_id, tag),
+                    request,
+                );
             }
             GatewayRequest::Ack(tag, ack) => {
                 self.handle_ack(context, (gateway_id, tag), ack)?;
@@ -184,23 +184,16 @@ impl Components {
                 epoch,
                 vote,
             } => (self.coordinator).handle_vote(context, node_id, request_id, epoch, vote),
-            PeerMessage::Remove {
-                mailbox_id,
-                ref cell_ids,
-            } => {
-                let result = replica::handle_remove(context, subscriptions, mailbox_id, cell_ids);
+            PeerMessage::Remove(ref removal) => {
+                let result = replica::handle_remove(context, subscriptions, removal);
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
             PeerMessage::SyncRequest(ref request) => {
                 let result = sync::handle_request(context, subscriptions, node_id, request);
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
-            PeerMessage::SyncResponse {
-                request_id,
-                ref answer,
-            } => {
-                let result =
-                    (self.pulls).handle_response(context, subscriptions, request_id, answer);
+            PeerMessage::SyncResponse(ref response) => {
+                let result = self.pulls.handle_response(context, subscriptions, response);
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
             PeerMessage::Tunnel(message) => {
@@ -310,8 +303,8 @@ impl Components {
         self.subscriptions.refresh_damaged(context, &mut self.pulls);
         while let Some(outcome) = self.pulls.poll_outcome() {
             match outcome.purpose {
-                Purpose::Subscription(id, number) => {
-                    (self.subscriptions).handle_pull_result(context, id, number, outcome.result);
+                Purpose::Subscription(id, _) => {
+                    (self.subscriptions).handle_pull_result(context, id, &outcome);
                 }
                 Purpose::AntiEntropy => {
                     if outcome.result == PullResult::OutOfSpace {
@@ -357,10 +350,9 @@ impl Components {
                 true => context.held_shards.push(shard),
                 false => context.is_source[usize::from(shard.0)] = false,
             }
-            let range = map.get_layout().get_range(shard);
             if !entry.is_holder(own_id)
                 && (context.map.get_shard(shard).is_holder(own_id)
-                    || context.store.summarize_range(range).cell_count > 0)
+                    || sync::summarize_shard(context, shard).cell_count > 0)
             {
                 context.store.delete_shard(shard)?;
             }

@@ -16,6 +16,7 @@ use super::forwarding::IncomingTunnels;
 use super::identity::Identity;
 use super::interface::{Action, Counters, GatewayEvent, GatewayId, NodeOptions};
 use super::peers::Peers;
+use super::releases::ReleaseCounts;
 use super::shares::Shares;
 use super::space::Space;
 use crate::map::{ClusterMap, ShardEntry, Topology};
@@ -42,6 +43,7 @@ pub struct State<S: ?Sized> {
     /// Per shard, whether this node holds everything that it has voted for.
     pub is_source: Vec<bool>,
     pub damage: Damage,
+    pub release_counts: ReleaseCounts,
     pub cold_reads: ColdReads,
     pub peers: Peers,
     pub incoming_tunnels: IncomingTunnels,
@@ -181,11 +183,16 @@ impl<S: ?Sized> State<S> {
 }
 
 impl Context {
-    /// Starts the fsync that deferred answers need, and sends those that are durable.
-    pub fn release_deferred(&mut self) -> Result<(), StoreError> {
+    /// Starts the fsync that deferred answers need.
+    pub fn sync_deferred(&mut self) {
         if !self.deferred.is_empty() {
             self.store.request_sync();
         }
+    }
+
+    /// Starts the fsync that deferred answers need, and sends those that are durable.
+    pub fn release_deferred(&mut self) -> Result<(), StoreError> {
+        self.sync_deferred();
         let durable_position = self.store.poll_durable_position()?;
         self.durable_position = durable_position;
         while let Some((_, node_id, message)) = self

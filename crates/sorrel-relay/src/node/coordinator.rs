@@ -1,4 +1,6 @@
 //! Quorum writes: sends a request to every replica and answers when a majority has voted.
+//!
+//! A request to a slot is a sequence of such rounds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,11 +10,13 @@ use sorrel_store::{EntryState, ShardId};
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{CellState, WriteResponse};
+use sorrel_wire::slot::SLOT_BYTES;
 
 use super::context::Context;
 use super::interface::{GatewayEvent, GatewayId};
+use super::proposer::{Proposer, Step};
 use crate::map::{Epoch, MAX_REPLICA_COUNT};
-use crate::message::{MailboxWrite, Operation, PeerMessage, RequestId, Vote};
+use crate::message::{MailboxWrite, Operation, PeerMessage, RequestId, SlotOperation, Vote};
 use crate::prefetch::prefetch_value;
 
 /// A write without a quorum fails after this time, and anti-entropy takes over from retries.
@@ -53,19 +57,21 @@ struct PendingWrite {
     /// `None` once answered. The write then stays only to reach replicas that are being dialed.
     requester: Option<(GatewayId, Tag)>,
     write: Arc<MailboxWrite>,
+    /// Of a request to a slot, whose current phase is in `write`.
+    proposer: Option<Box<Proposer>>,
     shard: ShardId,
     epoch: Epoch,
     started_at: Duration,
     /// In the order of the shard's replicas in `epoch`.
-    ballots: [Ballot; MAX_REPLICA_COUNT],
+    replies: [Reply; MAX_REPLICA_COUNT],
 }
 
 #[derive(Default)]
-enum Ballot {
+enum Reply {
     #[default]
     Unsent,
     Sent,
-    Cast(Vote),
+    Voted(Vote),
 }
 
 impl Coordinator {
@@ -74,7 +80,7 @@ impl Coordinator {
         context: &mut Context,
         gateway_id: GatewayId,
         tag: Tag,
-        write: MailboxWrite,
+        mut write: MailboxWrite,
     ) {
         let is_append_only =
             matches!(&write.operation, Operation::Update { remove, .. } if remove.is_empty());
@@ -84,17 +90,21 @@ impl Coordinator {
         }
         self.pending_bytes += estimate_bytes(&write);
         let shard = context.get_shard(&write.mailbox_id);
+        let mut proposer = None;
+        if let Operation::Slot(operation) = &mut write.operation {
+            let (state, first_phase) = Proposer::start(operation, &mut context.rng);
+            (proposer, *operation) = (Some(Box::new(state)), first_phase);
+        }
         let entry = self.pending.vacant_entry();
         let pending = PendingWrite {
-            request_id: RequestId(
-                context.allocate_request_id().0 << INDEX_BITS | entry.key() as u64,
-            ),
+            request_id: allocate_write_id(context, entry.key()),
             requester: Some((gateway_id, tag)),
             write: Arc::new(write),
+            proposer,
             shard,
             epoch: context.map.get_shard(shard).epoch,
             started_at: context.now,
-            ballots: Default::default(),
+            replies: Default::default(),
         };
         entry.insert(pending).send_requests(context);
     }
@@ -103,7 +113,7 @@ impl Coordinator {
     pub fn prefetch_write(&self, request_id: RequestId) {
         if let Some(pending) = self.pending.get(get_index(request_id)) {
             prefetch_value(pending);
-            prefetch_value(&pending.ballots);
+            prefetch_value(&pending.replies);
             prefetch_value(&*pending.write);
         }
     }
@@ -124,8 +134,8 @@ impl Coordinator {
         if epoch != pending.epoch {
             return;
         }
-        if let Some(ballot) = pending.find_ballot(context, node_id) {
-            *ballot = Ballot::Cast(vote);
+        if let Some(reply) = pending.find_reply(context, node_id) {
+            *reply = Reply::Voted(vote);
         }
         if pending.answer_if_decided(context, self.pending_bytes) {
             self.pending_bytes -= estimate_bytes(&pending.write);
@@ -136,8 +146,8 @@ impl Coordinator {
     /// Sends again what a previous link to `node_id` may have lost.
     pub fn handle_link_change(&mut self, context: &mut Context, node_id: NodeId) {
         self.update_pending(context, |context, pending| {
-            if let Some(ballot @ Ballot::Sent) = pending.find_ballot(context, node_id) {
-                *ballot = Ballot::Unsent;
+            if let Some(reply @ Reply::Sent) = pending.find_reply(context, node_id) {
+                *reply = Reply::Unsent;
             }
         });
     }
@@ -147,7 +157,15 @@ impl Coordinator {
         self.update_pending(context, |context, pending| {
             let epoch = context.map.get_shard(pending.shard).epoch;
             if std::mem::replace(&mut pending.epoch, epoch) != epoch {
-                pending.ballots = Default::default();
+                pending.replies = Default::default();
+                // Both phases of a round use one epoch.
+                if let Operation::Slot(SlotOperation::Prepare(_) | SlotOperation::Accept(..)) =
+                    pending.write.operation
+                    && let Some(proposer) = &mut pending.proposer
+                {
+                    let phase = proposer.start_round(&mut context.rng);
+                    pending.start_phase(context, phase);
+                }
             }
         });
     }
@@ -156,9 +174,9 @@ impl Coordinator {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.update_pending(context, |context, pending| {
             if pending.requester.is_some() && context.now < pending.started_at + WRITE_TIMEOUT {
-                for ballot in &mut pending.ballots {
-                    if matches!(ballot, Ballot::Cast(Vote::Busy | Vote::Abstained)) {
-                        *ballot = Ballot::Unsent;
+                for reply in &mut pending.replies {
+                    if matches!(reply, Reply::Voted(Vote::Busy | Vote::Abstained)) {
+                        *reply = Reply::Unsent;
                     }
                 }
             }
@@ -171,7 +189,7 @@ impl Coordinator {
     fn update_pending(
         &mut self,
         context: &mut Context,
-        update: impl Fn(&Context, &mut PendingWrite),
+        update: impl Fn(&mut Context, &mut PendingWrite),
     ) {
         self.pending.retain(|_, pending| {
             update(context, pending);
@@ -186,15 +204,15 @@ impl Coordinator {
 }
 
 impl PendingWrite {
-    fn find_ballot(&mut self, context: &Context, node_id: NodeId) -> Option<&mut Ballot> {
+    fn find_reply(&mut self, context: &Context, node_id: NodeId) -> Option<&mut Reply> {
         let replicas = &context.map.get_shard(self.shard).replicas;
         let index = replicas.iter().position(|replica| *replica == node_id)?;
-        Some(&mut self.ballots[index])
+        Some(&mut self.replies[index])
     }
 
     fn send_requests(&mut self, context: &mut Context) {
         for index in 0..context.map.get_shard(self.shard).replicas.len() {
-            if matches!(self.ballots[index], Ballot::Unsent) {
+            if matches!(self.replies[index], Reply::Unsent) {
                 let node_id = context.map.get_shard(self.shard).replicas[index];
                 let message = PeerMessage::Write {
                     request_id: self.request_id,
@@ -202,7 +220,7 @@ impl PendingWrite {
                     write: Arc::clone(&self.write),
                 };
                 if context.send_message(node_id, message) {
-                    self.ballots[index] = Ballot::Sent;
+                    self.replies[index] = Reply::Sent;
                 }
             }
         }
@@ -212,12 +230,17 @@ impl PendingWrite {
     fn answer_if_decided(&mut self, context: &mut Context, pending_bytes: usize) -> bool {
         let is_expired = context.now >= self.started_at + WRITE_TIMEOUT;
         if let Some((gateway_id, tag)) = self.requester {
-            let response = self.find_response(context);
+            let response = match self.proposer {
+                Some(_) => self.advance_proposal(context),
+                None => self.find_response(context),
+            };
             let counters = &mut context.counters;
             *match &response {
                 Some(WriteResponse::Confirmed { .. }) => &mut counters.confirmed_updates,
                 Some(WriteResponse::Refused(_)) => &mut counters.refused_updates,
-                Some(_) => &mut counters.answered_probes,
+                Some(WriteResponse::Probed(_)) => &mut counters.answered_probes,
+                Some(WriteResponse::Sealed) => &mut counters.sealed_writes,
+                Some(WriteResponse::Slot(_)) => &mut counters.answered_slot_requests,
                 None if is_expired => &mut counters.failed_writes,
                 None => return false,
             } += 1;
@@ -233,22 +256,65 @@ impl PendingWrite {
         }
         is_expired
             || pending_bytes > MAX_RETAINED_BYTES
-            || !self.has_reachable(context, |ballot| matches!(ballot, Ballot::Unsent))
+            || !self.has_reachable(context, |reply| matches!(reply, Reply::Unsent))
+    }
+
+    /// Starts the next phase if the votes allow it. Returns the response once there is one.
+    fn advance_proposal(&mut self, context: &mut Context) -> Option<WriteResponse> {
+        let Operation::Slot(phase) = &self.write.operation else {
+            return None;
+        };
+        let votes = self.replies.iter().filter_map(|reply| match reply {
+            Reply::Voted(Vote::Slot(vote)) => Some(&**vote),
+            _ => None,
+        });
+        let quorum_size = context.map.get_shard(self.shard).get_quorum_size();
+        let (proposer, rng) = (self.proposer.as_mut()?, &mut context.rng);
+        match proposer.select_step(phase, votes, quorum_size, context.now, rng) {
+            Step::Wait => None,
+            Step::Send(phase) => {
+                self.start_phase(context, phase);
+                None
+            }
+            Step::Answer(value) => Some(WriteResponse::Slot(value)),
+            Step::Commit(value) => {
+                self.start_phase(context, SlotOperation::Commit(value.clone()));
+                Some(WriteResponse::Slot(Some(value)))
+            }
+        }
+    }
+
+    /// The new request ID keeps the votes of earlier phases out.
+    fn start_phase(&mut self, context: &mut Context, phase: SlotOperation) {
+        self.request_id = allocate_write_id(context, get_index(self.request_id));
+        self.write = Arc::new(MailboxWrite {
+            mailbox_id: self.write.mailbox_id,
+            operation: Operation::Slot(phase),
+        });
+        self.replies = Default::default();
+        self.send_requests(context);
     }
 
     fn find_response(&self, context: &Context) -> Option<WriteResponse> {
         let quorum_size = context.map.get_shard(self.shard).get_quorum_size();
+        let is_seal = matches!(self.write.operation, Operation::Seal);
+        let sealed_count = (self.list_votes())
+            .filter(|vote| matches!(vote, Vote::Sealed))
+            .count();
+        if sealed_count >= if is_seal { quorum_size } else { 1 } {
+            return Some(WriteResponse::Sealed);
+        }
         let is_definite = |vote: &&Vote| !matches!(vote, Vote::Busy | Vote::Abstained);
         if self.list_votes().filter(is_definite).count() < quorum_size {
             return None;
         }
         let (response, is_final) = match &self.write.operation {
-            Operation::Update { .. } => self.count_update_votes(quorum_size)?,
             Operation::Probe(cell_ids) => self.count_probe_votes(cell_ids.len(), quorum_size),
+            _ => self.count_update_votes(quorum_size)?,
         };
         (is_final
             || context.now >= self.started_at + TIE_BREAK_TIMEOUT
-            || !self.has_reachable(context, |ballot| !matches!(ballot, Ballot::Cast(_))))
+            || !self.has_reachable(context, |reply| !matches!(reply, Reply::Voted(_))))
         .then_some(response)
     }
 
@@ -292,44 +358,53 @@ impl PendingWrite {
                 };
                 self.list_votes().filter(is_match).count()
             };
-            if count_votes(EntryState::Tombstone) > 0 {
-                CellState::Removed
-            } else if count_votes(EntryState::Live) >= quorum_size {
-                CellState::Stored
-            } else {
+            // A tombstone on a minority is not enough: a read could miss both it and its ack's token.
+            let tombstone_count = count_votes(EntryState::Tombstone);
+            if tombstone_count + count_votes(EntryState::Live) < quorum_size {
                 is_final &= count_votes(EntryState::Absent) >= quorum_size;
                 CellState::Unknown
+            } else if tombstone_count > 0 {
+                CellState::Removed
+            } else {
+                CellState::Stored
             }
         });
         (WriteResponse::Probed(states.collect()), is_final)
     }
 
     fn list_votes(&self) -> impl Iterator<Item = &Vote> {
-        self.ballots.iter().filter_map(|ballot| match ballot {
-            Ballot::Cast(vote) => Some(vote),
+        self.replies.iter().filter_map(|reply| match reply {
+            Reply::Voted(vote) => Some(vote),
             _ => None,
         })
     }
 
-    /// Returns whether a replica that is not known to be down has a matching ballot.
-    fn has_reachable(&self, context: &Context, is_match: impl Fn(&Ballot) -> bool) -> bool {
+    /// Returns whether a replica that is not known to be down has a matching reply.
+    fn has_reachable(&self, context: &Context, is_match: impl Fn(&Reply) -> bool) -> bool {
         let replicas = &context.map.get_shard(self.shard).replicas;
-        std::iter::zip(replicas, &self.ballots)
-            .any(|(node_id, ballot)| is_match(ballot) && !context.peers.is_down(*node_id))
+        std::iter::zip(replicas, &self.replies)
+            .any(|(node_id, reply)| is_match(reply) && !context.peers.is_down(*node_id))
     }
+}
+
+fn allocate_write_id(context: &mut Context, index: usize) -> RequestId {
+    RequestId(context.allocate_request_id().0 << INDEX_BITS | index as u64)
 }
 
 fn get_index(request_id: RequestId) -> usize {
     (request_id.0 % (1 << INDEX_BITS)) as usize
 }
 
-/// Returns the memory that `write` takes while it is pending.
+/// Returns the memory that `write` takes while it is pending. It is the same for all phases of a slot.
 pub fn estimate_bytes(write: &MailboxWrite) -> usize {
     PENDING_OVERHEAD_BYTES
         + match &write.operation {
-            Operation::Update { append, remove } => {
+            Operation::Update { append, remove } | Operation::ReservedUpdate { append, remove } => {
                 append.len() * CELL_BYTES + size_of_val(remove.as_slice())
             }
             Operation::Probe(cell_ids) => size_of_val(cell_ids.as_slice()),
+            Operation::Seal => 0,
+            Operation::AddToken(update) => size_of_val(update.replaced.as_slice()),
+            Operation::Slot(_) => SLOT_BYTES,
         }
 }

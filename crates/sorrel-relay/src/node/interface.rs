@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sorrel_store::{DigestKey, LogPosition};
-use sorrel_wire::MailboxId;
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
+use sorrel_wire::{MailboxId, WriteKey};
 
 use crate::map::{ClusterMap, Incarnation, MapChange, MapVersion};
 use crate::message::{MailboxWrite, PeerMessage, SpaceLevel};
@@ -78,14 +78,7 @@ pub enum GatewayRequest {
     /// Answered by one `Response` or `Failure`.
     Write(Tag, MailboxWrite),
     /// Opens a subscription.
-    Subscribe {
-        /// Names the subscription.
-        tag: Tag,
-        /// The mailbox.
-        mailbox_id: MailboxId,
-        /// The initial credit.
-        credit_cells: u32,
-    },
+    Subscribe(Tag, MailboxSubscription),
     /// An ack on a subscription.
     Ack(Tag, Ack),
     /// Ends a subscription.
@@ -94,6 +87,19 @@ pub enum GatewayRequest {
     PushesSent(usize),
     /// Answered by `Pong`.
     Ping,
+}
+
+/// An authorized request for a subscription.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MailboxSubscription {
+    /// The mailbox.
+    pub mailbox_id: MailboxId,
+    /// Tells which cells have priority. It stays in memory.
+    pub write_key: WriteKey,
+    /// The initial credit.
+    pub credit_cells: u32,
+    /// Each replica of the majority read is sealed first.
+    pub should_seal: bool,
 }
 
 /// An answer for a gateway, not yet sealed.
@@ -141,6 +147,8 @@ pub struct NodeStatus {
     pub mailbox_count: u64,
     /// Tombstones that have not expired.
     pub tombstone_count: u64,
+    /// Slots, and mailboxes with a seal or a token. They are permanent.
+    pub record_count: u64,
     /// Bytes in the store's files.
     pub disk_bytes: u64,
     /// Bytes that the store may still allocate.
@@ -164,6 +172,10 @@ pub struct Counters {
     pub refused_updates: u64,
     /// Probes that this node coordinated and answered.
     pub answered_probes: u64,
+    /// Writes that this node coordinated and answered with `Sealed`, seals included.
+    pub sealed_writes: u64,
+    /// Claims and reads of slots that this node coordinated and answered.
+    pub answered_slot_requests: u64,
     /// Writes that timed out or were shed.
     pub failed_writes: u64,
     /// Writes that this node passed on toward another pod.
@@ -188,6 +200,8 @@ pub struct Counters {
     pub repaired_cells: u64,
     /// Cells fetched for a move or a join.
     pub transferred_cells: u64,
+    /// Records that a pull has changed here.
+    pub merged_records: u64,
     /// Periods of 100 ms in most of which inputs waited for the node.
     pub saturated_ticks: u64,
     /// Cells that the scrub has verified.

@@ -1,6 +1,7 @@
 //! The state machine of a relay node. It has no sockets, threads or clock, so the server and the
 //! deterministic simulator run the same code.
 
+mod acceptor;
 mod anti_entropy;
 mod cold_reads;
 mod components;
@@ -16,7 +17,10 @@ mod interface;
 mod metadata;
 mod peers;
 mod prefetch;
+mod proposer;
 mod rate_limit;
+mod record;
+mod releases;
 mod replica;
 mod scrub;
 mod shares;
@@ -34,7 +38,8 @@ use rand::{RngExt, SeedableRng};
 use sorrel_store::{ReadMode, Store, StoreError};
 
 pub use interface::{
-    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, NodeOptions, NodeStatus,
+    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription,
+    NodeOptions, NodeStatus,
 };
 pub(crate) use subscriptions::PUSH_REPORT_CELLS;
 
@@ -42,6 +47,7 @@ use self::components::Components;
 use self::context::{Context, State};
 use self::damage::Damage;
 use self::identity::Identity;
+use self::releases::ReleaseCounts;
 use self::space::Space;
 use crate::map::{ClusterMap, Topology};
 use crate::message::RequestId;
@@ -99,6 +105,7 @@ impl<S: Store + 'static> Node<S> {
             loopback: VecDeque::new(),
             deferred: VecDeque::new(),
             last_request_id: RequestId(rng.random_range(0..1 << 48)),
+            release_counts: ReleaseCounts::new(rng.random()),
             rng,
             store,
         };
@@ -126,7 +133,10 @@ impl<S: Store + 'static> Node<S> {
 
     /// Ends a batch of inputs: runs timers, starts the fsync and answers what is durable.
     pub fn flush(&mut self, now: Duration) -> Result<(), StoreError> {
-        self.run_step(now, Components::flush)
+        self.run_step(now, Components::flush)?;
+        // The flush may have started the next phase of a slot on this node's own replica.
+        Context::sync_deferred(&mut self.state);
+        Ok(())
     }
 
     /// Returns the next action.
@@ -164,6 +174,7 @@ impl<S: Store + 'static> Node<S> {
             cell_count: usage.cell_count,
             mailbox_count: usage.mailbox_count,
             tombstone_count: usage.tombstone_count,
+            record_count: usage.record_count,
             disk_bytes: usage.disk_bytes,
             available_bytes: usage.available_bytes,
             subscription_count: self.components.subscriptions.count_subscriptions(),

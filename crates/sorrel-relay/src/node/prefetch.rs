@@ -39,13 +39,9 @@ impl<S: Store + 'static> Node<S> {
                 Some(Update::from_removals(mailbox_id, &ack.cell_ids))
             }
             Input::Peer(_, PeerMessage::Write { write, .. }) => convert_write(write),
-            Input::Peer(
-                _,
-                PeerMessage::Remove {
-                    mailbox_id,
-                    cell_ids,
-                },
-            ) => Some(Update::from_removals(*mailbox_id, cell_ids)),
+            Input::Peer(_, PeerMessage::Remove(removal)) => {
+                Some(Update::from_removals(removal.mailbox_id, &removal.cell_ids))
+            }
             _ => None,
         }
     }

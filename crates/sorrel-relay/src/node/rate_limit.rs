@@ -31,8 +31,13 @@ impl RateLimit {
     pub fn try_consume(&mut self, token_count: u64) -> bool {
         let is_allowed = self.balance > 0.0;
         if is_allowed {
-            self.balance -= token_count as f64;
+            self.consume(token_count);
         }
         is_allowed
+    }
+
+    /// Takes `token_count` tokens for work that is already done.
+    pub fn consume(&mut self, token_count: u64) {
+        self.balance -= token_count as f64;
     }
 }

@@ -1,15 +1,15 @@
 //! A replica's answer to a coordinator.
 
-use sorrel_store::{ShardId, StoreError, Update};
+use sorrel_store::{StoreError, Update};
 use sorrel_wire::frame::NodeId;
-use sorrel_wire::mailbox::RefusalReason;
-use sorrel_wire::{Cell, CellId, MailboxId};
+use sorrel_wire::mailbox::{RESERVED_CELLS, RefusalReason};
 
+use super::acceptor::Acceptor;
 use super::context::Context;
 use super::space;
 use super::subscriptions::Subscriptions;
 use crate::map::Epoch;
-use crate::message::{MailboxWrite, Operation, PeerMessage, RequestId, Vote};
+use crate::message::{MailboxWrite, Operation, PeerMessage, Removal, RequestId, Vote};
 
 /// Applies `write` and sends the vote to `coordinator_id`.
 pub fn handle_write(
@@ -21,7 +21,7 @@ pub fn handle_write(
     write: &MailboxWrite,
 ) -> Result<(), StoreError> {
     let vote = compute_vote(context, subscriptions, epoch, write)?;
-    let is_promise = matches!(vote, Vote::Stored { .. } | Vote::Probed(_));
+    let is_promise = !matches!(vote, Vote::Refused(_) | Vote::Busy | Vote::Abstained);
     let message = PeerMessage::Vote {
         request_id,
         epoch,
@@ -41,17 +41,21 @@ pub fn handle_write(
 pub fn handle_remove(
     context: &mut Context,
     subscriptions: &mut Subscriptions,
-    mailbox_id: MailboxId,
-    cell_ids: &[CellId],
+    removal: &Removal,
 ) -> Result<(), StoreError> {
+    let mailbox_id = removal.mailbox_id;
     let entry = context.map.get_shard(context.get_shard(&mailbox_id));
     if !entry.is_holder(context.get_node_id()) {
         return Ok(());
     }
-    match subscriptions.apply_update(context, Update::from_removals(mailbox_id, cell_ids)) {
+    let previous = context.load_record(&mailbox_id)?;
+    let Some(record) = previous.apply_token_update(&removal.token_update) else {
+        return Ok(());
+    };
+    match subscriptions.replace_record(context, mailbox_id, &previous, &record, &removal.cell_ids) {
         // Anti-entropy delivers the tombstones later. If no replica stores them, the mailbox's next
         // subscription receives the cells and acks them again.
-        Ok(_) | Err(StoreError::Busy | StoreError::DiskFull) => Ok(()),
+        Ok(()) | Err(StoreError::Busy | StoreError::DiskFull) => Ok(()),
         Err(error) => Err(error),
     }
 }
@@ -62,8 +66,7 @@ fn compute_vote(
     epoch: Epoch,
     write: &MailboxWrite,
 ) -> Result<Vote, StoreError> {
-    let mailbox_id = write.mailbox_id;
-    let shard = context.get_shard(&mailbox_id);
+    let shard = context.get_shard(&write.mailbox_id);
     let entry = context.map.get_shard(shard);
     let is_writable = context.is_voter(shard) || entry.joining.contains(&context.get_node_id());
     // The fence: once a joining replica may have read from this one, older epochs store nothing.
@@ -73,15 +76,10 @@ fn compute_vote(
     if context.is_deferred_queue_full() {
         return Ok(Vote::Busy);
     }
-    let vote = match &write.operation {
-        Operation::Update { append, remove } => {
-            apply_update(context, subscriptions, shard, mailbox_id, append, remove)?
-        }
-        Operation::Probe(cell_ids) => {
-            let states = cell_ids.iter();
-            let states = states.map(|cell_id| context.store.get_state(&mailbox_id, cell_id));
-            Vote::Probed(states.collect::<Result<_, _>>()?)
-        }
+    let vote = match apply_write(context, subscriptions, write) {
+        // The store's reserve covers records, unless the disk is behind with its merges.
+        Err(StoreError::Busy | StoreError::DiskFull) => Vote::Busy,
+        result => result?,
     };
     // A joining replica stores writes so that it can catch up, but does not vote.
     Ok(if context.is_voter(shard) {
@@ -91,34 +89,80 @@ fn compute_vote(
     })
 }
 
+fn apply_write(
+    context: &mut Context,
+    subscriptions: &mut Subscriptions,
+    write: &MailboxWrite,
+) -> Result<Vote, StoreError> {
+    let mailbox_id = write.mailbox_id;
+    // Repair copies unconfirmed cells to sealed replicas, so duplicates and probes must not count.
+    let needs_unsealed = matches!(
+        write.operation,
+        Operation::Probe(_) | Operation::AddToken(_)
+    ) || !write.operation.get_changes().0.is_empty();
+    if needs_unsealed && context.store.is_sealed(&mailbox_id)? {
+        return Ok(Vote::Sealed);
+    }
+    match &write.operation {
+        Operation::Update { .. } => apply_update(context, subscriptions, write, 0),
+        Operation::ReservedUpdate { .. } => {
+            apply_update(context, subscriptions, write, RESERVED_CELLS)
+        }
+        Operation::Probe(cell_ids) => {
+            let states = cell_ids.iter();
+            let states = states.map(|cell_id| context.store.get_state(&mailbox_id, cell_id));
+            Ok(Vote::Probed(states.collect::<Result<_, _>>()?))
+        }
+        Operation::Seal => {
+            subscriptions.seal_mailbox(context, mailbox_id)?;
+            Ok(Vote::Sealed)
+        }
+        Operation::AddToken(update) => {
+            let previous = context.load_record(&mailbox_id)?;
+            let Some(record) = previous.apply_token_update(update) else {
+                return Ok(Vote::Refused(RefusalReason::MailboxQuota));
+            };
+            subscriptions.replace_record(context, mailbox_id, &previous, &record, &[])?;
+            Ok(Vote::Stored {
+                is_under_pressure: false,
+            })
+        }
+        Operation::Slot(operation) => {
+            let previous = context.load_record(&mailbox_id)?;
+            let mut record = previous.clone();
+            let vote = Acceptor::compute_vote(&mut record.acceptor, operation);
+            subscriptions.replace_record(context, mailbox_id, &previous, &record, &[])?;
+            Ok(vote.map_or(Vote::Abstained, |vote| Vote::Slot(vote.into())))
+        }
+    }
+}
+
+/// The update may exceed each limit by `reserved_cells`.
 fn apply_update(
     context: &mut Context,
     subscriptions: &mut Subscriptions,
-    shard: ShardId,
-    mailbox_id: MailboxId,
-    append: &[Cell],
-    remove: &[CellId],
+    write: &MailboxWrite,
+    reserved_cells: u64,
 ) -> Result<Vote, StoreError> {
-    let level = context.get_shard_space_level(shard);
+    let level = context.get_shard_space_level(context.get_shard(&write.mailbox_id));
     let quota_cells = context.options.mailbox_quota_cells;
+    let (append, remove) = write.operation.get_changes();
     let update = Update {
-        mailbox_id,
-        append,
         remove,
-        max_cell_count: space::get_mailbox_limit(level, quota_cells),
-        record: None,
+        max_cell_count: space::get_mailbox_limit(level, quota_cells).saturating_add(reserved_cells),
+        ..Update::from_appends(write.mailbox_id, append)
     };
     match subscriptions.apply_update(context, update) {
         Ok(applied) => Ok(Vote::Stored {
             is_under_pressure: space::is_under_pressure(level, applied.cell_count, quota_cells),
         }),
-        Err(StoreError::LimitExceeded { cell_count, .. }) if cell_count > quota_cells => {
-            Ok(Vote::Refused(RefusalReason::MailboxQuota))
-        }
-        Err(StoreError::LimitExceeded { .. } | StoreError::DiskFull) => {
-            Ok(Vote::Refused(RefusalReason::RelayFull))
-        }
-        Err(StoreError::Busy) => Ok(Vote::Busy),
+        Err(StoreError::LimitExceeded { cell_count, .. }) => Ok(Vote::Refused(
+            match cell_count - reserved_cells > quota_cells {
+                true => RefusalReason::MailboxQuota,
+                false => RefusalReason::RelayFull,
+            },
+        )),
+        Err(StoreError::DiskFull) => Ok(Vote::Refused(RefusalReason::RelayFull)),
         Err(error) => Err(error),
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 
 use super::interface::{GatewayRequest, Input};
-use crate::message::{Operation, PeerMessage};
+use crate::message::PeerMessage;
 
 const LIVE_WEIGHT: i64 = 4;
 const DRAIN_WEIGHT: i64 = 2;
@@ -107,10 +107,7 @@ fn count_appended_cells(input: &Input) -> usize {
         Input::Peer(_, PeerMessage::Write { write, .. }) => &write.operation,
         _ => return 0,
     };
-    match operation {
-        Operation::Update { append, .. } => append.len(),
-        Operation::Probe(_) => 0,
-    }
+    operation.get_changes().0.len()
 }
 
 #[cfg(test)]

@@ -55,7 +55,7 @@ impl Collector for StatusCollector {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &NodeStatus) -> [Sample; 16] {
+fn list_gauges(status: &NodeStatus) -> [Sample; 17] {
     [
         ("map_version", "Version of the cluster map", status.map_version.0),
         ("shards", "Shards of which this node is a replica", status.shard_count as u64),
@@ -68,6 +68,7 @@ fn list_gauges(status: &NodeStatus) -> [Sample; 16] {
         ("cells", "Live cells", status.cell_count),
         ("mailboxes", "Mailboxes with live cells", status.mailbox_count),
         ("tombstones", "Tombstones that have not expired", status.tombstone_count),
+        ("records", "Slots, and mailboxes with a seal or a token", status.record_count),
         ("disk_bytes", "Bytes in the store's files", status.disk_bytes),
         ("available_bytes", "Bytes that the store may still allocate", status.available_bytes),
         ("subscriptions", "Open subscriptions", status.subscription_count as u64),
@@ -85,11 +86,13 @@ fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
 }
 
 #[rustfmt::skip]
-fn list_counters(counters: &Counters) -> [Sample; 20] {
+fn list_counters(counters: &Counters) -> [Sample; 23] {
     [
         ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
         ("refused_updates", "Updates refused as coordinator", counters.refused_updates),
         ("answered_probes", "Probes answered as coordinator", counters.answered_probes),
+        ("sealed_writes", "Writes answered with Sealed as coordinator", counters.sealed_writes),
+        ("answered_slot_requests", "Slot claims and reads answered as coordinator", counters.answered_slot_requests),
         ("failed_writes", "Writes that timed out or were shed", counters.failed_writes),
         ("forwarded_writes", "Writes passed on toward another pod", counters.forwarded_writes),
         ("detoured_writes", "Attempts of those through a third node", counters.detoured_writes),
@@ -102,6 +105,7 @@ fn list_counters(counters: &Counters) -> [Sample; 20] {
         ("pushed_cells", "Cells pushed to subscribers", counters.pushed_cells),
         ("repaired_cells", "Cells fetched by repair", counters.repaired_cells),
         ("transferred_cells", "Cells fetched for a move or join", counters.transferred_cells),
+        ("merged_records", "Records changed by repair, a move or a join", counters.merged_records),
         ("cold_reads", "Operations that waited for a disk read", counters.cold_reads),
         ("shed_cold_reads", "Operations dropped because too many waited for the disk", counters.shed_cold_reads),
         ("saturated_ticks", "Periods of 100 ms in which inputs mostly waited", counters.saturated_ticks),

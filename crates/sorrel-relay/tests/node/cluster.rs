@@ -9,15 +9,16 @@ use bytes::Bytes;
 use sorrel_relay::map::{ClusterMap, MapChange};
 use sorrel_relay::message::{MailboxWrite, Operation, PeerMessage};
 use sorrel_relay::{
-    Action, ClusterConfig, GatewayEvent, GatewayId, GatewayRequest, Input, MemberConfig, Node,
-    NodeOptions, NodeStatus,
+    Action, ClusterConfig, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription,
+    MemberConfig, Node, NodeOptions, NodeStatus,
 };
 use sorrel_store::{DigestKey, MemoryStore, ShardId, Store, StoreConfig};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, MAX_BATCH_CELLS, MAX_CREDIT_CELLS, TokenUpdate, WriteResponse};
-use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, ReaderToken, codec};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, ReaderToken, WriteKey, codec};
 
 pub const MAILBOX: MailboxId = MailboxId([0; 16]);
+pub const WRITE_KEY: WriteKey = WriteKey([1; 32]);
 pub const SHARD: ShardId = ShardId(0);
 pub const GATEWAY: GatewayId = GatewayId(0);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -88,19 +89,25 @@ pub fn build_options() -> NodeOptions {
     }
 }
 
-/// Returns IDs that ascend with the index.
+/// Returns IDs without priority that ascend with the index.
 pub fn build_ids(indexes: Range<u32>) -> Vec<CellId> {
-    let ids = indexes.map(|index| CellId(u128::from(index).to_be_bytes()));
-    ids.collect()
+    indexes.map(|index| build_id(index, false)).collect()
+}
+
+/// Returns an ID that ascends with `index`.
+pub fn build_id(index: u32, has_priority: bool) -> CellId {
+    let mut ids = (u128::from(index) << 8..).map(|number| CellId(number.to_be_bytes()));
+    ids.find(|id| WRITE_KEY.has_priority(id) == has_priority)
+        .unwrap()
+}
+
+pub fn build_cell(id: CellId) -> Cell {
+    let body = Bytes::from_static(&[1; CELL_BYTES]).try_into().unwrap();
+    Cell { id, body }
 }
 
 pub fn build_cells(indexes: Range<u32>) -> Vec<Cell> {
-    let body = Bytes::from_static(&[1; CELL_BYTES]);
-    let cells = build_ids(indexes).into_iter().map(|id| Cell {
-        id,
-        body: body.clone().try_into().unwrap(),
-    });
-    cells.collect()
+    build_ids(indexes).into_iter().map(build_cell).collect()
 }
 
 /// Returns mailbox IDs that are spread over all shards.
@@ -109,6 +116,15 @@ pub fn build_mailbox_id(index: u32) -> MailboxId {
         "test",
         &[&index.to_le_bytes()],
     ))
+}
+
+pub fn build_subscription(mailbox_id: MailboxId, credit_cells: u32) -> MailboxSubscription {
+    MailboxSubscription {
+        mailbox_id,
+        write_key: WRITE_KEY,
+        credit_cells,
+        should_seal: false,
+    }
 }
 
 pub fn is_confirmed(result: &WriteResult) -> bool {
@@ -310,14 +326,13 @@ impl Cluster {
     }
 
     pub fn subscribe(&mut self, index: u32, mailbox_id: MailboxId, credit_cells: u32) -> Tag {
+        self.open_subscription(index, build_subscription(mailbox_id, credit_cells))
+    }
+
+    pub fn open_subscription(&mut self, index: u32, request: MailboxSubscription) -> Tag {
         self.next_number += 1;
         let tag = Tag(self.next_number);
-        let request = GatewayRequest::Subscribe {
-            tag,
-            mailbox_id,
-            credit_cells,
-        };
-        self.send_request(index, request);
+        self.send_request(index, GatewayRequest::Subscribe(tag, request));
         tag
     }
 

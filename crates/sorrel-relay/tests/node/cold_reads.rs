@@ -49,11 +49,10 @@ impl ColdNode {
         store.write_checkpoint().unwrap();
         let node = Node::new(options, map, store, 0, Duration::ZERO).unwrap();
         let mut cold_node = Self { node, executor };
-        cold_node.send_request(GatewayRequest::Subscribe {
-            tag: SUBSCRIPTION_TAG,
-            mailbox_id: MAILBOX,
-            credit_cells: 0,
-        });
+        cold_node.send_request(GatewayRequest::Subscribe(
+            SUBSCRIPTION_TAG,
+            build_subscription(MAILBOX, 0),
+        ));
         cold_node
     }
 

@@ -5,6 +5,7 @@ use sorrel_relay::map::{Incarnation, MapChange, MovePhase, NodeState};
 use sorrel_relay::message::PeerMessage;
 use sorrel_store::MemoryStore;
 use sorrel_wire::frame::{Failure, NodeId};
+use sorrel_wire::mailbox::Push;
 
 use crate::cluster::*;
 
@@ -54,7 +55,10 @@ fn move_under_load_fails_no_write_and_empties_the_old_replica() {
     );
     assert_eq!(
         cluster.list_events(tag),
-        [GatewayEvent::Failure(tag, Failure::Unavailable)]
+        [
+            GatewayEvent::Push(tag, Push::default()),
+            GatewayEvent::Failure(tag, Failure::Unavailable)
+        ]
     );
     assert!(cluster.get_status(3).counters.transferred_cells <= 2000);
 }

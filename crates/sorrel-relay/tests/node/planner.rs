@@ -83,6 +83,7 @@ impl Model {
             cell_count: 0,
             mailbox_count: 0,
             tombstone_count: 0,
+            record_count: 0,
             disk_bytes: 0,
             used_percent: 0,
             available_bytes: 0,

@@ -27,7 +27,7 @@ fn stale_replica_reconciles_before_caught_up_despite_a_silent_peer() {
 #[test]
 fn reports_no_caught_up_without_a_majority_read() {
     let mut cluster = Cluster::start_three();
-    cluster.drop_filter = |message| matches!(message, PeerMessage::SyncResponse { .. });
+    cluster.drop_filter = |message| matches!(message, PeerMessage::SyncResponse(_));
     let tag = cluster.subscribe(0, MAILBOX, 10);
     cluster.wait_until(|cluster| !cluster.list_events(tag).is_empty());
     assert_eq!(

@@ -109,7 +109,7 @@ impl Gateway {
         }
     }
 
-    /// Subscribes, acks every push, and returns the cells before `caught_up`.
+    /// Subscribes, acks every push, and returns the cells before `caught_up` in ID order.
     pub async fn drain_mailbox(&mut self, read_key: &ReadKey) -> Vec<Cell> {
         let request = SubscribeRequest {
             authorization: ReadAuthorization::Key(read_key.clone()),
@@ -143,6 +143,7 @@ impl Gateway {
                 break;
             }
         }
+        cells.sort_by_key(|cell| cell.id);
         cells
     }
 

@@ -27,7 +27,7 @@ fn find_appended_cells(message: &mut PeerMessage) -> Option<&mut Vec<Cell>> {
     match message {
         PeerMessage::Write { write, .. } => match &mut Arc::make_mut(write).operation {
             Operation::Update { append, .. } => Some(append),
-            Operation::Probe(_) => None,
+            _ => None,
         },
         _ => None,
     }
@@ -45,8 +45,8 @@ fn forge_probe_vote(message: &mut PeerMessage, state: EntryState) -> bool {
 }
 
 fn hide_differences(_: NodeId, _: NodeId, message: &mut PeerMessage) -> bool {
-    if let PeerMessage::SyncResponse { answer, .. } = message {
-        *answer = SyncAnswer::Equal;
+    if let PeerMessage::SyncResponse(response) = message {
+        response.answer = SyncAnswer::Equal;
     }
     true
 }

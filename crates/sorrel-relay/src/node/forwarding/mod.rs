@@ -100,13 +100,9 @@ impl Forwarder {
                 let write = self.route_write(context, (gateway_id, tag), write, reach)?;
                 Some(GatewayRequest::Write(tag, write))
             }
-            GatewayRequest::Subscribe {
-                tag,
-                mailbox_id,
-                credit_cells,
-            } => {
-                let id = (gateway_id, tag);
-                (!self.route_subscription(context, id, mailbox_id, credit_cells)).then_some(request)
+            GatewayRequest::Subscribe(tag, ref subscription) => {
+                (!self.route_subscription(context, (gateway_id, tag), subscription))
+                    .then_some(request)
             }
             GatewayRequest::Ack(tag, ack) => {
                 let ack = self.route_ack(context, (gateway_id, tag), ack)?;

@@ -5,7 +5,6 @@
 //! takes one hop more than within a pod.
 
 use rand::seq::IteratorRandom;
-use sorrel_wire::MailboxId;
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push};
 
@@ -13,7 +12,7 @@ use super::Forwarder;
 use super::outgoing::{Exchange, OutgoingTunnel};
 use crate::node::context::Context;
 use crate::node::coordinator::OVERLOADED;
-use crate::node::interface::{GatewayEvent, GatewayId, GatewayRequest};
+use crate::node::interface::{GatewayEvent, GatewayId, GatewayRequest, MailboxSubscription};
 use crate::node::subscriptions::{SubscriptionId, Subscriptions, list_redirect_targets};
 
 /// With this many tunnels that the map does not call for, a node opens no further one.
@@ -39,9 +38,9 @@ impl Forwarder {
         &mut self,
         context: &mut Context,
         id: SubscriptionId,
-        mailbox_id: MailboxId,
-        credit_cells: u32,
+        request: &MailboxSubscription,
     ) -> bool {
+        let mailbox_id = request.mailbox_id;
         if context.topology.get_pod_count() == 1
             || context.has_lease(context.get_shard(&mailbox_id))
         {
@@ -61,11 +60,7 @@ impl Forwarder {
             self.redirect_subscription(context, id, &replica_ids);
             return true;
         };
-        let build_request = |tag| GatewayRequest::Subscribe {
-            tag,
-            mailbox_id,
-            credit_cells,
-        };
+        let build_request = |tag| GatewayRequest::Subscribe(tag, request.clone());
         let tunnel = self.get_or_add_tunnel(context, peer_id);
         let tag = tunnel.start_exchange(context, Exchange::Subscription(id), false, build_request);
         self.subscriptions.insert(id, (peer_id, tag));

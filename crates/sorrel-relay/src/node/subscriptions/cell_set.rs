@@ -36,11 +36,14 @@ impl CellSet {
         }
     }
 
-    pub fn remove(&mut self, cell_id: &CellId) {
+    /// Returns whether `cell_id` was present.
+    pub fn remove(&mut self, cell_id: &CellId) -> bool {
         if let Some(index) = self.inline.iter().position(|other| other == cell_id) {
             self.inline.swap_remove(index);
-        } else {
-            (self.overflow).take_if(|set| set.0.remove(cell_id) && set.0.is_empty());
+            return true;
         }
+        let is_removed = (self.overflow.as_mut()).is_some_and(|set| set.0.remove(cell_id));
+        self.overflow.take_if(|set| set.0.is_empty());
+        is_removed
     }
 }

@@ -1,12 +1,16 @@
 //! Subscriptions: the majority read before `caught_up`, credit-based push, acks and leases.
 
 mod cell_set;
+mod majority_read;
+mod scan;
 mod subscription;
 mod table;
+mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use sorrel_store::{Applied, EntryState, ShardId, StoreError, Update};
+use sorrel_store::{EntryState, ShardId, StoreError};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::Ack;
 use sorrel_wire::{CellId, MailboxId};
@@ -16,9 +20,9 @@ use self::table::SubscriptionTable;
 use super::cold_reads::{MissCount, Work};
 use super::context::Context;
 use super::coordinator::OVERLOADED;
-use super::interface::{GatewayEvent, GatewayId};
-use super::sync::{PullResult, Pulls};
-use crate::message::PeerMessage;
+use super::interface::{GatewayEvent, GatewayId, MailboxSubscription};
+use super::sync::{PullOutcome, Pulls};
+use crate::message::{PeerMessage, Removal};
 
 /// Beyond these, a new subscription fails as overloaded.
 const MAX_SUBSCRIPTION_COUNT: usize = 1 << 20;
@@ -69,10 +73,9 @@ impl Subscriptions {
         context: &mut Context,
         pulls: &mut Pulls,
         id: SubscriptionId,
-        mailbox_id: MailboxId,
-        credit_cells: u32,
+        request: MailboxSubscription,
     ) {
-        let (gateway_id, tag) = id;
+        let ((gateway_id, tag), mailbox_id) = (id, request.mailbox_id);
         self.close_subscription(id);
         let shard = context.get_shard(&mailbox_id);
         if !context.has_lease(shard) {
@@ -88,7 +91,7 @@ impl Subscriptions {
             self.fail_subscription(context, sibling_ids[0], OVERLOADED);
         }
         *self.counts_by_shard.entry(shard).or_default() += 1;
-        let subscription = Subscription::new(id, mailbox_id, shard, credit_cells);
+        let subscription = Subscription::new(id, shard, request);
         self.subscriptions.insert(subscription);
         self.start_read(context, pulls, id);
     }
@@ -150,11 +153,10 @@ impl Subscriptions {
         &mut self,
         context: &mut Context,
         id: SubscriptionId,
-        read_number: u64,
-        result: PullResult,
+        outcome: &PullOutcome,
     ) {
         if let Some(subscription) = self.subscriptions.get_mut(&id) {
-            let progress = subscription.record_pull(context, read_number, result);
+            let progress = subscription.record_pull(context, outcome);
             self.handle_read_progress(context, id, progress);
         }
     }
@@ -176,7 +178,7 @@ impl Subscriptions {
         let queue = self.gateways.entry(id.0).or_default();
         queue.schedule_scan(subscription);
 
-        let (mailbox_id, shard) = (subscription.mailbox_id, subscription.shard);
+        let (mailbox_id, shard) = (subscription.get_mailbox_id(), subscription.shard);
         let mut cell_ids: Vec<CellId> = Vec::with_capacity(ack.cell_ids.len());
         for &cell_id in &ack.cell_ids {
             // Acking unknown cells must not fill the store with tombstones.
@@ -186,14 +188,16 @@ impl Subscriptions {
                 cell_ids.push(cell_id);
             }
         }
-        if !cell_ids.is_empty() {
+        if let Some(token_update) = ack.token_update.take() {
+            subscription.expect_token(token_update.token);
+            let removal = Arc::new(Removal {
+                mailbox_id,
+                cell_ids,
+                token_update,
+            });
             for index in 0..context.map.get_shard(shard).replicas.len() {
                 let node_id = context.map.get_shard(shard).replicas[index];
-                let message = PeerMessage::Remove {
-                    mailbox_id,
-                    cell_ids: cell_ids.clone(),
-                };
-                context.send_message(node_id, message);
+                context.send_message(node_id, PeerMessage::Remove(Arc::clone(&removal)));
             }
         }
         Ok(())
@@ -213,27 +217,6 @@ impl Subscriptions {
         }
     }
 
-    /// Applies `update` to the store and pushes its new cells. A push does not wait for the fsync:
-    /// a cell that its recipient has needs no other copy.
-    pub fn apply_update(
-        &mut self,
-        context: &mut Context,
-        update: Update<'_>,
-    ) -> Result<Applied, StoreError> {
-        let applied = context.store_update(update)?;
-        (self.subscriptions).edit_mailbox(&update.mailbox_id, |subscription| {
-            subscription.forget_cells(update.remove);
-            if applied.inserted_mask != 0 {
-                let queue = self.gateways.entry(subscription.id.0).or_default();
-                let room = MAX_QUEUED_LIVE_CELLS.saturating_sub(queue.queued_cell_count);
-                let cells = applied.select_inserted(update.append);
-                queue.queued_cell_count += subscription.push_new_cells(context, cells, room);
-                queue.schedule_scan(subscription);
-            }
-        });
-        Ok(applied)
-    }
-
     /// Starts loading the subscriptions of a mailbox into the CPU's cache.
     pub fn prefetch_mailbox(&self, mailbox_id: &MailboxId) {
         let subscriptions = self.subscriptions.select_mailbox(mailbox_id);
@@ -249,7 +232,7 @@ impl Subscriptions {
 
     /// Returns the mailbox of an open subscription.
     pub fn find_mailbox_id(&self, id: SubscriptionId) -> Option<MailboxId> {
-        Some(self.subscriptions.get(&id)?.mailbox_id)
+        Some(self.subscriptions.get(&id)?.get_mailbox_id())
     }
 
     pub fn has_runnable_scan(&self) -> bool {
@@ -321,6 +304,10 @@ impl Subscriptions {
                 queue.queued_cell_count += cell_count;
                 queue.schedule_scan(subscription);
             }
+            ScanProgress::NeedsRead(cell_count) => {
+                self.gateways.entry(id.0).or_default().queued_cell_count += cell_count;
+                self.start_read(context, pulls, id);
+            }
             ScanProgress::FoundCorruption => self.refresh_damaged(context, pulls),
             ScanProgress::Overloaded => self.fail_subscription(context, id, OVERLOADED),
         }
@@ -349,7 +336,8 @@ impl Subscriptions {
             }
             // A gateway can follow a redirect only before the first push.
             ReadProgress::OutOfSpace if !self.subscriptions[&id].has_pushed() => {
-                let redirect = build_redirect(context, id.1, &self.subscriptions[&id].mailbox_id);
+                let redirect =
+                    build_redirect(context, id.1, &self.subscriptions[&id].get_mailbox_id());
                 self.close_subscription(id);
                 context.send_event(id.0, redirect);
             }

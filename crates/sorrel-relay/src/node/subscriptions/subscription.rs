@@ -1,19 +1,22 @@
 //! The state of one subscription.
 //!
-//! It holds no queue of cells. A scan walks the mailbox in ID order and skips the cells that were
-//! pushed and are not acked yet. A new cell that cannot be pushed at once causes another scan.
+//! It holds no queue of cells. A scan walks the mailbox and skips the cells that were pushed and are
+//! not acked yet. A new cell that cannot be pushed at once causes another scan.
 
-use sorrel_store::{MailboxRange, ShardId, StoreError};
-use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_CREDIT_CELLS, Push};
-use sorrel_wire::{Cell, CellId, MailboxId};
+use smallvec::SmallVec;
+use sorrel_store::{ShardId, StoreError};
+use sorrel_wire::mailbox::{MAX_CREDIT_CELLS, MAX_READER_TOKENS, Push};
+use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken};
 
 use super::SubscriptionId;
 use super::cell_set::CellSet;
-use crate::message::{CellRange, SyncQuery};
+use super::majority_read::{MajorityRead, SnapshotCheck, count_required_pulls};
+use super::scan::Scan;
 use crate::node::cold_reads::MissCount;
 use crate::node::context::Context;
-use crate::node::interface::GatewayEvent;
-use crate::node::sync::{PullResult, Pulls, Purpose};
+use crate::node::interface::{GatewayEvent, MailboxSubscription};
+use crate::node::record::RecordState;
+use crate::node::sync::{PullOutcome, PullResult, Pulls};
 use crate::prefetch::prefetch_value;
 
 /// A subscriber that keeps granting credit without acking is cut off at this many cells.
@@ -22,38 +25,27 @@ const MAX_UNACKED_COUNT: usize = 1 << 16;
 /// Majority reads that a subscription attempts in a row before it fails.
 const MAX_READ_ATTEMPTS: u32 = 5;
 
-/// One more than a push holds, so that a scan sees its end without further credit.
-const PAGE_SIZE: usize = MAX_BATCH_CELLS + 1;
-
 pub struct Subscription {
     pub id: SubscriptionId,
-    pub mailbox_id: MailboxId,
     pub shard: ShardId,
     /// The misses of the page that the scan reads next.
     pub miss_count: MissCount,
-    credit_cells: u32,
+    /// Its `credit_cells` is the remaining credit.
+    request: MailboxSubscription,
     unacked: CellSet,
+    /// The tokens of this subscription's acks that this replica has not applied yet.
+    own_tokens: SmallVec<[ReaderToken; 1]>,
     phase: Phase,
+    /// `None` once `is_caught_up` is sent.
+    snapshot_check: Option<Box<SnapshotCheck>>,
     has_pushed: bool,
-    has_reported_caught_up: bool,
+    is_sealed: bool,
     is_scan_scheduled: bool,
 }
 
 enum Phase {
-    /// Pulls from every live voter at once, so a dead or paused one costs no time.
-    Reading {
-        read_number: u64,
-        attempt_count: u32,
-        running_count: usize,
-        complete_count: usize,
-    },
-    Scanning {
-        after: Option<CellId>,
-        /// The scan has found a cell for which there is no credit.
-        needs_credit: bool,
-        /// A cell has arrived that this scan may have passed.
-        needs_rescan: bool,
-    },
+    Reading(MajorityRead),
+    Scanning(Box<Scan>),
     Live,
 }
 
@@ -68,6 +60,8 @@ pub enum ReadProgress {
 pub enum ScanProgress {
     /// This many cells were pushed.
     Pushed(usize),
+    /// The same, but a release has overlapped the scan or its majority read, so both must repeat.
+    NeedsRead(usize),
     /// A damaged cell was discarded. Another majority read refetches it.
     FoundCorruption,
     /// The page is being read from the disk.
@@ -76,28 +70,26 @@ pub enum ScanProgress {
     Overloaded,
 }
 
-impl Phase {
-    const NEW_SCAN: Self = Self::Scanning {
-        after: None,
-        needs_credit: false,
-        needs_rescan: false,
-    };
-}
-
 impl Subscription {
-    pub fn new(id: SubscriptionId, mailbox_id: MailboxId, shard: ShardId, credit: u32) -> Self {
+    pub fn new(id: SubscriptionId, shard: ShardId, mut request: MailboxSubscription) -> Self {
+        request.credit_cells = request.credit_cells.min(MAX_CREDIT_CELLS);
         Self {
             id,
-            mailbox_id,
             shard,
-            credit_cells: credit.min(MAX_CREDIT_CELLS),
+            request,
             miss_count: MissCount::default(),
             unacked: CellSet::default(),
+            own_tokens: SmallVec::new(),
             phase: Phase::Live,
+            snapshot_check: Some(Box::default()),
             has_pushed: false,
-            has_reported_caught_up: false,
+            is_sealed: false,
             is_scan_scheduled: false,
         }
+    }
+
+    pub fn get_mailbox_id(&self) -> MailboxId {
+        self.request.mailbox_id
     }
 
     pub fn prefetch_state(&self) {
@@ -106,71 +98,84 @@ impl Subscription {
     }
 
     pub fn add_credit(&mut self, credit_cells: u32) {
-        self.credit_cells = (self.credit_cells.saturating_add(credit_cells)).min(MAX_CREDIT_CELLS);
+        let credit_cells = self.request.credit_cells.saturating_add(credit_cells);
+        self.request.credit_cells = credit_cells.min(MAX_CREDIT_CELLS);
     }
 
     pub fn is_unacked(&self, cell_id: &CellId) -> bool {
         self.unacked.contains(cell_id)
     }
 
+    /// Takes cells that have a tombstone now.
     pub fn forget_cells(&mut self, cell_ids: &[CellId]) {
         for cell_id in cell_ids {
-            self.unacked.remove(cell_id);
+            if !self.unacked.remove(cell_id)
+                && let Some(check) = &mut self.snapshot_check
+            {
+                check.has_overlapping_release = true;
+            }
         }
     }
 
-    /// Starts reconciling the mailbox with a majority, which holds every confirmed cell.
+    /// Keeps `token` from being reported when this replica stores it.
+    pub fn expect_token(&mut self, token: ReaderToken) {
+        if self.own_tokens.len() == MAX_READER_TOKENS {
+            self.own_tokens.remove(0);
+        }
+        self.own_tokens.push(token);
+    }
+
+    /// Pushes what `record` adds to `previous`. Before the first push, that one reports it.
+    pub fn report_record(
+        &mut self,
+        context: &mut Context,
+        previous: &RecordState,
+        record: &RecordState,
+    ) {
+        let is_new = |token: &&_| !previous.has_token(token) && !self.own_tokens.contains(token);
+        let tokens: Vec<_> = record.tokens.iter().filter(is_new).copied().collect();
+        self.own_tokens.retain(|token| !record.has_token(token));
+        if self.has_pushed && (!tokens.is_empty() || record.is_sealed && !self.is_sealed) {
+            self.is_sealed = record.is_sealed;
+            self.send_push(context, Vec::new(), false, tokens);
+        }
+    }
+
     pub fn start_read(&mut self, context: &mut Context, pulls: &mut Pulls) -> ReadProgress {
-        let attempt_count = match self.phase {
-            Phase::Reading { attempt_count, .. } => attempt_count + 1,
+        let attempt_count = match &self.phase {
+            Phase::Reading(read) => read.attempt_count + 1,
             _ => 1,
         };
         if attempt_count > MAX_READ_ATTEMPTS {
             return ReadProgress::Exhausted;
         }
-        if self.count_required_pulls(context) == 0 {
-            self.phase = Phase::NEW_SCAN;
+        if let Some(check) = &mut self.snapshot_check {
+            check.has_overlapping_release = false;
+        }
+        if count_required_pulls(context, &self.request) == 0 {
+            self.phase = Phase::Scanning(Box::default());
             return ReadProgress::Finished;
         }
-        let read_number = context.allocate_request_id().0;
-        let peer_ids: Vec<_> = context.list_live_voters(self.shard).collect();
-        let summary = context.store.summarize_mailbox(&self.mailbox_id);
-        for peer_id in &peer_ids {
-            let purpose = Purpose::Subscription(self.id, read_number);
-            let query = SyncQuery::Cells(self.mailbox_id, CellRange::default(), summary);
-            pulls.start_pull(context, purpose, *peer_id, self.shard, query);
-        }
-        self.phase = Phase::Reading {
-            read_number,
-            attempt_count,
-            running_count: peer_ids.len(),
-            complete_count: 0,
-        };
+        let read = MajorityRead::start(context, pulls, self.id, &self.request, attempt_count);
+        self.phase = Phase::Reading(read);
         ReadProgress::Unchanged
     }
 
-    pub fn record_pull(
-        &mut self,
-        context: &Context,
-        pull_read_number: u64,
-        result: PullResult,
-    ) -> ReadProgress {
-        let required_count = self.count_required_pulls(context);
-        if let Phase::Reading {
-            read_number,
-            running_count,
-            complete_count,
-            ..
-        } = &mut self.phase
-            && *read_number == pull_read_number
+    pub fn record_pull(&mut self, context: &Context, outcome: &PullOutcome) -> ReadProgress {
+        let required_count = count_required_pulls(context, &self.request);
+        if let Phase::Reading(read) = &mut self.phase
+            && read.record_pull(outcome)
         {
-            *running_count -= 1;
-            *complete_count += usize::from(result == PullResult::Complete);
-            if *complete_count >= required_count {
-                self.phase = Phase::NEW_SCAN;
+            if outcome.result == PullResult::Complete
+                && let Some(check) = &mut self.snapshot_check
+            {
+                check.record_pull(outcome, required_count);
+            }
+            if read.is_complete(required_count) {
+                self.phase = Phase::Scanning(Box::default());
                 return ReadProgress::Finished;
             }
-            if result == PullResult::OutOfSpace {
+            if outcome.result == PullResult::OutOfSpace {
                 return ReadProgress::OutOfSpace;
             }
         }
@@ -186,8 +191,8 @@ impl Subscription {
     }
 
     pub fn has_read_failed(&self, context: &Context) -> bool {
-        matches!(self.phase, Phase::Reading { running_count, complete_count, .. }
-            if running_count == 0 || running_count + complete_count < self.count_required_pulls(context))
+        matches!(&self.phase, Phase::Reading(read)
+            if read.has_failed(count_required_pulls(context, &self.request)))
     }
 
     /// Pushes at most `room` of `cells`, leaves the rest to a scan, and returns the pushed count.
@@ -197,28 +202,32 @@ impl Subscription {
         mut cells: impl Iterator<Item = &'a Cell>,
         room: usize,
     ) -> usize {
-        if matches!(self.phase, Phase::Reading { .. }) {
+        // A scan that has not read its first page follows.
+        if !self.has_pushed || matches!(self.phase, Phase::Reading(_)) {
             return 0;
         }
         let limit = room
-            .min(self.credit_cells as usize)
+            .min(self.request.credit_cells as usize)
             .min(MAX_UNACKED_COUNT.saturating_sub(self.unacked.count_cells()));
         // A cell that was discarded as corrupt after its push is inserted a second time.
         let fresh = (cells.by_ref()).filter(|cell| !self.is_unacked(&cell.id));
         let pushed: Vec<_> = fresh.take(limit).cloned().collect();
-        if cells.next().is_some() {
-            match &mut self.phase {
-                Phase::Scanning { needs_rescan, .. } => *needs_rescan = true,
-                phase => *phase = Phase::NEW_SCAN,
-            }
+        if let Phase::Scanning(scan) = &mut self.phase {
+            cells.for_each(|cell| scan.defer_cell(&self.request.write_key, cell.id));
+        } else if cells.next().is_some() {
+            self.phase = Phase::Scanning(Box::default());
         }
-        self.send_push(context, pushed, false)
+        let pushed_count = pushed.len();
+        if pushed_count > 0 {
+            self.send_push(context, pushed, false, Vec::new());
+        }
+        pushed_count
     }
 
     /// Returns true if the scan can advance and is not scheduled yet, and marks it scheduled.
     pub fn claim_scan_turn(&mut self) -> bool {
-        let can_advance = matches!(self.phase, Phase::Scanning { needs_credit, .. }
-            if !needs_credit || self.credit_cells > 0);
+        let can_advance = matches!(&self.phase, Phase::Scanning(scan)
+            if !scan.needs_credit() || self.request.credit_cells > 0);
         can_advance && !std::mem::replace(&mut self.is_scan_scheduled, true)
     }
 
@@ -229,74 +238,65 @@ impl Subscription {
 
     pub fn scan_page(&mut self, context: &mut Context) -> Result<ScanProgress, StoreError> {
         self.is_scan_scheduled = false;
-        let Phase::Scanning {
-            after,
-            needs_rescan,
-            ..
-        } = self.phase
-        else {
+        let Phase::Scanning(scan) = &mut self.phase else {
             return Ok(ScanProgress::Pushed(0));
         };
-        let page = (context.store).list_cell_ids(&self.mailbox_id, after, PAGE_SIZE)?;
-        let limit = MAX_BATCH_CELLS.min(self.credit_cells as usize);
-        let mut fresh_ids = Vec::new();
-        let mut passed_count = 0;
-        for cell_id in &page {
-            if !self.is_unacked(cell_id) {
-                if fresh_ids.len() == limit {
-                    break;
-                }
-                fresh_ids.push(*cell_id);
-            }
-            passed_count += 1;
-        }
-        if self.unacked.count_cells() + fresh_ids.len() > MAX_UNACKED_COUNT {
+        let mailbox_id = self.request.mailbox_id;
+        let record = match self.has_pushed {
+            true => RecordState::default(),
+            false => context.load_record(&mailbox_id)?,
+        };
+        let page = scan.select_page(&mut context.store, &self.request, &self.unacked)?;
+        if self.unacked.count_cells() + page.cell_ids.len() > MAX_UNACKED_COUNT {
             return Ok(ScanProgress::Overloaded);
         }
-        let read = context.store.read_cells(&self.mailbox_id, &fresh_ids)?;
+        let read = context.store.read_cells(&mailbox_id, &page.cell_ids)?;
         if !read.corrupt_cell_ids.is_empty() {
-            context.discard_cells(self.mailbox_id, &read.corrupt_cell_ids)?;
+            context.discard_cells(mailbox_id, &read.corrupt_cell_ids)?;
             return Ok(ScanProgress::FoundCorruption);
         }
 
-        let is_complete = passed_count == page.len() && page.len() < PAGE_SIZE;
-        self.phase = match (is_complete, needs_rescan) {
-            (true, true) => Phase::NEW_SCAN,
-            (true, false) => Phase::Live,
-            (false, _) => Phase::Scanning {
-                after: page[..passed_count].last().copied().or(after),
-                needs_credit: passed_count < page.len(),
-                needs_rescan,
-            },
-        };
-        let is_caught_up = is_complete && !self.has_reported_caught_up;
-        self.has_reported_caught_up |= is_caught_up;
-        let pushed_count = self.send_push(context, read.cells, is_caught_up);
-        Ok(ScanProgress::Pushed(pushed_count))
-    }
-
-    /// This replica is part of the majority unless it has discarded a cell of the mailbox.
-    fn count_required_pulls(&self, context: &Context) -> usize {
-        let entry = context.map.get_shard(self.shard);
-        let is_incomplete =
-            (context.damage).is_incomplete(MailboxRange::from_mailbox(self.mailbox_id));
-        (entry.get_quorum_size() - usize::from(!is_incomplete)).min(entry.replicas.len() - 1)
-    }
-
-    fn send_push(&mut self, context: &mut Context, cells: Vec<Cell>, is_caught_up: bool) -> usize {
-        let cell_count = cells.len();
-        if cell_count > 0 || is_caught_up {
-            cells.iter().for_each(|cell| self.unacked.insert(cell.id));
-            self.has_pushed = true;
-            self.credit_cells -= cell_count as u32;
-            context.counters.pushed_cells += cell_count as u64;
-            let push = Push {
-                cells,
-                is_caught_up,
-                ..Push::default()
+        let is_complete = scan.advance(&page);
+        if is_complete {
+            self.phase = match scan.needs_rescan {
+                true => Phase::Scanning(Box::default()),
+                false => Phase::Live,
             };
-            context.send_event(self.id.0, GatewayEvent::Push(self.id.1, push));
         }
-        cell_count
+        // After the seals no cell can be confirmed, so a sealing read misses none.
+        let is_caught_up = (self.snapshot_check)
+            .take_if(|check| {
+                is_complete && (self.request.should_seal || !check.has_overlapping_release)
+            })
+            .is_some();
+        let pushed_count = read.cells.len();
+        if pushed_count > 0 || is_caught_up || !self.has_pushed {
+            self.is_sealed |= record.is_sealed;
+            self.send_push(context, read.cells, is_caught_up, record.tokens.into_vec());
+        }
+        Ok(match is_complete && self.snapshot_check.is_some() {
+            true => ScanProgress::NeedsRead(pushed_count),
+            false => ScanProgress::Pushed(pushed_count),
+        })
+    }
+
+    fn send_push(
+        &mut self,
+        context: &mut Context,
+        cells: Vec<Cell>,
+        is_caught_up: bool,
+        tokens: Vec<ReaderToken>,
+    ) {
+        cells.iter().for_each(|cell| self.unacked.insert(cell.id));
+        self.has_pushed = true;
+        self.request.credit_cells -= cells.len() as u32;
+        context.counters.pushed_cells += cells.len() as u64;
+        let push = Push {
+            cells,
+            is_caught_up,
+            tokens,
+            is_sealed: self.is_sealed,
+        };
+        context.send_event(self.id.0, GatewayEvent::Push(self.id.1, push));
     }
 }

@@ -38,7 +38,7 @@ impl SubscriptionTable {
 
     /// Adds `subscription`, whose ID must be unused.
     pub fn insert(&mut self, subscription: Subscription) {
-        let (id, mailbox_id) = (subscription.id, subscription.mailbox_id);
+        let (id, mailbox_id) = (subscription.id, subscription.get_mailbox_id());
         let index = self.subscriptions.insert(subscription);
         self.by_id.insert(id, index);
         self.by_mailbox.entry(mailbox_id).or_default().push(index);
@@ -47,7 +47,7 @@ impl SubscriptionTable {
     pub fn remove(&mut self, id: &SubscriptionId) -> Option<Subscription> {
         let index = self.by_id.remove(id)?;
         let subscription = self.subscriptions.remove(index);
-        if let Entry::Occupied(mut entry) = self.by_mailbox.entry(subscription.mailbox_id) {
+        if let Entry::Occupied(mut entry) = self.by_mailbox.entry(subscription.get_mailbox_id()) {
             entry.get_mut().retain(|other| *other != index);
             if entry.get().is_empty() {
                 entry.remove();

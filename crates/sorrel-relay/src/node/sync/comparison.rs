@@ -4,40 +4,44 @@ use sorrel_store::{EntryState, MailboxRange, StoreError, Summary};
 use sorrel_wire::mailbox::{MAX_BATCH_CELLS, MAX_BATCH_IDS};
 use sorrel_wire::{CellId, MailboxId};
 
-use super::{FAN_OUT_BITS, list_cell_range, summarize_cells};
+use super::{FAN_OUT_BITS, list_cell_range, summarize_cells, summarize_range};
 use crate::message::{CellRange, SyncQuery};
 use crate::node::context::Context;
 
 /// Returns a query for each part that differs. A part that is empty at the peer offers nothing,
 /// and the peer's own pull covers the other direction.
 pub fn compare_mailbox_ranges(
-    context: &Context,
+    context: &mut Context,
     range: MailboxRange,
     peer_summaries: &[Summary],
-) -> Vec<SyncQuery> {
-    std::iter::zip(range.split(FAN_OUT_BITS), peer_summaries.iter().copied())
-        .filter(|(_, peer_summary)| peer_summary.cell_count > 0)
-        .filter_map(|(part, peer_summary)| {
-            let summary = context.store.summarize_range(part);
-            (summary != peer_summary).then_some(SyncQuery::Mailboxes(part, summary))
-        })
-        .collect()
+) -> Result<Vec<SyncQuery>, StoreError> {
+    let mut queries = Vec::new();
+    let parts = std::iter::zip(range.split(FAN_OUT_BITS), peer_summaries);
+    for (part, peer_summary) in parts.filter(|(_, summary)| summary.cell_count > 0) {
+        let summary = summarize_range(context, part)?;
+        if summary != *peer_summary {
+            queries.push(SyncQuery::Mailboxes(part, summary));
+        }
+    }
+    Ok(queries)
 }
 
+/// Returns a query for each mailbox that differs. Its answer has the peer's record.
 pub fn compare_mailboxes(
-    context: &Context,
+    context: &mut Context,
     range: MailboxRange,
     peer_mailboxes: &[(MailboxId, Summary)],
-) -> Vec<SyncQuery> {
-    let mailboxes = peer_mailboxes.iter().copied();
-    mailboxes
-        .filter(|(mailbox_id, _)| range.contains(mailbox_id))
-        .filter_map(|(mailbox_id, peer_summary)| {
+) -> Result<Vec<SyncQuery>, StoreError> {
+    let mut queries = Vec::new();
+    for &(mailbox_id, peer_summary) in peer_mailboxes {
+        if range.contains(&mailbox_id)
+            && summarize_range(context, MailboxRange::from_mailbox(mailbox_id))? != peer_summary
+        {
             let summary = context.store.summarize_mailbox(&mailbox_id);
-            let query = SyncQuery::Cells(mailbox_id, CellRange::default(), summary);
-            (summary != peer_summary).then_some(query)
-        })
-        .collect()
+            queries.push(SyncQuery::Cells(mailbox_id, CellRange::default(), summary));
+        }
+    }
+    Ok(queries)
 }
 
 pub fn compare_cell_ranges(
@@ -82,6 +86,10 @@ pub fn compare_cell_ids(
         }
     }
     own_ids.retain(|cell_id| peer_ids.binary_search(cell_id).is_err());
+    let record = match removed_ids.is_empty() {
+        true => None,
+        false => context.store.get_record(&mailbox_id)?,
+    };
 
     let mut fetch_batches = absent_ids.chunks(MAX_BATCH_CELLS);
     let mut remove_batches = removed_ids.chunks(MAX_BATCH_IDS);
@@ -91,6 +99,7 @@ pub fn compare_cell_ids(
         let [fetch, remove, check] = batches.map(|ids| ids.next().unwrap_or_default().to_vec());
         (fetch.len() + remove.len() + check.len() > 0).then_some(SyncQuery::Exchange {
             mailbox_id,
+            record: record.clone().filter(|_| !remove.is_empty()),
             fetch,
             remove,
             check,

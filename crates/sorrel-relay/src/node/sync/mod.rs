@@ -4,6 +4,9 @@
 //! ranges, so the bytes exchanged follow the difference. It fetches the cells that it lacks, and a
 //! tombstone travels only toward a node that holds the cell. Absence never removes anything.
 //!
+//! Summaries of mailbox ranges include records. Every message that shows a cell as removed or absent
+//! has its sender's record, which the receiver merges first, so an ack never arrives without its token.
+//!
 //! Anti-entropy, shard transfers and the majority read of a subscription are all pulls.
 
 mod comparison;
@@ -13,14 +16,52 @@ mod responder;
 pub use pulls::{PullOutcome, PullResult, Pulls, Purpose};
 pub use responder::handle_request;
 
-use sorrel_store::{StoreError, Summary};
+use sorrel_store::{MailboxRange, Record, ShardId, StoreError, Summary};
 use sorrel_wire::{CellId, MailboxId};
 
 use super::context::Context;
+use super::record::RecordState;
+use super::subscriptions::Subscriptions;
 use crate::message::CellRange;
 
 /// A range that differs is divided into `2^FAN_OUT_BITS` parts.
 const FAN_OUT_BITS: u8 = 4;
+
+/// Returns the summary of the cells and records of `shard`.
+pub fn summarize_shard(context: &Context, shard: ShardId) -> Summary {
+    let mut summary = context.store.summarize_shard_records(shard);
+    summary += (context.store).summarize_range(context.map.get_layout().get_range(shard));
+    summary
+}
+
+fn summarize_range(context: &mut Context, range: MailboxRange) -> Result<Summary, StoreError> {
+    let mut summary = context.store.summarize_records(range)?;
+    summary += context.store.summarize_range(range);
+    Ok(summary)
+}
+
+/// Merges a peer's `record` into this node's. Returns false if it is malformed or too large.
+fn merge_record(
+    context: &mut Context,
+    subscriptions: &mut Subscriptions,
+    mailbox_id: MailboxId,
+    record: &Record,
+) -> Result<bool, StoreError> {
+    let Some(other) = RecordState::decode(record) else {
+        return Ok(false);
+    };
+    if other == RecordState::default() {
+        return Ok(true);
+    }
+    let previous = context.load_record(&mailbox_id)?;
+    let merged = previous.merge(other);
+    match subscriptions.replace_record(context, mailbox_id, &previous, &merged, &[]) {
+        Ok(()) => context.counters.merged_records += u64::from(merged != previous),
+        Err(StoreError::RecordTooLarge { .. }) => return Ok(false),
+        Err(error) => return Err(error),
+    }
+    Ok(true)
+}
 
 /// Returns the live cells in `range`. The mailbox quota bounds their number.
 fn list_cell_range(

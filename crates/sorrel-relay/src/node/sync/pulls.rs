@@ -6,11 +6,14 @@ use std::time::Duration;
 use sorrel_store::{ShardId, StoreError, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
-use sorrel_wire::{Cell, CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
-use super::{FAN_OUT_BITS, comparison};
+use super::{FAN_OUT_BITS, comparison, merge_record};
 use crate::map::Epoch;
-use crate::message::{PeerMessage, RequestId, SpaceLevel, SyncAnswer, SyncQuery, SyncRequest};
+use crate::message::{
+    CellRange, MailboxState, PeerMessage, RequestId, SpaceLevel, SyncAnswer, SyncQuery,
+    SyncRequest, SyncResponse,
+};
 use crate::node::context::Context;
 use crate::node::rate_limit::RateLimit;
 use crate::node::subscriptions::{SubscriptionId, Subscriptions};
@@ -34,8 +37,8 @@ pub enum Purpose {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PullResult {
-    /// This node has, or has a tombstone for, every cell that the peer held throughout the pull.
-    /// The peer has durably removed the cells for which this node had a tombstone.
+    /// This node has, or has a tombstone for, every cell that the peer held throughout the pull, and has
+    /// merged its records. The peer has durably removed the cells for which this node had a tombstone.
     Complete,
     /// Tombstones were exchanged, but this node had no space for some cells.
     OutOfSpace,
@@ -50,6 +53,8 @@ pub struct PullOutcome {
     pub epoch: Epoch,
     pub started_at: Duration,
     pub fetched_count: u64,
+    /// Of the first answer about a single mailbox, and of the last that differed from it, if any.
+    pub release_counts: Option<(u32, u32)>,
     pub result: PullResult,
 }
 
@@ -103,6 +108,7 @@ impl Pulls {
             epoch: context.map.get_shard(shard).epoch,
             started_at: context.now,
             fetched_count: 0,
+            release_counts: None,
             result: PullResult::Complete,
         };
         let pull = Pull {
@@ -122,9 +128,9 @@ impl Pulls {
         &mut self,
         context: &mut Context,
         subscriptions: &mut Subscriptions,
-        request_id: RequestId,
-        answer: &SyncAnswer,
+        response: &SyncResponse,
     ) -> Result<(), StoreError> {
+        let request_id = response.request_id;
         let Some(request) = self.requests.remove(&request_id) else {
             return Ok(());
         };
@@ -132,12 +138,20 @@ impl Pulls {
         let Some(mut pull) = self.pulls.remove(&pull_id) else {
             return Ok(());
         };
-        let result = pull.apply_answer(context, subscriptions, &request.query, answer);
+        let result = pull.apply_response(context, subscriptions, &request.query, response);
         if let Err(StoreError::NotCached(_)) = result {
             // The request stays open until the answer is handled again, or times out.
             self.requests.insert(request_id, request);
             self.pulls.insert(pull_id, pull);
             return result;
+        }
+        if let Some(state) = &response.mailbox
+            && let Some(rate_limit) = self.find_rate_limit(pull.outcome.purpose)
+        {
+            // A slot value costs as much as the cells of its size.
+            let cell_count = state.record.value.len() / CELL_BYTES;
+            rate_limit.consume(cell_count as u64);
+            context.shares.record_fetch(cell_count);
         }
         pull.in_flight_count -= 1;
         if result.is_err() {
@@ -218,24 +232,34 @@ impl Pulls {
         outcome: &mut PullOutcome,
         query: &mut SyncQuery,
     ) -> bool {
-        let SyncQuery::Exchange { fetch, .. } = query else {
+        let cell_count = match query {
+            SyncQuery::Exchange { fetch, .. } if fetch.is_empty() => return true,
+            SyncQuery::Exchange { fetch, .. } if !outcome.has_space(context) => {
+                fetch.clear();
+                outcome.result = PullResult::OutOfSpace;
+                return true;
+            }
+            SyncQuery::Exchange { fetch, .. } => fetch.len(),
+            // Its answer has a record, which is charged on arrival.
+            SyncQuery::Cells(..) => 0,
+            SyncQuery::Mailboxes(..) | SyncQuery::Seal(..) => return true,
+        };
+        let Some(rate_limit) = self.find_rate_limit(outcome.purpose) else {
             return true;
         };
-        if !fetch.is_empty() && !outcome.has_space(context) {
-            fetch.clear();
-            outcome.result = PullResult::OutOfSpace;
-        }
-        let rate_limit = match outcome.purpose {
-            Purpose::Subscription(..) => return true,
-            Purpose::Copy => &mut self.copy_limit,
-            Purpose::AntiEntropy | Purpose::Join => &mut self.repair_limit,
-        };
-        let is_admitted = fetch.is_empty()
-            || context.shares.can_repair() && rate_limit.try_consume(fetch.len() as u64);
+        let is_admitted = context.shares.can_repair() && rate_limit.try_consume(cell_count as u64);
         if is_admitted {
-            context.shares.record_fetch(fetch.len());
+            context.shares.record_fetch(cell_count);
         }
         is_admitted
+    }
+
+    fn find_rate_limit(&mut self, purpose: Purpose) -> Option<&mut RateLimit> {
+        match purpose {
+            Purpose::Subscription(..) => None,
+            Purpose::Copy => Some(&mut self.copy_limit),
+            Purpose::AntiEntropy | Purpose::Join => Some(&mut self.repair_limit),
+        }
     }
 }
 
@@ -251,6 +275,51 @@ impl PullOutcome {
 }
 
 impl Pull {
+    fn apply_response(
+        &mut self,
+        context: &mut Context,
+        subscriptions: &mut Subscriptions,
+        query: &SyncQuery,
+        response: &SyncResponse,
+    ) -> Result<(), StoreError> {
+        let mailbox_id = query.get_mailbox_range().first;
+        let result = match (query, &response.mailbox) {
+            (SyncQuery::Mailboxes(..), _) => Ok(true),
+            (
+                _,
+                Some(MailboxState {
+                    record,
+                    release_count,
+                }),
+            ) => {
+                let counts = self
+                    .outcome
+                    .release_counts
+                    .get_or_insert((*release_count, *release_count));
+                // Answers may arrive out of order, so one with the first count hides no change.
+                if counts.0 != *release_count {
+                    counts.1 = *release_count;
+                }
+                merge_record(context, subscriptions, mailbox_id, record)
+            }
+            (_, None) => Ok(false),
+        };
+        let result = result.and_then(|is_valid| {
+            let answer = if is_valid {
+                &response.answer
+            } else {
+                &SyncAnswer::Rejected
+            };
+            self.apply_answer(context, subscriptions, query, answer)
+        });
+        match result {
+            Err(StoreError::DiskFull) => self.outcome.result = PullResult::OutOfSpace,
+            Err(StoreError::Busy) => self.outcome.result = PullResult::Failed,
+            result => return result,
+        }
+        Ok(())
+    }
+
     fn apply_answer(
         &mut self,
         context: &mut Context,
@@ -258,15 +327,21 @@ impl Pull {
         query: &SyncQuery,
         answer: &SyncAnswer,
     ) -> Result<(), StoreError> {
+        let query = match *query {
+            SyncQuery::Seal(mailbox_id, summary) => {
+                &SyncQuery::Cells(mailbox_id, CellRange::default(), summary)
+            }
+            _ => query,
+        };
         let queries = match (query, answer) {
             (SyncQuery::Mailboxes(..) | SyncQuery::Cells(..), SyncAnswer::Equal) => return Ok(()),
             (&SyncQuery::Mailboxes(range, _), SyncAnswer::MailboxRanges(summaries))
                 if summaries.len() == range.split(FAN_OUT_BITS).count() =>
             {
-                comparison::compare_mailbox_ranges(context, range, summaries)
+                comparison::compare_mailbox_ranges(context, range, summaries)?
             }
             (&SyncQuery::Mailboxes(range, _), SyncAnswer::Mailboxes(mailboxes)) => {
-                comparison::compare_mailboxes(context, range, mailboxes)
+                comparison::compare_mailboxes(context, range, mailboxes)?
             }
             (&SyncQuery::Cells(mailbox_id, range, _), SyncAnswer::CellRanges(parts)) => {
                 comparison::compare_cell_ranges(context, mailbox_id, range, parts)?
@@ -306,12 +381,7 @@ impl Pull {
             remove: removed,
             ..Update::from_appends(mailbox_id, cells)
         };
-        match subscriptions.apply_update(context, update) {
-            Ok(_) => {}
-            Err(StoreError::DiskFull) => self.outcome.result = PullResult::OutOfSpace,
-            Err(StoreError::Busy) => self.outcome.result = PullResult::Failed,
-            Err(error) => return Err(error),
-        }
+        subscriptions.apply_update(context, update)?;
         self.outcome.fetched_count += cells.len() as u64;
         *match self.outcome.purpose {
             Purpose::Copy | Purpose::Join => &mut context.counters.transferred_cells,

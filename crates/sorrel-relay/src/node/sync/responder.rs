@@ -1,12 +1,16 @@
 //! The answering side of a pull. It keeps no state between requests.
 
+use std::collections::BTreeMap;
+
 use sorrel_store::{EntryState, MailboxRange, ShardId, StoreError, Summary, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 use sorrel_wire::{CellId, MailboxId};
 
-use super::{FAN_OUT_BITS, list_cell_range, summarize_cells};
-use crate::message::{CellRange, PeerMessage, SyncAnswer, SyncQuery, SyncRequest};
+use super::{FAN_OUT_BITS, list_cell_range, merge_record, summarize_cells, summarize_range};
+use crate::message::{
+    CellRange, MailboxState, PeerMessage, SyncAnswer, SyncQuery, SyncRequest, SyncResponse,
+};
 use crate::node::context::Context;
 use crate::node::subscriptions::Subscriptions;
 
@@ -25,43 +29,77 @@ pub fn handle_request(
 ) -> Result<(), StoreError> {
     // A joining replica relies on this node rejecting older epochs, also after a crash.
     let mut position = context.map_position;
+    let mut answer = match answer_query(context, subscriptions, request) {
+        Err(StoreError::Busy | StoreError::DiskFull) => SyncAnswer::Rejected,
+        result => result?,
+    };
     let range = request.query.get_mailbox_range();
-    let mut answer = match request.query {
-        _ if !can_answer(context, request) => SyncAnswer::Rejected,
+    // Checked last, because the exchange itself may have discarded a cell.
+    if request.is_quorum_read && context.damage.is_incomplete(range) {
+        answer = SyncAnswer::Rejected;
+    }
+    let mut mailbox = None;
+    if answer != SyncAnswer::Rejected && !matches!(request.query, SyncQuery::Mailboxes(..)) {
+        mailbox = Some(MailboxState {
+            record: context.store.get_record(&range.first)?.unwrap_or_default(),
+            release_count: context.release_counts.get_count(&range.first),
+        });
+        if must_be_durable(&request.query) {
+            position = context.store.get_applied_position();
+        }
+    }
+    let response = SyncResponse {
+        request_id: request.request_id,
+        answer,
+        mailbox,
+    };
+    if !context.is_deferred_queue_full() {
+        let message = PeerMessage::SyncResponse(response.into());
+        context.send_when_durable(position, requester_id, message);
+    }
+    Ok(())
+}
+
+fn answer_query(
+    context: &mut Context,
+    subscriptions: &mut Subscriptions,
+    request: &SyncRequest,
+) -> Result<SyncAnswer, StoreError> {
+    match request.query {
+        _ if !can_answer(context, request) => Ok(SyncAnswer::Rejected),
         SyncQuery::Mailboxes(range, summary) => compare_mailboxes(context, range, summary),
         SyncQuery::Cells(mailbox_id, range, summary) => {
-            compare_cells(context, &mailbox_id, range, summary)?
+            compare_cells(context, &mailbox_id, range, summary)
+        }
+        SyncQuery::Seal(mailbox_id, summary) => {
+            subscriptions.seal_mailbox(context, mailbox_id)?;
+            compare_cells(context, &mailbox_id, CellRange::default(), summary)
         }
         SyncQuery::Exchange {
             mailbox_id,
             ref fetch,
             ref remove,
             ref check,
+            ref record,
         } => {
-            let removal = Update::from_removals(mailbox_id, remove);
-            match subscriptions.apply_update(context, removal) {
-                Ok(applied) => {
-                    // The requester may expire its tombstones once it has the answer.
-                    if !remove.is_empty() {
-                        position = applied.position;
-                    }
-                    exchange_cells(context, mailbox_id, fetch, check)?
-                }
-                Err(StoreError::Busy | StoreError::DiskFull) => SyncAnswer::Rejected,
-                Err(error) => return Err(error),
+            if let Some(record) = record
+                && !merge_record(context, subscriptions, mailbox_id, record)?
+            {
+                return Ok(SyncAnswer::Rejected);
             }
+            subscriptions.apply_update(context, Update::from_removals(mailbox_id, remove))?;
+            exchange_cells(context, mailbox_id, fetch, check)
         }
-    };
-    // Checked last, because the exchange itself may have discarded a cell.
-    if request.is_quorum_read && context.damage.is_incomplete(range) {
-        answer = SyncAnswer::Rejected;
     }
-    let request_id = request.request_id;
-    let response = PeerMessage::SyncResponse { request_id, answer };
-    if !context.is_deferred_queue_full() {
-        context.send_when_durable(position, requester_id, response);
+}
+
+/// With the answer, the requester may expire its tombstones, or end a drain for good.
+fn must_be_durable(query: &SyncQuery) -> bool {
+    match query {
+        SyncQuery::Exchange { remove, .. } => !remove.is_empty(),
+        SyncQuery::Seal(..) => true,
+        SyncQuery::Mailboxes(..) | SyncQuery::Cells(..) => false,
     }
-    Ok(())
 }
 
 fn can_answer(context: &Context, request: &SyncRequest) -> bool {
@@ -86,19 +124,32 @@ fn get_leaf_limit(own_cell_count: u64, requester_summary: Summary) -> usize {
     }
 }
 
-fn compare_mailboxes(context: &Context, range: MailboxRange, summary: Summary) -> SyncAnswer {
-    let store = &context.store;
-    let own_summary = store.summarize_range(range);
+fn compare_mailboxes(
+    context: &mut Context,
+    range: MailboxRange,
+    summary: Summary,
+) -> Result<SyncAnswer, StoreError> {
+    let own_summary = summarize_range(context, range)?;
     if own_summary == summary {
-        return SyncAnswer::Equal;
+        return Ok(SyncAnswer::Equal);
     }
     let leaf_limit = get_leaf_limit(own_summary.cell_count, summary);
+    let store = &mut context.store;
     let mailboxes = store.list_mailboxes(range, None, leaf_limit + 1);
-    if mailboxes.len() <= leaf_limit {
-        return SyncAnswer::Mailboxes(mailboxes);
+    if mailboxes.len() > leaf_limit
+        || store.summarize_records(range)?.cell_count > leaf_limit as u64
+    {
+        let parts = (range.split(FAN_OUT_BITS)).map(|part| summarize_range(context, part));
+        return Ok(SyncAnswer::MailboxRanges(parts.collect::<Result<_, _>>()?));
     }
-    let parts = range.split(FAN_OUT_BITS);
-    SyncAnswer::MailboxRanges(parts.map(|part| store.summarize_range(part)).collect())
+    let mut mailboxes = BTreeMap::from_iter(mailboxes);
+    for (mailbox_id, digest) in store.list_records(range, None, leaf_limit)? {
+        *mailboxes.entry(mailbox_id).or_default() += Summary {
+            cell_count: 1,
+            digest,
+        };
+    }
+    Ok(SyncAnswer::Mailboxes(Vec::from_iter(mailboxes)))
 }
 
 fn compare_cells(
@@ -107,7 +158,7 @@ fn compare_cells(
     range: CellRange,
     summary: Summary,
 ) -> Result<SyncAnswer, StoreError> {
-    // The common case of a subscription needs no disk read.
+    // The common case of a subscription needs no list of cells.
     if range == CellRange::default() && context.store.summarize_mailbox(mailbox_id) == summary {
         return Ok(SyncAnswer::Equal);
     }
