@@ -87,7 +87,8 @@ pub(crate) struct CustodyFacts {
 
 impl Changes {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.stored.transfer(database, Singleton::Changes, direction)
+        self.stored
+            .transfer(database, Singleton::Changes, direction)
     }
 
     pub fn push(&mut self, change: Change, is_forced: bool, context: &mut Context) -> ChangeId {
@@ -126,10 +127,15 @@ impl Changes {
     }
 
     /// Iterates over the results that followed the first `finished_count`.
-    pub fn iterate_results(&self, finished_count: u64) -> impl Iterator<Item = &(ChangeId, ChangeResult)> {
+    pub fn iterate_results(
+        &self,
+        finished_count: u64,
+    ) -> impl Iterator<Item = &(ChangeId, ChangeResult)> {
         let new_count = self.stored.finished_count.saturating_sub(finished_count) as usize;
         let finished = &self.stored.finished;
-        finished.iter().skip(finished.len().saturating_sub(new_count))
+        finished
+            .iter()
+            .skip(finished.len().saturating_sub(new_count))
     }
 
     /// Records that the log has an entry with `id`, whichever process or copy has claimed it.
@@ -165,7 +171,9 @@ impl Changes {
         roster: &Roster,
         context: &mut Context,
     ) -> ChangeAction {
-        while let (Some(queued), Some(position)) = (self.stored.queued.front(), roster.get_position()) {
+        while let (Some(queued), Some(position)) =
+            (self.stored.queued.front(), roster.get_position())
+        {
             let subject = (queued.id, position);
             let Some(check) = self.check.as_mut().filter(|check| check.subject == subject) else {
                 let link_code = LinkCodeCheck::Unchecked;
@@ -189,7 +197,9 @@ impl Changes {
                 Change::Add { .. } if member_count >= MAX_GROUP_DEVICES => {
                     Some(Err(Rejection::GroupFull))
                 }
-                Change::Add { card, .. } => check.link_code.poll(card, roster.get_group_id(), context),
+                Change::Add { card, .. } => {
+                    check.link_code.poll(card, roster.get_group_id(), context)
+                }
                 Change::Remove(target) if *target == own_id => Some(Err(Rejection::Removed)),
                 Change::Remove(_) if !queued.is_forced => facts.completeness.clone(),
                 Change::Leave if member_count == 1 => Some(Err(Rejection::LastMember)),
@@ -234,12 +244,20 @@ impl Changes {
 
 impl LinkCodeCheck {
     /// Reserves the code for this group, and requires that no member has welcomed its device before.
-    fn poll(&mut self, card: &Card, group_id: GroupId, context: &mut Context) -> Option<ChangeResult> {
+    fn poll(
+        &mut self,
+        card: &Card,
+        group_id: GroupId,
+        context: &mut Context,
+    ) -> Option<ChangeResult> {
         let slot = Slot::for_reservation(card);
         if let Self::Unchecked = self {
             let claim = WriteOperation::ClaimSlot(slot.seal(&group_id));
             let mut requests = Requests::new(&slot.get_address(), claim);
-            requests.push(&Slot::for_welcome(card).get_address(), WriteOperation::ReadSlot);
+            requests.push(
+                &Slot::for_welcome(card).get_address(),
+                WriteOperation::ReadSlot,
+            );
             *self = Self::Open(requests);
         }
         if let Self::Open(requests) = self {

@@ -150,7 +150,9 @@ impl Components {
 
     /// Runs the protocol on the inputs and the expired timers.
     pub fn run(&mut self, requests: AppRequests, context: &mut Context) -> StorageResult {
-        context.session.begin_commit(&mut context.timers, &mut context.rng);
+        context
+            .session
+            .begin_commit(&mut context.timers, &mut context.rng);
         self.store_relay_key(context);
         if requests.should_sync {
             self.membership.request_sync();
@@ -192,16 +194,25 @@ impl Components {
         if self.membership.is_unwelcomed() && context.session.is_established() {
             return Ok(SyncState::NotInGroup);
         }
-        let Some(group) = self.group.clone().filter(|_| self.has_read_mailboxes(context)) else {
+        let Some(group) = self
+            .group
+            .clone()
+            .filter(|_| self.has_read_mailboxes(context))
+        else {
             return Ok(SyncState::Draining);
         };
         let unassembled_count = self.reassembly.count_unassembled();
         if unassembled_count > 0 {
             let missing = unassembled_count.max(self.history.count_missing_records());
-            return Ok(SyncState::Waiting { missing, silent_members: Vec::new() });
+            return Ok(SyncState::Waiting {
+                missing,
+                silent_members: Vec::new(),
+            });
         }
         if self.history.has_heads() && !self.repair.is_reported() {
-            return Ok(SyncState::Synced { members: group.peers.len() + 1 });
+            return Ok(SyncState::Synced {
+                members: group.peers.len() + 1,
+            });
         }
         Ok(SyncState::Waiting {
             missing: self.history.count_missing_records(),
@@ -211,16 +222,23 @@ impl Components {
 
     pub fn list_silent_members(&mut self, database: &mut Database) -> StorageResult<Vec<DeviceId>> {
         match &self.group {
-            Some(group) => self.repair.list_silent_members(group, &mut self.history, database),
+            Some(group) => self
+                .repair
+                .list_silent_members(group, &mut self.history, database),
             None => Ok(Vec::new()),
         }
     }
 
     /// Counts the blobs that no other member has acknowledged.
     pub fn count_exclusive_blobs(&self) -> u64 {
-        let holder_ids = || self.group.iter().flat_map(|group| group.iterate_holder_ids());
+        let holder_ids = || {
+            self.group
+                .iter()
+                .flat_map(|group| group.iterate_holder_ids())
+        };
         let branches = self.history.iterate_branches();
-        let counts = branches.map(|(_, branch)| branch.count_blobs_after(branch.find_held_seq(holder_ids())));
+        let counts = branches
+            .map(|(_, branch)| branch.count_blobs_after(branch.find_held_seq(holder_ids())));
         counts.sum::<u64>() + self.history.count_orphans()
     }
 
@@ -254,8 +272,10 @@ impl Components {
         self.custody.transfer(database, direction)?;
         self.shares.transfer(database, direction)?;
         self.releases.transfer(database, direction)?;
-        self.relay_key.transfer(database, Singleton::RelayKey, direction)?;
-        self.entered_epoch.transfer(database, Singleton::EnteredEpoch, direction)?;
+        self.relay_key
+            .transfer(database, Singleton::RelayKey, direction)?;
+        self.entered_epoch
+            .transfer(database, Singleton::EnteredEpoch, direction)?;
         context.timers.transfer(database, direction)
     }
 
@@ -280,7 +300,9 @@ impl Components {
     }
 
     fn has_read_mailboxes(&self, context: &Context) -> bool {
-        self.is_writable(context) && self.reader.is_drained() && !self.reassembly.has_spooled_fragments()
+        self.is_writable(context)
+            && self.reader.is_drained()
+            && !self.reassembly.has_spooled_fragments()
     }
 
     /// Returns whether all that was in the mailboxes is in the history, so that this device can say
@@ -291,16 +313,25 @@ impl Components {
 
     fn apply_replies(&mut self, group: &Group, context: &mut Context) {
         self.outbox.apply_replies(&self.history, context);
-        self.outbox.advance_states(group, &self.history, &mut self.reader);
+        self.outbox
+            .advance_states(group, &self.history, &mut self.reader);
         self.transfers.apply_replies(context);
-        self.releases.push_statuses(self.exchange.poll_uploads(context));
+        self.releases
+            .push_statuses(self.exchange.poll_uploads(context));
         if context.session.has_new_pressure() {
-            context.timers.start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
+            context
+                .timers
+                .start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
         }
     }
 
     /// Each step that makes a status due comes before the one that sends it.
-    fn run_drained(&mut self, group: &Group, is_new_drain: bool, context: &mut Context) -> StorageResult {
+    fn run_drained(
+        &mut self,
+        group: &Group,
+        is_new_drain: bool,
+        context: &mut Context,
+    ) -> StorageResult {
         if is_new_drain {
             self.reassembly.sweep(&mut context.database)?;
         }
@@ -316,7 +347,8 @@ impl Components {
         let changed_authors = self.acknowledge_changes(context);
         // Records may have arrived in commits that did not get here.
         let changed_authors = (!is_new_drain).then_some(&changed_authors);
-        self.transfers.review_answers(changed_authors, (&self.history, &self.outbox), context)?;
+        self.transfers
+            .review_answers(changed_authors, (&self.history, &self.outbox), context)?;
         self.review_custody(group, context)?;
         self.probe_peers(group, context)?;
         self.replay.drive(&mut self.roster, context)?;
@@ -334,7 +366,10 @@ impl Components {
             identity,
             group,
             history: &self.history,
-            create_sealer: &mut |peer_id| self.links.create_data_sealer(identity, peer_id, &self.roster),
+            create_sealer: &mut |peer_id| {
+                self.links
+                    .create_data_sealer(identity, peer_id, &self.roster)
+            },
         };
         self.transfers.send_records(inputs, context)?;
         // An answer without records is complete at once.
@@ -366,8 +401,19 @@ impl Components {
             identity,
             group,
             history: &self.history,
-            build_report: &|peer_id| statuses::build_acknowledgment(peer_id, group, &self.roster, &self.history, &self.exchange),
-            create_sealer: &mut |peer_id| self.links.create_data_sealer(identity, peer_id, &self.roster),
+            build_report: &|peer_id| {
+                statuses::build_acknowledgment(
+                    peer_id,
+                    group,
+                    &self.roster,
+                    &self.history,
+                    &self.exchange,
+                )
+            },
+            create_sealer: &mut |peer_id| {
+                self.links
+                    .create_data_sealer(identity, peer_id, &self.roster)
+            },
         };
         self.outbox.send_copies(inputs, &mut self.reader, context)?;
         self.update_probe_timers(group, context);
@@ -375,18 +421,31 @@ impl Components {
     }
 
     fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
-        if self.changes.has_queued() && self.membership.is_settled(&self.roster, &self.identities, context) {
+        if self.changes.has_queued()
+            && self
+                .membership
+                .is_settled(&self.roster, &self.identities, context)
+        {
             let missing_count = self.history.count_missing_records();
             let completeness = if self.history.has_heads() && missing_count == 0 {
                 Some(Ok(()))
             } else if !self.history.has_heads() || self.repair.has_timed_out() {
                 let silent_members = self.list_silent_members(&mut context.database)?;
-                Some(Err(Rejection::MissingBlobs { missing_count, silent_members }))
+                Some(Err(Rejection::MissingBlobs {
+                    missing_count,
+                    silent_members,
+                }))
             } else {
                 None
             };
-            let facts = CustodyFacts { completeness, exclusive_count: self.count_exclusive_blobs() };
-            match self.changes.drive(group.own_id, &facts, &self.roster, context) {
+            let facts = CustodyFacts {
+                completeness,
+                exclusive_count: self.count_exclusive_blobs(),
+            };
+            match self
+                .changes
+                .drive(group.own_id, &facts, &self.roster, context)
+            {
                 ChangeAction::Wait => {}
                 ChangeAction::Drain => {
                     self.reader.request_sync();
@@ -394,7 +453,12 @@ impl Components {
                     self.was_drained = false;
                 }
                 ChangeAction::Claim(id, change) => {
-                    self.membership.propose((id, change), &self.roster, &self.identities, context)?;
+                    self.membership.propose(
+                        (id, change),
+                        &self.roster,
+                        &self.identities,
+                        context,
+                    )?;
                     self.follow_log(context)?;
                 }
             }
@@ -406,6 +470,8 @@ impl Components {
     }
 
     pub fn schedule_review(context: &mut Context) {
-        context.timers.start(Timer::CustodyReview, context.timing.get_review_delay());
+        context
+            .timers
+            .start(Timer::CustodyReview, context.timing.get_review_delay());
     }
 }

@@ -53,7 +53,9 @@ pub(crate) fn compute_releasable_seq(
     if !group.peers.contains_key(&owner_id) {
         return branch.head.seq;
     }
-    let holder_ids = group.iterate_holder_ids().filter(|&id| id != owner_id && is_counted(id));
+    let holder_ids = group
+        .iterate_holder_ids()
+        .filter(|&id| id != owner_id && is_counted(id));
     branch.find_held_seq(holder_ids).min(branch.head.seq)
 }
 
@@ -82,13 +84,30 @@ mod tests {
     /// The head is 10, the owner has acknowledged 2, and `HOLDER_ID` has acknowledged 7.
     fn compute(owner_id: DeviceId, edit: impl FnOnce(&mut BTreeMap<DeviceId, Peer>)) -> u64 {
         let address = Address::new(WriteKey([0; 32]), None);
-        let create_peer = |holder_id| (holder_id, Peer { address: address.clone(), holder_id, has_copy: false });
+        let create_peer = |holder_id| {
+            (
+                holder_id,
+                Peer {
+                    address: address.clone(),
+                    holder_id,
+                    has_copy: false,
+                },
+            )
+        };
         let mut peers = BTreeMap::from([OWNER_ID, HOLDER_ID].map(create_peer));
         edit(&mut peers);
-        let group = Group { epoch: 0, own_id: OWN_ID, own_holder_id: OWN_ID, own_address: address, peers };
+        let group = Group {
+            epoch: 0,
+            own_id: OWN_ID,
+            own_holder_id: OWN_ID,
+            own_address: address,
+            peers,
+        };
         let mut branch = Branch::default();
         branch.head.seq = 10;
-        branch.marks = [(OWNER_ID, 2), (HOLDER_ID, 7)].map(|(id, seq)| (id, Marks::from_acknowledged(seq))).into();
+        branch.marks = [(OWNER_ID, 2), (HOLDER_ID, 7)]
+            .map(|(id, seq)| (id, Marks::from_acknowledged(seq)))
+            .into();
         compute_releasable_seq(&branch, owner_id, &group, |_| true)
     }
 
@@ -96,8 +115,20 @@ mod tests {
     fn releases_only_what_a_second_current_storage_has() {
         assert_eq!(compute(OWNER_ID, |_| {}), 7);
         assert_eq!(compute(OWNER_ID, |peers| drop(peers.remove(&HOLDER_ID))), 0);
-        assert_eq!(compute(OWNER_ID, |peers| peers.get_mut(&HOLDER_ID).unwrap().holder_id = OWN_ID), 0);
-        assert_eq!(compute(OWNER_ID, |peers| peers.get_mut(&HOLDER_ID).unwrap().has_copy = true), 0);
+        assert_eq!(
+            compute(OWNER_ID, |peers| peers
+                .get_mut(&HOLDER_ID)
+                .unwrap()
+                .holder_id = OWN_ID),
+            0
+        );
+        assert_eq!(
+            compute(OWNER_ID, |peers| peers
+                .get_mut(&HOLDER_ID)
+                .unwrap()
+                .has_copy = true),
+            0
+        );
     }
 
     #[test]

@@ -81,7 +81,12 @@ struct Committed {
 
 impl<S: Storage> Device<S> {
     /// Creates a device and a new group in empty `storage`, and commits.
-    pub fn create(storage: S, config: DeviceConfig, runtime: RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
+    pub fn create(
+        storage: S,
+        config: DeviceConfig,
+        runtime: RuntimeConfig,
+        now: Timestamp,
+    ) -> Result<Self, DeviceError> {
         let mut device = Self::load(storage, Some((config, true)), &runtime, now)?;
         device.commit(now)?;
         Ok(device)
@@ -89,7 +94,12 @@ impl<S: Storage> Device<S> {
 
     /// Creates a device that waits to be added to a group, and commits. A member adds its
     /// [link code](Self::get_link_code).
-    pub fn link(storage: S, config: DeviceConfig, runtime: RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
+    pub fn link(
+        storage: S,
+        config: DeviceConfig,
+        runtime: RuntimeConfig,
+        now: Timestamp,
+    ) -> Result<Self, DeviceError> {
         let mut device = Self::load(storage, Some((config, false)), &runtime, now)?;
         device.commit(now)?;
         Ok(device)
@@ -121,10 +131,14 @@ impl<S: Storage> Device<S> {
 
     /// Returns the code with which a member adds this device, until one has.
     pub fn get_link_code(&self) -> Option<LinkCode> {
-        self.components.roster.get_epoch().is_none().then(|| LinkCode {
-            card: self.components.identities.get_current().card.clone(),
-            relay_tag: self.relay_tag,
-        })
+        self.components
+            .roster
+            .get_epoch()
+            .is_none()
+            .then(|| LinkCode {
+                card: self.components.identities.get_current().card.clone(),
+                relay_tag: self.relay_tag,
+            })
     }
 
     /// Returns the ID of this device's mailbox in the current epoch, if it is a member.
@@ -149,14 +163,16 @@ impl<S: Storage> Device<S> {
         self.forget_drain();
         let context = &mut self.context;
         context.session.disconnect();
-        self.reconnect_backoff.draw_delay(RECONNECT_BACKOFF, &mut context.rng)
+        self.reconnect_backoff
+            .draw_delay(RECONNECT_BACKOFF, &mut context.rng)
     }
 
     /// Takes one binary WebSocket message from the gateway. The next commit processes it.
     pub fn handle_message(&mut self, message: &[u8]) {
         self.committed.is_idle = false;
         self.context.counters.downloaded_bytes += message.len() as u64;
-        self.context.counters.cells_confirmed += self.context.session.handle_message(message) as u64;
+        self.context.counters.cells_confirmed +=
+            self.context.session.handle_message(message) as u64;
     }
 
     /// Reports that bytes have moved in either direction, also within a message. The next commit
@@ -255,11 +271,19 @@ impl<S: Storage> Device<S> {
 
     /// Loads the device from `storage`, after writing a new one if `creation` has its configuration
     /// and whether it founds a group. The transaction stays open.
-    fn load(storage: S, creation: Option<(DeviceConfig, bool)>, runtime: &RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
+    fn load(
+        storage: S,
+        creation: Option<(DeviceConfig, bool)>,
+        runtime: &RuntimeConfig,
+        now: Timestamp,
+    ) -> Result<Self, DeviceError> {
         let mut context = Context {
             rng: ChaCha12Rng::from_seed(runtime.rng_seed),
             timers: Timers::default(),
-            timing: Timing { release_after: DEFAULT_RELEASE_AFTER, member_count: 0 },
+            timing: Timing {
+                release_after: DEFAULT_RELEASE_AFTER,
+                member_count: 0,
+            },
             session: Session::new(runtime.relay_verifying_key, runtime.channel_lifetime),
             counters: Counters::default(),
             max_blob_bytes: runtime.max_assembled_blob_bytes.max(2 * MAX_PACKED_BYTES),
@@ -267,8 +291,10 @@ impl<S: Storage> Device<S> {
             hooks: simulation::Hooks::default(),
             database: Database::new(storage),
         };
-        let components = load_components(creation, &mut context, now).inspect_err(|_| context.database.rollback())?;
-        let is_removed = components.roster.has_removed(&components.identities) && components.roster.is_finished();
+        let components = load_components(creation, &mut context, now)
+            .inspect_err(|_| context.database.rollback())?;
+        let is_removed = components.roster.has_removed(&components.identities)
+            && components.roster.is_finished();
         Ok(Self {
             refresh: Refresh::None,
             relay_tag: derive_relay_tag(&runtime.relay_verifying_key),
@@ -277,7 +303,11 @@ impl<S: Storage> Device<S> {
             committed: Committed {
                 device_id: components.identities.get_current_id(),
                 reported: Reported::new(&components),
-                sync_state: if is_removed { SyncState::Removed } else { SyncState::Draining },
+                sync_state: if is_removed {
+                    SyncState::Removed
+                } else {
+                    SyncState::Draining
+                },
                 is_idle: false,
             },
             events: VecDeque::new(),
@@ -321,13 +351,20 @@ impl<S: Storage> Device<S> {
     fn forget_drain(&mut self) {
         self.committed.is_idle = false;
         self.committed.reported.forget_sync_state();
-        if !matches!(self.committed.sync_state, SyncState::Removed | SyncState::Forked) {
+        if !matches!(
+            self.committed.sync_state,
+            SyncState::Removed | SyncState::Forked
+        ) {
             self.committed.sync_state = SyncState::Draining;
         }
     }
 }
 
-fn load_components(creation: Option<(DeviceConfig, bool)>, context: &mut Context, now: Timestamp) -> Result<Components, DeviceError> {
+fn load_components(
+    creation: Option<(DeviceConfig, bool)>,
+    context: &mut Context,
+    now: Timestamp,
+) -> Result<Components, DeviceError> {
     let (database, version_key) = (&mut context.database, Key::new(Table::Version));
     database.begin()?;
     match (database.get(version_key)?, &creation) {

@@ -86,13 +86,17 @@ pub(crate) struct StatusPlan {
 
 impl Exchange {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.peers.transfer(database, Singleton::Exchange, direction)
+        self.peers
+            .transfer(database, Singleton::Exchange, direction)
     }
 
     /// Makes a full status due for every peer. Returns the statuses of the removed ones.
     pub fn enter_epoch(&mut self, group: &Group, timers: &mut Timers) -> Vec<ObsoleteStatus> {
-        let removed = self.peers.extract_if(.., |id, _| !group.peers.contains_key(id));
-        let obsolete = removed.flat_map(|(id, peer)| peer.stored.into_iter().map(move |status| status.retire(id)));
+        let removed = self
+            .peers
+            .extract_if(.., |id, _| !group.peers.contains_key(id));
+        let obsolete = removed
+            .flat_map(|(id, peer)| peer.stored.into_iter().map(move |status| status.retire(id)));
         let obsolete = obsolete.collect();
         for peer_id in group.iterate_peer_ids() {
             let peer = self.peers.entry(peer_id).or_default();
@@ -163,7 +167,8 @@ impl Exchange {
     /// Returns a cell of the last status in the peer's current mailbox, unless the peer has seen it.
     pub fn find_unseen_cell(&self, peer_id: DeviceId, group: &Group) -> Option<CellId> {
         let status = self.peers[&peer_id].stored.last()?;
-        (status.epoch == group.epoch).then(|| status.keys.derive_cell_id(0, group.get_address(peer_id)))
+        (status.epoch == group.epoch)
+            .then(|| status.keys.derive_cell_id(0, group.get_address(peer_id)))
     }
 
     /// Returns whether a status is due or in flight, and not held up by a refusal.
@@ -204,7 +209,9 @@ impl Exchange {
     /// Returns the plan of the next status, if one is due and none is in flight.
     pub fn plan_status(&self, peer_id: DeviceId, timers: &Timers) -> Option<StatusPlan> {
         let is_due = match self.uploads.get(&peer_id) {
-            Some((_, requests)) => requests.get_refusal().is_some() && timers.is_expired(Timer::Status(peer_id)),
+            Some((_, requests)) => {
+                requests.get_refusal().is_some() && timers.is_expired(Timer::Status(peer_id))
+            }
             None => is_status_due(peer_id, timers),
         };
         is_due.then(|| {
@@ -228,7 +235,11 @@ impl Exchange {
         context: &mut Context,
     ) {
         let (address, secret) = (group.get_address(peer_id), Secret(context.rng.random()));
-        let message = OutgoingMessage::new(MessageKind::Status, secret, vec![codec::encode(status).into()]);
+        let message = OutgoingMessage::new(
+            MessageKind::Status,
+            secret,
+            vec![codec::encode(status).into()],
+        );
         let cell_count = message.keys.cell_count;
         #[cfg(feature = "simulation")]
         context.hooks.trace_message(&message.keys, address, None);
@@ -241,15 +252,24 @@ impl Exchange {
         // A full status may be all that names released records. An unconfirmed update could destroy
         // it and its successor, so it is released only after that is confirmed.
         let is_replaceable = |old: &&StoredStatus| !old.is_full && old.epoch == group.epoch;
-        let replaced = peer.stored.last().filter(is_replaceable).filter(|_| cell_count <= MAX_BATCH_CELLS);
-        let mut release = Vec::from_iter(replaced.into_iter().flat_map(|old| old.keys.iterate_release_keys(address)));
+        let replaced = peer
+            .stored
+            .last()
+            .filter(is_replaceable)
+            .filter(|_| cell_count <= MAX_BATCH_CELLS);
+        let mut release = Vec::from_iter(
+            replaced
+                .into_iter()
+                .flat_map(|old| old.keys.iterate_release_keys(address)),
+        );
         if replaced.is_some() {
             peer.stored.pop();
         }
         let mut requests = Requests::default();
         for start in (0..cell_count).step_by(MAX_BATCH_CELLS) {
             let indexes = start..cell_count.min(start + MAX_BATCH_CELLS);
-            let append = indexes.map(|index| message.seal_cell(index, address, sealer, &mut context.rng));
+            let append =
+                indexes.map(|index| message.seal_cell(index, address, sealer, &mut context.rng));
             let (append, release) = (append.collect(), std::mem::take(&mut release));
             requests.push(address, WriteOperation::Update { append, release });
         }
@@ -263,7 +283,9 @@ impl Exchange {
         self.uploads.insert(peer_id, (status.counter, requests));
         context.timers.stop(Timer::Status(peer_id));
         context.timers.stop(Timer::Acknowledgment(peer_id));
-        context.timers.restart(Timer::StatusUpload(peer_id), STATUS_UPLOAD_TIMEOUT);
+        context
+            .timers
+            .restart(Timer::StatusUpload(peer_id), STATUS_UPLOAD_TIMEOUT);
     }
 
     /// Advances the uploads. Returns the statuses that the confirmed ones have replaced.
@@ -273,9 +295,15 @@ impl Exchange {
             let Some(responses) = requests.poll(context) else {
                 return true;
             };
-            if let Some(peer) = self.peers.get_mut(&peer_id).filter(|_| are_confirmed(&responses)) {
+            if let Some(peer) = self
+                .peers
+                .get_mut(&peer_id)
+                .filter(|_| are_confirmed(&responses))
+            {
                 peer.confirmed_counter = peer.confirmed_counter.max(*counter);
-                let replaced = peer.stored.extract_if(.., |status| status.counter < *counter);
+                let replaced = peer
+                    .stored
+                    .extract_if(.., |status| status.counter < *counter);
                 obsolete.extend(replaced.map(|status| status.retire(peer_id)));
                 if peer.sent_counter == *counter {
                     context.timers.stop(Timer::StatusUpload(peer_id));
@@ -287,7 +315,9 @@ impl Exchange {
     }
 
     fn get_peer_mut(&mut self, peer_id: DeviceId) -> &mut PeerExchange {
-        self.peers.get_mut(&peer_id).expect("the epoch lists the peer")
+        self.peers
+            .get_mut(&peer_id)
+            .expect("the epoch lists the peer")
     }
 }
 
@@ -300,7 +330,11 @@ impl PeerExchange {
 impl StoredStatus {
     fn retire(self, owner_id: DeviceId) -> ObsoleteStatus {
         let (epoch, keys) = (self.epoch, self.keys);
-        ObsoleteStatus { owner_id, epoch, keys }
+        ObsoleteStatus {
+            owner_id,
+            epoch,
+            keys,
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::arrival::{ArrivedRecord, parse_records};
+pub(crate) use self::arrival::parse_records;
 pub(crate) use self::gaps::FORK_STEP_LENGTH;
 use self::gaps::Gaps;
 pub use self::inbox::{Cursor, InboxContent, InboxEntry};
@@ -45,7 +45,8 @@ pub(crate) struct StoredHistory {
 impl History {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         if direction == Direction::Load {
-            let streams = database.scan_prefix::<Stream>(Key::new(Table::Stream), u32::MAX as usize)?;
+            let streams =
+                database.scan_prefix::<Stream>(Key::new(Table::Stream), u32::MAX as usize)?;
             let cache = |(_, stream): (_, Stream)| (stream.author, Cached::from_stored(stream));
             self.streams = streams.into_iter().map(cache).collect();
             self.gaps.clear();
@@ -53,7 +54,8 @@ impl History {
         for (&author, stream) in &mut self.streams {
             stream.save(database, Key::new(Table::Stream).with_device(author))?;
         }
-        self.stored.transfer(database, Singleton::History, direction)
+        self.stored
+            .transfer(database, Singleton::History, direction)
     }
 
     pub fn get_inbox(&self) -> &InboxBounds {
@@ -69,7 +71,11 @@ impl History {
     }
 
     /// Records that this device knows all that any member knows of the time before it joined.
-    pub fn accept_heads(&mut self, has_lost_history: bool, database: &mut Database) -> StorageResult {
+    pub fn accept_heads(
+        &mut self,
+        has_lost_history: bool,
+        database: &mut Database,
+    ) -> StorageResult {
         let stored = &mut *self.stored;
         if has_lost_history {
             stored.inbox.append(database, StoredContent::LostHistory)?;
@@ -108,7 +114,9 @@ impl History {
 
     /// Iterates over every branch that has a head.
     pub fn iterate_branches(&self) -> impl Iterator<Item = (BranchId, &Branch)> {
-        self.streams.values().flat_map(|stream| stream.iterate_branches())
+        self.streams
+            .values()
+            .flat_map(|stream| stream.iterate_branches())
     }
 
     pub fn iterate_authors(&self) -> impl Iterator<Item = DeviceId> {
@@ -116,7 +124,11 @@ impl History {
     }
 
     /// Returns the branch that the record `id` is on, if it is applied.
-    pub fn locate_record(&self, id: RecordId, database: &mut Database) -> StorageResult<Option<BranchId>> {
+    pub fn locate_record(
+        &self,
+        id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<Option<BranchId>> {
         let Some(stream) = self.get_stream(id.author) else {
             return Ok(None);
         };
@@ -125,22 +137,32 @@ impl History {
     }
 
     pub fn count_missing_records(&self) -> u64 {
-        self.streams.values().map(|stream| stream.count_missing_records()).sum()
+        self.streams
+            .values()
+            .map(|stream| stream.count_missing_records())
+            .sum()
     }
 
     /// Counts the stored blobs that `device_id` has not acknowledged.
     pub fn count_unacknowledged(&self, device_id: DeviceId) -> u64 {
         let branches = self.iterate_branches();
-        let counts = branches.map(|(_, branch)| branch.count_blobs_after(branch.get_marks(device_id).acknowledged));
+        let counts = branches
+            .map(|(_, branch)| branch.count_blobs_after(branch.get_marks(device_id).acknowledged));
         counts.sum::<u64>() + self.count_orphans()
     }
 
     pub fn count_orphans(&self) -> u64 {
-        self.streams.values().map(|stream| stream.orphan_count).sum()
+        self.streams
+            .values()
+            .map(|stream| stream.orphan_count)
+            .sum()
     }
 
     /// Returns the gaps of every stream that has any.
-    pub fn list_gaps(&mut self, database: &mut Database) -> StorageResult<&BTreeMap<DeviceId, Gaps>> {
+    pub fn list_gaps(
+        &mut self,
+        database: &mut Database,
+    ) -> StorageResult<&BTreeMap<DeviceId, Gaps>> {
         for (&author, stream) in &self.streams {
             if let Entry::Vacant(entry) = self.gaps.entry(author)
                 && stream.count_missing_records() > 0
@@ -181,11 +203,16 @@ impl History {
 
     /// Returns whether any mark rose.
     pub fn raise_marks(&mut self, id: BranchId, device_id: DeviceId, marks: Marks) -> bool {
-        self.get_stream_mut(id.author).raise_marks(id.index, device_id, marks)
+        self.get_stream_mut(id.author)
+            .raise_marks(id.index, device_id, marks)
     }
 
     pub fn forget_marks(&mut self, device_id: DeviceId) {
-        for branch in self.streams.values_mut().flat_map(|stream| &mut stream.branches) {
+        for branch in self
+            .streams
+            .values_mut()
+            .flat_map(|stream| &mut stream.branches)
+        {
             branch.marks.remove(&device_id);
         }
     }
@@ -240,7 +267,12 @@ impl History {
     }
 
     /// Turns the claims that the stream of `author` has reached into marks.
-    fn resolve_claims(&mut self, author: DeviceId, roster: &Roster, database: &mut Database) -> StorageResult {
+    fn resolve_claims(
+        &mut self,
+        author: DeviceId,
+        roster: &Roster,
+        database: &mut Database,
+    ) -> StorageResult {
         let stream = self.get_stream_mut(author);
         for claim in std::mem::take(&mut stream.claims) {
             match stream.find_branch(claim.position, database)? {

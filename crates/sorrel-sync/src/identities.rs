@@ -70,6 +70,8 @@ impl Identities {
 
     /// Returns the newest identity whose ID satisfies `predicate`.
     pub fn find_newest(&self, predicate: impl Fn(DeviceId) -> bool) -> Option<&Identity> {
-        self.0.iter().rfind(|identity| predicate(identity.device_id))
+        self.0
+            .iter()
+            .rfind(|identity| predicate(identity.device_id))
     }
 }

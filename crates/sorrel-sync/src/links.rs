@@ -60,7 +60,9 @@ impl Links {
         for (&peer_id, link) in &mut self.stored.links {
             link.restart();
             let retention = context.timing.get_key_retention();
-            context.timers.restart(Timer::KeyErasure(peer_id), retention);
+            context
+                .timers
+                .restart(Timer::KeyErasure(peer_id), retention);
         }
     }
 
@@ -73,40 +75,75 @@ impl Links {
         roster: &Roster,
     ) -> Option<(DeviceId, Bytes)> {
         let mailbox = (owner.device_id, epoch);
-        if self.keyring.as_ref().is_none_or(|keyring| keyring.0 != mailbox) {
+        if self
+            .keyring
+            .as_ref()
+            .is_none_or(|keyring| keyring.0 != mailbox)
+        {
             self.keyring = Some((mailbox, self.build_keyring(owner, epoch, roster)));
         }
         let (_, keys) = self.keyring.as_mut()?;
         let mut entries = keys.iter().enumerate();
-        let (index, plaintext) = entries.find_map(|(index, (_, key))| Some((index, key.open(cell)?)))?;
+        let (index, plaintext) =
+            entries.find_map(|(index, (_, key))| Some((index, key.open(cell)?)))?;
         keys[..=index].rotate_right(1);
         Some((keys[0].0, plaintext))
     }
 
-    pub fn create_status_sealer(&mut self, own: &Identity, peer_id: DeviceId, roster: &Roster) -> CellSealer {
-        CellSealer::new(CellKey::new(self.get_identity_secret(own, peer_id, roster), peer_id))
+    pub fn create_status_sealer(
+        &mut self,
+        own: &Identity,
+        peer_id: DeviceId,
+        roster: &Roster,
+    ) -> CellSealer {
+        CellSealer::new(CellKey::new(
+            self.get_identity_secret(own, peer_id, roster),
+            peer_id,
+        ))
     }
 
-    pub fn create_data_sealer(&mut self, own: &Identity, peer_id: DeviceId, roster: &Roster) -> CellSealer {
-        match self.stored.links.get(&peer_id).and_then(Link::get_sending_secret) {
+    pub fn create_data_sealer(
+        &mut self,
+        own: &Identity,
+        peer_id: DeviceId,
+        roster: &Roster,
+    ) -> CellSealer {
+        match self
+            .stored
+            .links
+            .get(&peer_id)
+            .and_then(Link::get_sending_secret)
+        {
             Some(secret) => CellSealer::new(CellKey::new(secret, peer_id)),
             None => self.create_status_sealer(own, peer_id, roster),
         }
     }
 
     pub fn is_exchanging(&self, peer_id: DeviceId) -> bool {
-        self.stored.links.get(&peer_id).is_some_and(Link::is_exchanging)
+        self.stored
+            .links
+            .get(&peer_id)
+            .is_some_and(Link::is_exchanging)
     }
 
     /// Returns the summary for a status, or `None` while it waits for a token.
     pub fn summarize(&mut self, peer_id: DeviceId, reader: &mut Reader) -> Option<LinkSummary> {
         if self.stored.unconfirmed_ids.contains(&peer_id) {
-            let ticket = self.tickets.entry(peer_id).or_insert_with(|| reader.request_token());
+            let ticket = self
+                .tickets
+                .entry(peer_id)
+                .or_insert_with(|| reader.request_token());
             reader.is_confirmed(*ticket).then_some(())?;
             self.tickets.remove(&peer_id);
             self.stored.unconfirmed_ids.remove(&peer_id);
         }
-        Some(self.stored.links.get(&peer_id).map(Link::summarize).unwrap_or_default())
+        Some(
+            self.stored
+                .links
+                .get(&peer_id)
+                .map(Link::summarize)
+                .unwrap_or_default(),
+        )
     }
 
     pub fn apply_summary(
@@ -130,7 +167,9 @@ impl Links {
         }
         if update.has_superseded {
             let retention = context.timing.get_key_retention();
-            context.timers.restart(Timer::KeyErasure(peer_id), retention);
+            context
+                .timers
+                .restart(Timer::KeyErasure(peer_id), retention);
         }
     }
 
@@ -169,20 +208,37 @@ impl Links {
         context.timers.start(Timer::Status(peer_id), status_delay);
     }
 
-    fn get_identity_secret(&mut self, own: &Identity, peer_id: DeviceId, roster: &Roster) -> &Secret {
-        let derive = || own.derive_shared_secret(roster.get_card(peer_id).expect("a peer is listed"));
+    fn get_identity_secret(
+        &mut self,
+        own: &Identity,
+        peer_id: DeviceId,
+        roster: &Roster,
+    ) -> &Secret {
+        let derive =
+            || own.derive_shared_secret(roster.get_card(peer_id).expect("a peer is listed"));
         let entry = self.identity_secrets.entry((own.device_id, peer_id));
         entry.or_insert_with(derive)
     }
 
-    fn build_keyring(&mut self, owner: &Identity, epoch: u64, roster: &Roster) -> Vec<(DeviceId, CellKey)> {
+    fn build_keyring(
+        &mut self,
+        owner: &Identity,
+        epoch: u64,
+        roster: &Roster,
+    ) -> Vec<(DeviceId, CellKey)> {
         let mut keys = Vec::new();
         let members = roster.iterate_members_of(epoch);
         for (peer_id, _) in members.filter(|&(id, _)| id != owner.device_id) {
             let create_entry = |secret: &Secret| (peer_id, CellKey::new(secret, owner.device_id));
             let link = self.stored.links.get(&peer_id);
-            keys.extend(link.into_iter().flat_map(Link::iterate_secrets).map(create_entry));
-            keys.push(create_entry(self.get_identity_secret(owner, peer_id, roster)));
+            keys.extend(
+                link.into_iter()
+                    .flat_map(Link::iterate_secrets)
+                    .map(create_entry),
+            );
+            keys.push(create_entry(
+                self.get_identity_secret(owner, peer_id, roster),
+            ));
         }
         keys
     }

@@ -60,12 +60,17 @@ pub(crate) struct ProbeResult {
 
 impl Liveness {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.peers.transfer(database, Singleton::Liveness, direction)
+        self.peers
+            .transfer(database, Singleton::Liveness, direction)
     }
 
     pub fn enter_epoch(&mut self, group: &Group, roster: &Roster, now: Instant) {
-        self.peers.retain(|peer_id, _| group.peers.contains_key(peer_id));
-        for (peer_id, listing) in roster.iterate_listings().filter(|(id, _)| group.peers.contains_key(id)) {
+        self.peers
+            .retain(|peer_id, _| group.peers.contains_key(peer_id));
+        for (peer_id, listing) in roster
+            .iterate_listings()
+            .filter(|(id, _)| group.peers.contains_key(id))
+        {
             self.peers.entry(peer_id).or_insert(PeerLiveness {
                 heard_at: now,
                 heard_epoch: None,
@@ -138,7 +143,9 @@ impl Liveness {
             return context.timers.stop(timer);
         }
         if !context.timers.is_set(timer) {
-            let delay = context.timing.draw_probe_delay(peer.probe_count, &mut context.rng);
+            let delay = context
+                .timing
+                .draw_probe_delay(peer.probe_count, &mut context.rng);
             context.timers.start(timer, delay);
         }
         if peer.silent_since.is_none() {
@@ -147,13 +154,23 @@ impl Liveness {
     }
 
     /// Probes a cell of the last unseen status, and cells of unacknowledged records.
-    pub fn start_probe(&mut self, peer_id: DeviceId, status_cell: Option<CellId>, record_cells: Vec<CellId>, group: &Group) {
+    pub fn start_probe(
+        &mut self,
+        peer_id: DeviceId,
+        status_cell: Option<CellId>,
+        record_cells: Vec<CellId>,
+        group: &Group,
+    ) {
         let cell_ids = Vec::from_iter(status_cell.into_iter().chain(record_cells));
         let mut requests = Requests::default();
         if !cell_ids.is_empty() {
-            requests.push(group.get_address(peer_id), WriteOperation::Probe { cell_ids });
+            requests.push(
+                group.get_address(peer_id),
+                WriteOperation::Probe { cell_ids },
+            );
         }
-        self.probes.insert(peer_id, (status_cell.is_some(), requests));
+        self.probes
+            .insert(peer_id, (status_cell.is_some(), requests));
     }
 
     pub fn poll_probes(&mut self, context: &mut Context) -> Vec<ProbeResult> {
@@ -167,7 +184,10 @@ impl Liveness {
                 Some(_) => return false,
                 None => Vec::new(),
             };
-            let peer = self.peers.get_mut(&peer_id).expect("probes end with their epoch");
+            let peer = self
+                .peers
+                .get_mut(&peer_id)
+                .expect("probes end with their epoch");
             peer.probe_count = peer.probe_count.saturating_add(1);
             context.timers.stop(Timer::Probe(peer_id));
             // A tombstone expires, so a peer that is alive has probably acked an unknown cell.
@@ -179,7 +199,8 @@ impl Liveness {
                 needs_poll: !is_unread && (states.is_empty() || !states.iter().all(is_stored)),
                 has_unread_status: is_unread,
                 has_unknown_cell: states.contains(&CellState::Unknown),
-                has_lost_cells: states.contains(&CellState::Unknown) && (is_silent || peer.probe_count == 1),
+                has_lost_cells: states.contains(&CellState::Unknown)
+                    && (is_silent || peer.probe_count == 1),
             });
             false
         });
@@ -187,6 +208,8 @@ impl Liveness {
     }
 
     fn get_peer_mut(&mut self, peer_id: DeviceId) -> &mut PeerLiveness {
-        self.peers.get_mut(&peer_id).expect("the epoch lists the peer")
+        self.peers
+            .get_mut(&peer_id)
+            .expect("the epoch lists the peer")
     }
 }

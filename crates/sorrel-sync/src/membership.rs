@@ -101,7 +101,10 @@ impl Membership {
         let author = roster.find_acting_identity(identities);
         let value = author.and_then(|author| roster.propose(author, change, &next_secret, &slot));
         let operation = WriteOperation::ClaimSlot(value.expect("the change was checked"));
-        self.start_step(Step::ClaimEntry, Requests::new(&slot.get_address(), operation));
+        self.start_step(
+            Step::ClaimEntry,
+            Requests::new(&slot.get_address(), operation),
+        );
         Ok(())
     }
 
@@ -131,7 +134,10 @@ impl Membership {
             let slot = roster.get_next_slot(&mut context.database)?;
             self.start_step(Step::ReadEntry { follows_seal }, read(slot));
         } else if !roster.is_finished() {
-            self.start_step(Step::SealMailboxes, build_seals(epoch - 1, roster, context)?);
+            self.start_step(
+                Step::SealMailboxes,
+                build_seals(epoch - 1, roster, context)?,
+            );
         } else if !is_removed && !is_epoch_usable(roster, identities, context) {
             // A copy adds itself. Otherwise the epoch is sealed without an entry, or its secret is
             // exposed.
@@ -203,10 +209,20 @@ pub(crate) fn is_epoch_usable(roster: &Roster, identities: &Identities, context:
 }
 
 /// Returns the seals of every mailbox of `epoch`.
-pub(crate) fn build_seals(epoch: u64, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
-    let (epoch, mut requests) = (Epoch::load(epoch, &mut context.database)?, Requests::default());
+pub(crate) fn build_seals(
+    epoch: u64,
+    roster: &Roster,
+    context: &mut Context,
+) -> StorageResult<Requests> {
+    let (epoch, mut requests) = (
+        Epoch::load(epoch, &mut context.database)?,
+        Requests::default(),
+    );
     for (device_id, _) in roster.iterate_members_of(epoch.number) {
-        requests.push(&roster.derive_address(&epoch, device_id), WriteOperation::Seal);
+        requests.push(
+            &roster.derive_address(&epoch, device_id),
+            WriteOperation::Seal,
+        );
     }
     Ok(requests)
 }

@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::mailbox::RefusalReason;
 
-pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
+use self::uploads::PeerUpload;
 #[cfg(feature = "simulation")]
 pub(crate) use self::uploads::encode_original;
-use self::uploads::PeerUpload;
+pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::group::Group;
 use crate::history::{BranchId, History, Marks};
@@ -102,12 +102,18 @@ impl Outbox {
     }
 
     pub fn get_current_stream(&self) -> &OwnStream {
-        self.stored.streams.last().expect("each identity has a stream")
+        self.stored
+            .streams
+            .last()
+            .expect("each identity has a stream")
     }
 
     /// Returns the stream whose blobs are on the branch `id`.
     pub fn find_stream(&self, id: BranchId) -> Option<&OwnStream> {
-        self.stored.streams.iter().find(|stream| stream.get_branch_id() == id)
+        self.stored
+            .streams
+            .iter()
+            .find(|stream| stream.get_branch_id() == id)
     }
 
     pub fn record_send(&mut self, id: BlobId) {
@@ -126,19 +132,35 @@ impl Outbox {
     pub fn enter_epoch(&mut self, group: &Group, roster: &Roster, history: &mut History) {
         let stored = &mut *self.stored;
         stored.partial_uploads.clear();
-        stored.refusals.retain(|peer_id, _| group.peers.contains_key(peer_id));
+        stored
+            .refusals
+            .retain(|peer_id, _| group.peers.contains_key(peer_id));
         for stream in &mut stored.streams {
-            stream.cursors.retain(|peer_id, _| group.peers.contains_key(peer_id));
+            stream
+                .cursors
+                .retain(|peer_id, _| group.peers.contains_key(peer_id));
             let id = stream.get_branch_id();
-            for (peer_id, member) in roster.iterate_members().filter(|&(id, _)| id != group.own_id) {
+            for (peer_id, member) in roster
+                .iterate_members()
+                .filter(|&(id, _)| id != group.own_id)
+            {
                 if !stream.cursors.contains_key(&peer_id)
                     && let Some(branch) = history.find_branch(id)
                 {
                     // A copy has most of the history already.
-                    let is_copy = member.previous_id.is_some() || member.holder_id == group.own_holder_id;
+                    let is_copy =
+                        member.previous_id.is_some() || member.holder_id == group.own_holder_id;
                     let held_seq = branch.find_held_seq(group.iterate_holder_ids());
-                    let start_seq = if is_copy { u64::MAX } else { held_seq.max(branch.pruned_seq) };
-                    history.raise_marks(id, peer_id, Marks::from_released_here(start_seq.min(stream.sent_seq)));
+                    let start_seq = if is_copy {
+                        u64::MAX
+                    } else {
+                        held_seq.max(branch.pruned_seq)
+                    };
+                    history.raise_marks(
+                        id,
+                        peer_id,
+                        Marks::from_released_here(start_seq.min(stream.sent_seq)),
+                    );
                 }
                 let cursor = stream.cursors.entry(peer_id).or_default();
                 cursor.earlier_seq = cursor.confirmed_seq;
@@ -156,13 +178,25 @@ impl Outbox {
 
     /// Advances `sent` and `delivered`. The epoch is usable, and its tokens are checked.
     pub fn advance_states(&mut self, group: &Group, history: &History, reader: &mut Reader) {
-        let sole_seqs = group.peers.is_empty().then(|| self.confirm_alone(history, reader));
+        let sole_seqs = group
+            .peers
+            .is_empty()
+            .then(|| self.confirm_alone(history, reader));
         for index in 0..self.stored.streams.len() {
             let stream = &self.stored.streams[index];
-            let uploaded_seqs = group.iterate_peer_ids().map(|id| stream.get_uploaded_seq(id, history));
+            let uploaded_seqs = group
+                .iterate_peer_ids()
+                .map(|id| stream.get_uploaded_seq(id, history));
             let sole_seq = sole_seqs.as_ref().and_then(|seqs| seqs.get(index).copied());
-            let sent_seq = uploaded_seqs.min().or(sole_seq).unwrap_or(0).max(stream.sent_seq);
-            let delivered_seq = stream.find_acknowledged_seq(history).min(sent_seq).max(stream.delivered_seq);
+            let sent_seq = uploaded_seqs
+                .min()
+                .or(sole_seq)
+                .unwrap_or(0)
+                .max(stream.sent_seq);
+            let delivered_seq = stream
+                .find_acknowledged_seq(history)
+                .min(sent_seq)
+                .max(stream.delivered_seq);
             if (sent_seq, delivered_seq) != (stream.sent_seq, stream.delivered_seq) {
                 let stream = &mut self.stored.streams[index];
                 (stream.sent_seq, stream.delivered_seq) = (sent_seq, delivered_seq);
@@ -173,11 +207,16 @@ impl Outbox {
     /// Returns the heads that a token has shown to be queued before any later epoch. A group of one
     /// uploads nothing, and would otherwise never learn that it is the backup of a larger one.
     fn confirm_alone(&mut self, history: &History, reader: &mut Reader) -> Vec<u64> {
-        let confirmed = self.sole_ticket.take_if(|(ticket, _)| reader.is_confirmed(*ticket));
+        let confirmed = self
+            .sole_ticket
+            .take_if(|(ticket, _)| reader.is_confirmed(*ticket));
         let confirmed_seqs = confirmed.map(|(_, seqs)| seqs).unwrap_or_default();
         let streams = &self.stored.streams;
         let head_seqs = Vec::from_iter(streams.iter().map(|stream| stream.get_head_seq(history)));
-        let has_queued = streams.iter().zip(&head_seqs).any(|(stream, &seq)| stream.sent_seq < seq);
+        let has_queued = streams
+            .iter()
+            .zip(&head_seqs)
+            .any(|(stream, &seq)| stream.sent_seq < seq);
         if self.sole_ticket.is_none() && has_queued && head_seqs != confirmed_seqs {
             self.sole_ticket = Some((reader.request_token(), head_seqs));
         }
@@ -191,7 +230,8 @@ impl OwnStream {
     }
 
     pub fn get_head_seq(&self, history: &History) -> u64 {
-        self.final_seq.unwrap_or_else(|| history.get_head_seq(self.get_branch_id()))
+        self.final_seq
+            .unwrap_or_else(|| history.get_head_seq(self.get_branch_id()))
     }
 
     /// Returns the record through which `peer_id` needs no further upload.
@@ -200,15 +240,22 @@ impl OwnStream {
     /// because a blob is sent only once the relay has confirmed it.
     pub fn get_uploaded_seq(&self, peer_id: DeviceId, history: &History) -> u64 {
         let marks = history.get_marks(self.get_branch_id(), peer_id);
-        let confirmed_seq = self.cursors.get(&peer_id).map_or(0, |cursor| cursor.confirmed_seq);
-        let uploaded_seq = confirmed_seq.max(marks.acknowledged).max(marks.released.min(self.sent_seq));
+        let confirmed_seq = self
+            .cursors
+            .get(&peer_id)
+            .map_or(0, |cursor| cursor.confirmed_seq);
+        let uploaded_seq = confirmed_seq
+            .max(marks.acknowledged)
+            .max(marks.released.min(self.sent_seq));
         uploaded_seq.min(self.get_head_seq(history))
     }
 
     /// Returns the first and the last record whose copy should be in the current mailbox of `peer_id`.
     pub fn find_stored_range(&self, peer_id: DeviceId, history: &History) -> Option<[u64; 2]> {
         let cursor = self.cursors.get(&peer_id)?;
-        let settled_seq = history.get_marks(self.get_branch_id(), peer_id).get_settled_seq();
+        let settled_seq = history
+            .get_marks(self.get_branch_id(), peer_id)
+            .get_settled_seq();
         let after_seq = settled_seq.max(cursor.earlier_seq);
         (after_seq < cursor.confirmed_seq).then_some([after_seq + 1, cursor.confirmed_seq])
     }
@@ -225,8 +272,10 @@ impl OwnStream {
 
     /// Returns the last `sent` or queued record that every peer has acknowledged.
     pub fn find_acknowledged_seq(&self, history: &History) -> u64 {
-        history.find_branch(self.get_branch_id()).map_or(0, |branch| {
-            branch.find_least_mark(self.cursors.keys().copied(), |marks| marks.acknowledged)
-        })
+        history
+            .find_branch(self.get_branch_id())
+            .map_or(0, |branch| {
+                branch.find_least_mark(self.cursors.keys().copied(), |marks| marks.acknowledged)
+            })
     }
 }

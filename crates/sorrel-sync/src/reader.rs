@@ -63,10 +63,6 @@ impl Reader {
         self.stored.transfer(database, Singleton::Reader, direction)
     }
 
-    pub fn get_reading_epoch(&self) -> u64 {
-        self.stored.reading_epoch
-    }
-
     pub fn request_sync(&mut self) {
         self.is_sync_requested = true;
     }
@@ -113,7 +109,8 @@ impl Reader {
         let is_own = source.owner_id == identities.get_current_id();
         let delivery = subscription.receive(is_own.then_some(&mut self.tokens), context)?;
         let source = *source;
-        if matches!(delivery, Delivery::ForeignToken) || !is_own && subscription.has_unacked_cells() {
+        if matches!(delivery, Delivery::ForeignToken) || !is_own && subscription.has_unacked_cells()
+        {
             self.open = None;
             context.session.unsubscribe();
         }
@@ -121,7 +118,12 @@ impl Reader {
     }
 
     /// Acks, and moves the subscription to the mailbox that is next.
-    pub fn drive(&mut self, roster: &Roster, identities: &Identities, context: &mut Context) -> StorageResult {
+    pub fn drive(
+        &mut self,
+        roster: &Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
         let mut is_replaced = false;
         if let Some((source, subscription)) = &self.open
             && subscription.is_caught_up()
@@ -131,7 +133,9 @@ impl Reader {
             // Nothing reads this mailbox later, so a second pass finds the cells whose ack was lost.
             let has_acked =
                 subscription.count_cells() > 0 && source.owner_id == identities.get_current_id();
-            if source.is_final && (!has_acked || self.repeated_epoch.replace(source.epoch) == Some(source.epoch)) {
+            if source.is_final
+                && (!has_acked || self.repeated_epoch.replace(source.epoch) == Some(source.epoch))
+            {
                 self.stored.reading_epoch = self.stored.reading_epoch.max(source.epoch + 1);
             }
         }
@@ -159,7 +163,8 @@ impl Reader {
         {
             let proof = Epoch::load(source.epoch, &mut context.database)?.prove_ownership(owner);
             let (authorization, epoch) = (ReadAuthorization::Proof(proof), Some(source.epoch));
-            let subscription = Subscription::open(owner, authorization, epoch, source.is_final, context);
+            let subscription =
+                Subscription::open(owner, authorization, epoch, source.is_final, context);
             self.open = Some((source, subscription));
             self.is_sync_requested = false;
         }
@@ -201,7 +206,12 @@ impl Reader {
         (!source.is_final).then_some(subscription)
     }
 
-    fn find_next_source(&self, roster: &Roster, identities: &Identities, context: &Context) -> Option<Source> {
+    fn find_next_source(
+        &self,
+        roster: &Roster,
+        identities: &Identities,
+        context: &Context,
+    ) -> Option<Source> {
         let epoch = self.stored.reading_epoch.max(roster.get_first_epoch());
         let is_final = epoch < roster.get_epoch()?;
         let is_readable = if is_final {

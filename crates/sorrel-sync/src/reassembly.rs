@@ -98,7 +98,8 @@ pub(crate) fn insert_fragment(groups: &mut FragmentGroups, sender: DeviceId, fra
 
 impl Reassembly {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.stored.transfer(database, Singleton::Reassembly, direction)
+        self.stored
+            .transfer(database, Singleton::Reassembly, direction)
     }
 
     pub fn has_spooled_fragments(&self) -> bool {
@@ -126,7 +127,9 @@ impl Reassembly {
         };
         // The relay pushes the small messages first.
         let is_arriving = backlog_cell_count >= MIN_SPOOLED_BACKLOG_CELLS
-            && groups.keys().all(|id| id.kind == MessageKind::Status || is_small(id));
+            && groups
+                .keys()
+                .all(|id| id.kind == MessageKind::Status || is_small(id));
         if is_arriving && self.stored.spooled_count < MAX_SPOOLED_FRAGMENTS {
             let is_spooled = |id: &MessageId, fragments: &mut Fragments| {
                 is_small(id) && fragments.len() < id.fragment_count.into()
@@ -134,7 +137,9 @@ impl Reassembly {
             self.append_to_spool(groups.extract_if(.., is_spooled), &mut context.database)?;
         } else if self.has_spooled_fragments() {
             self.take_bucket(groups, &mut context.database)?;
-            context.timers.restart(Timer::Spool, Duration::from_millis(1));
+            context
+                .timers
+                .restart(Timer::Spool, Duration::from_millis(1));
         }
         Ok(())
     }
@@ -165,7 +170,9 @@ impl Reassembly {
             let mut content = MessageBuffer::new(fragment_count);
             content.insert_fragments(fragments);
             if stored.is_some() {
-                self.take_partial(id, database, |fragments| content.insert_fragments(fragments))?;
+                self.take_partial(id, database, |fragments| {
+                    content.insert_fragments(fragments)
+                })?;
             }
             return Ok(Some(content.finish()));
         }
@@ -188,7 +195,9 @@ impl Reassembly {
             partial.received_bits[usize::from(index / 8)] |= 1 << (index % 8);
         }
         // One entry for all of them, because an entry costs far more than its bytes.
-        let key = id.get_fragment_prefix().with_bytes(&first_index.to_be_bytes());
+        let key = id
+            .get_fragment_prefix()
+            .with_bytes(&first_index.to_be_bytes());
         database.put(key, &fragments)?;
         database.put(id.get_key(), &partial)?;
         Ok(None)
@@ -248,9 +257,15 @@ impl Reassembly {
         Ok(())
     }
 
-    fn take_bucket(&mut self, groups: &mut FragmentGroups, database: &mut Database) -> StorageResult {
+    fn take_bucket(
+        &mut self,
+        groups: &mut FragmentGroups,
+        database: &mut Database,
+    ) -> StorageResult {
         let mut prefix = Key::new(Table::Spool);
-        while let Some((key, spooled)) = database.take_first::<Vec<(MessageId, Fragments)>>(prefix)? {
+        while let Some((key, spooled)) =
+            database.take_first::<Vec<(MessageId, Fragments)>>(prefix)?
+        {
             prefix = Key::new(Table::Spool).with_bytes(&key[1..][..size_of::<u64>()]);
             for (id, fragments) in spooled {
                 self.stored.spooled_count -= fragments.len() as u64;
@@ -298,7 +313,8 @@ impl MessageBuffer {
         for (index, length) in self.fragment_lengths.into_iter().enumerate() {
             let offset = index * FRAGMENT_BYTES;
             if offset > content_bytes {
-                self.content.copy_within(offset..offset + length, content_bytes);
+                self.content
+                    .copy_within(offset..offset + length, content_bytes);
             }
             content_bytes += length;
         }
@@ -312,8 +328,7 @@ impl MessageId {
     fn fits(self, context: &Context) -> bool {
         // One fragment may be padding, and one the record's header.
         let blob_bytes = usize::from(self.fragment_count).saturating_sub(2) * FRAGMENT_BYTES;
-        self.kind == MessageKind::Status
-            || blob_bytes.min(MAX_BLOB_BYTES) <= context.max_blob_bytes
+        self.kind == MessageKind::Status || blob_bytes.min(MAX_BLOB_BYTES) <= context.max_blob_bytes
     }
 
     fn get_key(self) -> Key {

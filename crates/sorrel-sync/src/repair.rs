@@ -108,16 +108,25 @@ impl Repair {
 
     /// Returns whether the app must be told of the gaps.
     pub fn is_reported(&self) -> bool {
-        self.episode.as_ref().is_some_and(|episode| episode.is_reported)
+        self.episode
+            .as_ref()
+            .is_some_and(|episode| episode.is_reported)
     }
 
     /// Returns whether the gaps have outlasted the time for records in flight.
     pub fn has_timed_out(&self) -> bool {
-        self.episode.as_ref().is_some_and(|episode| episode.has_timed_out)
+        self.episode
+            .as_ref()
+            .is_some_and(|episode| episode.has_timed_out)
     }
 
     /// Lists the members whose answer, or whose removal, would let this device continue.
-    pub fn list_silent_members(&self, group: &Group, history: &mut History, database: &mut Database) -> StorageResult<Vec<DeviceId>> {
+    pub fn list_silent_members(
+        &self,
+        group: &Group,
+        history: &mut History,
+        database: &mut Database,
+    ) -> StorageResult<Vec<DeviceId>> {
         let (has_heads, ranges) = (history.has_heads(), list_ranges(history, database)?);
         let is_silent = |&peer_id: &DeviceId| {
             !has_heads && !self.is_without_heads(peer_id) || self.may_hold(peer_id, &ranges)
@@ -126,7 +135,13 @@ impl Repair {
     }
 
     /// Postpones the next request while data arrives that may close the gaps.
-    pub fn record_data(&mut self, sender: DeviceId, kind: MessageKind, history: &History, context: &mut Context) {
+    pub fn record_data(
+        &mut self,
+        sender: DeviceId,
+        kind: MessageKind,
+        history: &History,
+        context: &mut Context,
+    ) {
         let Some(episode) = &mut self.episode else {
             return;
         };
@@ -148,7 +163,11 @@ impl Repair {
         let peer = self.stored.peers.entry(peer_id).or_default();
         peer.is_without_heads = !inventory.has_heads;
         let nonce = peer.request.as_ref().map(|request| request.nonce);
-        let Some(answer) = status.repair_answer.as_ref().filter(|answer| Some(answer.nonce) == nonce) else {
+        let Some(answer) = status
+            .repair_answer
+            .as_ref()
+            .filter(|answer| Some(answer.nonce) == nonce)
+        else {
             return self.record_presence(peer_id, context);
         };
         if !peer.is_answered || peer.lacked != answer.lacked {
@@ -162,12 +181,24 @@ impl Repair {
     }
 
     /// Reports losses and asks holders. All mailboxes are drained, in this commit if `is_new_drain`.
-    pub fn drive(&mut self, mut inputs: RepairInputs, is_new_drain: bool, context: &mut Context) -> StorageResult {
-        if !inputs.history.has_heads() && inputs.group.iterate_peer_ids().all(|id| self.is_without_heads(id)) {
+    pub fn drive(
+        &mut self,
+        mut inputs: RepairInputs,
+        is_new_drain: bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        if !inputs.history.has_heads()
+            && inputs
+                .group
+                .iterate_peer_ids()
+                .all(|id| self.is_without_heads(id))
+        {
             inputs.history.accept_heads(true, &mut context.database)?;
             announce_to_all(&mut inputs, context);
         }
-        if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0 || inputs.group.peers.is_empty() {
+        if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0
+            || inputs.group.peers.is_empty()
+        {
             self.report_losses(&mut inputs, context)?;
         }
         if inputs.history.count_missing_records() == 0 {
@@ -177,11 +208,15 @@ impl Repair {
         let episode = self.episode.get_or_insert_with(|| {
             context.timers.restart(Timer::Repair, REORDER_TIMEOUT);
             let planned_at = context.timers.get_now();
-            Episode { planned_at, ..Episode::default() }
+            Episode {
+                planned_at,
+                ..Episode::default()
+            }
         });
         episode.should_plan |= is_new_drain;
         if let Some((_, last_sent)) = episode.answer {
-            let stream = last_sent.and_then(|id| Some((inputs.history.get_stream(id.author)?, id.position)));
+            let stream =
+                last_sent.and_then(|id| Some((inputs.history.get_stream(id.author)?, id.position)));
             episode.should_plan |= match stream {
                 Some((stream, position)) => stream.has_record(position, &mut context.database)?,
                 None => last_sent.is_none(),
@@ -202,7 +237,11 @@ impl Repair {
 
     /// Makes the next commit look at the gaps again, which have changed.
     pub fn record_new_gaps(&mut self, context: &mut Context) {
-        if self.episode.as_ref().is_some_and(|episode| !episode.is_ping_open) {
+        if self
+            .episode
+            .as_ref()
+            .is_some_and(|episode| !episode.is_ping_open)
+        {
             context.timers.start(Timer::Repair, REPLY_TIMEOUT);
         }
     }
@@ -223,7 +262,10 @@ impl Repair {
             let gaps = inputs.history.list_gaps(&mut context.database)?.values();
             let is_lost = |range: &&RecordRange| {
                 let ranges = std::slice::from_ref(*range);
-                !inputs.group.iterate_peer_ids().any(|id| self.may_hold(id, ranges))
+                !inputs
+                    .group
+                    .iterate_peer_ids()
+                    .any(|id| self.may_hold(id, ranges))
             };
             let Some(range) = gaps.filter_map(|gaps| gaps.ranges.first()).find(is_lost) else {
                 return Ok(());
@@ -249,19 +291,36 @@ impl Repair {
     fn plan_request(&mut self, inputs: RepairInputs, context: &mut Context) -> StorageResult {
         let ranges = list_ranges(inputs.history, &mut context.database)?;
         let mut episode = self.episode.take().expect("records are missing");
-        let answer = episode.answer.take().filter(|(_, last_sent)| last_sent.is_some());
-        let is_repeat = |peer_id| self.get_request(peer_id).is_some_and(|request| request.ranges == ranges);
+        let answer = episode
+            .answer
+            .take()
+            .filter(|(_, last_sent)| last_sent.is_some());
+        let is_repeat = |peer_id| {
+            self.get_request(peer_id)
+                .is_some_and(|request| request.ranges == ranges)
+        };
         let mut candidates = Vec::from_iter(inputs.group.iterate_peer_ids().filter(|&peer_id| {
             self.may_hold(peer_id, &ranges) && !(is_repeat(peer_id) && self.awaits_answer(peer_id))
         }));
         candidates.sort_by_cached_key(|&peer_id| {
             let is_last_source = answer.is_some_and(|(source_id, _)| source_id == peer_id);
-            let mut streams = ranges.iter().filter_map(|range| inputs.history.get_stream(range.author));
+            let mut streams = ranges
+                .iter()
+                .filter_map(|range| inputs.history.get_stream(range.author));
             let has_claim = streams.any(|stream| {
-                stream.claims.iter().any(|claim| claim.device_id == peer_id && claim.is_acknowledged)
+                stream
+                    .claims
+                    .iter()
+                    .any(|claim| claim.device_id == peer_id && claim.is_acknowledged)
             });
             let presence = inputs.liveness.get_heard_at(peer_id);
-            (!is_repeat(peer_id), is_last_source, !self.awaits_answer(peer_id), presence, has_claim)
+            (
+                !is_repeat(peer_id),
+                is_last_source,
+                !self.awaits_answer(peer_id),
+                presence,
+                has_claim,
+            )
         });
         context.timers.stop(Timer::Repair);
         if let Some(peer_id) = candidates.pop() {
@@ -274,7 +333,9 @@ impl Repair {
                 self.send_request(peer_id, ranges, false, inputs.exchange, context);
             } else {
                 context.timers.stop(Timer::Repair);
-                context.timers.start_at(Timer::Repair, episode.backoff.get_retry_time());
+                context
+                    .timers
+                    .start_at(Timer::Repair, episode.backoff.get_retry_time());
             }
         }
         for &peer_id in candidates.iter().rev().take(MAX_POLLED_HOLDERS) {
@@ -313,20 +374,35 @@ impl Repair {
         peer.is_answered = false;
         exchange.announce(peer_id, &mut context.timers);
         for (&other_id, other) in &mut stored.peers {
-            if is_continued && other_id != peer_id && !other.is_answered && other.request.take().is_some() {
-                context.timers.start(Timer::Status(other_id), Duration::ZERO);
+            if is_continued
+                && other_id != peer_id
+                && !other.is_answered
+                && other.request.take().is_some()
+            {
+                context
+                    .timers
+                    .start(Timer::Status(other_id), Duration::ZERO);
             }
         }
     }
 
     pub fn is_without_heads(&self, peer_id: DeviceId) -> bool {
-        self.stored.peers.get(&peer_id).is_some_and(|peer| peer.is_without_heads)
+        self.stored
+            .peers
+            .get(&peer_id)
+            .is_some_and(|peer| peer.is_without_heads)
     }
 
     /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.
     fn may_hold(&self, peer_id: DeviceId, ranges: &[RecordRange]) -> bool {
-        let lacked = self.stored.peers.get(&peer_id).map_or(&[][..], |peer| &peer.lacked);
-        ranges.iter().any(|range| !lacked.contains(&range.get_last_id()))
+        let lacked = self
+            .stored
+            .peers
+            .get(&peer_id)
+            .map_or(&[][..], |peer| &peer.lacked);
+        ranges
+            .iter()
+            .any(|range| !lacked.contains(&range.get_last_id()))
     }
 }
 

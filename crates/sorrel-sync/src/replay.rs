@@ -31,9 +31,14 @@ impl Replay {
     /// Repeats the log from the oldest epoch that `peer_id` may be in.
     pub fn start(&mut self, peer_id: DeviceId, undrained_epoch: u64, roster: &Roster) {
         // A device that has never answered may lack its welcome too.
-        let is_new = roster.get_listing(peer_id).is_some_and(|listing| listing.first_epoch == undrained_epoch);
+        let is_new = roster
+            .get_listing(peer_id)
+            .is_some_and(|listing| listing.first_epoch == undrained_epoch);
         let epoch = (undrained_epoch + u64::from(!is_new)).max(roster.get_first_epoch() + 1);
-        self.next_epoch = Some(self.next_epoch.map_or(epoch, |next_epoch| next_epoch.min(epoch)));
+        self.next_epoch = Some(
+            self.next_epoch
+                .map_or(epoch, |next_epoch| next_epoch.min(epoch)),
+        );
     }
 
     pub fn is_busy(&self) -> bool {
@@ -58,7 +63,11 @@ impl Replay {
                 }
                 continue;
             }
-            let Some(number) = self.next_epoch.take().filter(|&number| Some(number) <= roster.get_epoch()) else {
+            let Some(number) = self
+                .next_epoch
+                .take()
+                .filter(|&number| Some(number) <= roster.get_epoch())
+            else {
                 return Ok(());
             };
             self.next_epoch = Some(number + 1);
@@ -67,10 +76,14 @@ impl Replay {
             let Some((attempt, entry)) = &epoch.entry else {
                 continue;
             };
-            let (mut requests, expected) = (Requests::default(), previous.get_slot(*attempt).seal(entry));
+            let (mut requests, expected) =
+                (Requests::default(), previous.get_slot(*attempt).seal(entry));
             for earlier_attempt in 0..*attempt {
                 let slot = previous.get_slot(earlier_attempt);
-                requests.push(&slot.get_address(), WriteOperation::ClaimSlot(slot.seal(&())));
+                requests.push(
+                    &slot.get_address(),
+                    WriteOperation::ClaimSlot(slot.seal(&())),
+                );
             }
             let address = previous.get_slot(*attempt).get_address();
             requests.push(&address, WriteOperation::ClaimSlot(expected.clone()));
@@ -94,7 +107,8 @@ fn has_other_entry(
     let is_signed = |(attempt, value): (u32, &SlotValue)| {
         let slot = previous.get_slot(attempt);
         let members = roster.copy_members(previous.number);
-        slot.open::<Entry>(value).is_some_and(|entry| entry.verify(&slot, members).is_some())
+        slot.open::<Entry>(value)
+            .is_some_and(|entry| entry.verify(&slot, members).is_some())
     };
     Ok(value != expected || (0..).zip(earlier_values).any(is_signed))
 }

@@ -112,7 +112,9 @@ impl Roster {
     }
 
     pub fn get_card(&self, device_id: DeviceId) -> Option<&Card> {
-        let card = self.get_listing(device_id).map(|listing| &listing.member.card);
+        let card = self
+            .get_listing(device_id)
+            .map(|listing| &listing.member.card);
         card.or_else(|| self.0.former_cards.get(&device_id))
     }
 
@@ -204,7 +206,9 @@ impl Roster {
         next_secret: &Secret,
         slot: &Slot,
     ) -> Option<SlotValue> {
-        let members = change.1.apply(author.device_id, self.copy_members(u64::MAX))?;
+        let members = change
+            .1
+            .apply(author.device_id, self.copy_members(u64::MAX))?;
         Some(slot.seal(&Entry::sign(author, change, slot, next_secret, &members)))
     }
 
@@ -220,11 +224,16 @@ impl Roster {
         let slot = self.get_next_slot(database)?;
         let Some((entry, members, secret)) = self.open_entry(&slot, value, identities) else {
             let attempt = position.attempt + 1;
-            self.0.position = Some(LogPosition { attempt, ..position });
+            self.0.position = Some(LogPosition {
+                attempt,
+                ..position
+            });
             return Ok(None);
         };
         let is_leave = matches!(entry.body.change, Change::Leave);
-        let is_own = identities.find_newest(|id| id == entry.body.author).is_some();
+        let is_own = identities
+            .find_newest(|id| id == entry.body.author)
+            .is_some();
         // The members finish a removal. Only a device that leaves seals for them.
         self.0.is_finished = secret.is_none() && !(is_leave && is_own);
         self.0.is_secret_exposed = is_leave;
@@ -270,7 +279,10 @@ impl Roster {
     ) -> Option<(Entry, Members, Option<Secret>)> {
         let entry: Entry = slot.open(value)?;
         let members = entry.verify(slot, self.copy_members(u64::MAX))?;
-        let candidates = [identities.get_current(), self.find_acting_identity(identities)?];
+        let candidates = [
+            identities.get_current(),
+            self.find_acting_identity(identities)?,
+        ];
         let mut candidates = candidates.into_iter();
         let secret = match candidates.find(|identity| members.contains_key(&identity.device_id)) {
             Some(identity) => Some(entry.open_secret(identity, &members)?),
@@ -279,7 +291,12 @@ impl Roster {
         Some((entry, members, secret))
     }
 
-    fn push_epoch(&mut self, epoch: &Epoch, members: Members, database: &mut Database) -> StorageResult {
+    fn push_epoch(
+        &mut self,
+        epoch: &Epoch,
+        members: Members,
+        database: &mut Database,
+    ) -> StorageResult {
         let stored = &mut *self.0;
         stored.position = Some(LogPosition {
             epoch: epoch.number,
@@ -333,7 +350,10 @@ impl Epoch {
 
     fn derive_mailbox_secrets(&self, device_id: DeviceId) -> (Secret, WriteSecret) {
         let write_secret = WriteSecret(self.secret.derive("write secret", &device_id.0).0);
-        (self.secret.derive("reader blinding", &device_id.0), write_secret)
+        (
+            self.secret.derive("reader blinding", &device_id.0),
+            write_secret,
+        )
     }
 
     fn get_key(number: u64) -> Key {

@@ -197,7 +197,14 @@ impl Session {
                 WriteOperation::Update { append, .. } => append.len(),
                 _ => 0,
             };
-            connection.send_write(tag, (channel, sealed), address, cell_count, is_reserved, now);
+            connection.send_write(
+                tag,
+                (channel, sealed),
+                address,
+                cell_count,
+                is_reserved,
+                now,
+            );
         }
         tag
     }

@@ -73,7 +73,10 @@ impl Timers {
     }
 
     pub fn start_at(&mut self, timer: Timer, deadline: Instant) {
-        if self.get_deadline(timer).is_none_or(|current| deadline < current) {
+        if self
+            .get_deadline(timer)
+            .is_none_or(|current| deadline < current)
+        {
             self.get_table_mut(timer).insert(timer, deadline);
         }
     }

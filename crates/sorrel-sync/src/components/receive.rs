@@ -40,7 +40,8 @@ impl Components {
             None => {}
         }
         let backlog_cell_count = self.reader.count_backlog_cells();
-        self.reassembly.exchange_fragments(&mut arrivals.fragments, backlog_cell_count, context)?;
+        self.reassembly
+            .exchange_fragments(&mut arrivals.fragments, backlog_cell_count, context)?;
         let recipient = source.map_or(self.identities.get_current_id(), |source| source.owner_id);
         let mut statuses = self.store_messages(arrivals.fragments, recipient, context)?;
         if let Some(source) = source {
@@ -67,9 +68,12 @@ impl Components {
     pub(super) fn acknowledge_changes(&mut self, context: &mut Context) -> BTreeSet<DeviceId> {
         let authors = self.history.take_changed_authors();
         if !authors.is_empty() {
-            let holder_ids = BTreeSet::from_iter(authors.iter().map(|&id| self.roster.get_holder_id(id)));
+            let holder_ids =
+                BTreeSet::from_iter(authors.iter().map(|&id| self.roster.get_holder_id(id)));
             let peer_ids = self.liveness.iterate_peer_ids();
-            for peer_id in peer_ids.filter(|&id| holder_ids.contains(&self.roster.get_holder_id(id))) {
+            for peer_id in
+                peer_ids.filter(|&id| holder_ids.contains(&self.roster.get_holder_id(id)))
+            {
                 schedule_acknowledgment(peer_id, context);
             }
             self.repair.record_new_gaps(context);
@@ -80,14 +84,28 @@ impl Components {
 
     /// Returns whether what `sender` has written to `source` is part of their current exchange.
     pub(super) fn is_peer(&self, sender: DeviceId, source: Source) -> bool {
-        self.get_group().is_some_and(|group| group.own_id == source.owner_id && group.peers.contains_key(&sender))
+        self.get_group().is_some_and(|group| {
+            group.own_id == source.owner_id && group.peers.contains_key(&sender)
+        })
     }
 
-    fn open_cells(&mut self, cells: &[Cell], source: Source, arrivals: &mut Arrivals, context: &mut Context) {
-        let owner = self.identities.find_newest(|id| id == source.owner_id).expect("the mailbox is an own one");
+    fn open_cells(
+        &mut self,
+        cells: &[Cell],
+        source: Source,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) {
+        let owner = self
+            .identities
+            .find_newest(|id| id == source.owner_id)
+            .expect("the mailbox is an own one");
         for cell in cells {
             // A damaged cell leaves a gap, which its sender's probe leads to repair.
-            let Some((sender, plaintext)) = self.links.open_cell(cell, owner, source.epoch, &self.roster) else {
+            let Some((sender, plaintext)) =
+                self.links
+                    .open_cell(cell, owner, source.epoch, &self.roster)
+            else {
                 context.counters.invalid_cells += 1;
                 continue;
             };
@@ -121,7 +139,8 @@ impl Components {
         let (mut statuses, mut records, mut held_bytes) = (Vec::new(), Vec::new(), 0);
         for (id, fragments) in groups {
             if held_bytes > MAX_HELD_MESSAGE_BYTES {
-                self.history.store_records(std::mem::take(&mut records), &self.roster, context)?;
+                self.history
+                    .store_records(std::mem::take(&mut records), &self.roster, context)?;
                 held_bytes = 0;
             }
             let Some(content) = self.reassembly.merge_fragments(id, fragments, context)? else {
@@ -131,8 +150,11 @@ impl Components {
             #[cfg(feature = "simulation")]
             let content = context.hooks.edit_plaintext(content);
             let parsed = match id.kind {
-                MessageKind::Status => codec::decode(&content).ok().map(|status| statuses.push((id.sender, status))),
-                kind => parse_records(content, kind, id.sender, recipient).map(|arrived| records.extend(arrived)),
+                MessageKind::Status => codec::decode(&content)
+                    .ok()
+                    .map(|status| statuses.push((id.sender, status))),
+                kind => parse_records(content, kind, id.sender, recipient)
+                    .map(|arrived| records.extend(arrived)),
             };
             context.counters.invalid_records += u64::from(parsed.is_none());
         }
@@ -140,7 +162,13 @@ impl Components {
         Ok(statuses)
     }
 
-    fn record_activity(&mut self, sender: DeviceId, kind: MessageKind, source: Source, context: &mut Context) {
+    fn record_activity(
+        &mut self,
+        sender: DeviceId,
+        kind: MessageKind,
+        source: Source,
+        context: &mut Context,
+    ) {
         if !self.is_peer(sender, source) {
             return;
         }
@@ -151,7 +179,8 @@ impl Components {
             // Also for a duplicate or an incomplete record: the sender may have missed the last
             // acknowledgment, or be waiting for room in the mailbox.
             schedule_acknowledgment(sender, context);
-            self.repair.record_data(sender, kind, &self.history, context);
+            self.repair
+                .record_data(sender, kind, &self.history, context);
         }
     }
 }

@@ -80,12 +80,17 @@ pub(crate) struct ReleaseInputs<'a> {
 
 impl Releases {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.tasks.transfer(database, Singleton::Releases, direction)
+        self.tasks
+            .transfer(database, Singleton::Releases, direction)
     }
 
     /// Drops the releases from members' mailboxes, whose second holder may be removed now.
     pub fn enter_epoch(&mut self, was_member: impl Fn(DeviceId) -> bool) {
-        for (_, tasks) in self.tasks.iter_mut().filter(|(owner_id, _)| was_member(**owner_id)) {
+        for (_, tasks) in self
+            .tasks
+            .iter_mut()
+            .filter(|(owner_id, _)| was_member(**owner_id))
+        {
             tasks.retain(|task| matches!(task.cells, Cells::Status(_)));
         }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
@@ -106,13 +111,24 @@ impl Releases {
 
     pub fn push_copies(&mut self, owner_id: DeviceId, epochs: RangeInclusive<u64>, copies: Copies) {
         let cells = Cells::Copies(copies);
-        self.tasks.entry(owner_id).or_default().push(Task { epochs, cells });
+        self.tasks
+            .entry(owner_id)
+            .or_default()
+            .push(Task { epochs, cells });
     }
 
     pub fn push_statuses(&mut self, statuses: Vec<ObsoleteStatus>) {
-        for ObsoleteStatus { owner_id, epoch, keys } in statuses {
+        for ObsoleteStatus {
+            owner_id,
+            epoch,
+            keys,
+        } in statuses
+        {
             let (epochs, cells) = (epoch..=epoch, Cells::Status(keys));
-            self.tasks.entry(owner_id).or_default().push(Task { epochs, cells });
+            self.tasks
+                .entry(owner_id)
+                .or_default()
+                .push(Task { epochs, cells });
         }
     }
 
@@ -121,10 +137,13 @@ impl Releases {
             loop {
                 if !self.active.contains_key(&owner_id) {
                     let task = self.tasks.get(&owner_id).and_then(|tasks| tasks.first());
-                    let Some(task) = task.filter(|task| self.active.len() < MAX_ACTIVE_COUNT && task.is_ready(owner_id, &inputs)) else {
+                    let Some(task) = task.filter(|task| {
+                        self.active.len() < MAX_ACTIVE_COUNT && task.is_ready(owner_id, &inputs)
+                    }) else {
                         break;
                     };
-                    self.active.insert(owner_id, task.build_step(owner_id, &inputs, context)?);
+                    self.active
+                        .insert(owner_id, task.build_step(owner_id, &inputs, context)?);
                 }
                 let is_finished = |step: &mut Step| step.requests.poll(context).is_some();
                 if !self.active.get_mut(&owner_id).is_some_and(is_finished) {
@@ -133,27 +152,43 @@ impl Releases {
                 self.finish_step(owner_id, &mut inputs, context);
             }
         }
-        self.active.retain(|owner_id, _| self.tasks.contains_key(owner_id));
+        self.active
+            .retain(|owner_id, _| self.tasks.contains_key(owner_id));
         Ok(())
     }
 
     /// After a crash before this commits, the step is repeated.
-    fn finish_step(&mut self, owner_id: DeviceId, inputs: &mut ReleaseInputs, context: &mut Context) {
-        let (Some(step), Some(tasks)) = (self.active.remove(&owner_id), self.tasks.get_mut(&owner_id)) else {
+    fn finish_step(
+        &mut self,
+        owner_id: DeviceId,
+        inputs: &mut ReleaseInputs,
+        context: &mut Context,
+    ) {
+        let (Some(step), Some(tasks)) =
+            (self.active.remove(&owner_id), self.tasks.get_mut(&owner_id))
+        else {
             return;
         };
         // Another process may have finished the task.
         match (&mut tasks[0].cells, step.task.cells) {
-            (Cells::Status(keys), Cells::Status(released)) if *keys == released => drop(tasks.remove(0)),
+            (Cells::Status(keys), Cells::Status(released)) if *keys == released => {
+                drop(tasks.remove(0))
+            }
             (Cells::Copies(copies), Cells::Copies(released)) if *copies == released => {
                 context.counters.cells_released += step.key_count as u64;
                 copies.after_seq = step.last_seq;
                 if inputs.group.peers.contains_key(&owner_id) && copies.redeposit.is_none() {
-                    inputs.history.raise_marks(copies.branch_id, owner_id, Marks::from_released_here(step.last_seq));
+                    inputs.history.raise_marks(
+                        copies.branch_id,
+                        owner_id,
+                        Marks::from_released_here(step.last_seq),
+                    );
                 }
                 if step.last_seq == copies.through_seq {
                     tasks.remove(0);
-                    context.timers.start(Timer::CustodyReview, Duration::from_millis(1));
+                    context
+                        .timers
+                        .start(Timer::CustodyReview, Duration::from_millis(1));
                 }
             }
             _ => {}
@@ -165,27 +200,44 @@ impl Releases {
 impl Task {
     fn is_ready(&self, owner_id: DeviceId, inputs: &ReleaseInputs) -> bool {
         match self.cells {
-            Cells::Copies(copies) if inputs.group.peers.contains_key(&owner_id) => {
-                inputs.exchange.is_confirmed(owner_id, copies.status_counter)
-            }
+            Cells::Copies(copies) if inputs.group.peers.contains_key(&owner_id) => inputs
+                .exchange
+                .is_confirmed(owner_id, copies.status_counter),
             _ => true,
         }
     }
 
-    fn build_step(&self, owner_id: DeviceId, inputs: &ReleaseInputs, context: &mut Context) -> StorageResult<Step> {
+    fn build_step(
+        &self,
+        owner_id: DeviceId,
+        inputs: &ReleaseInputs,
+        context: &mut Context,
+    ) -> StorageResult<Step> {
         let (messages, last_seq) = match &self.cells {
             Cells::Status(keys) => (vec![(0, keys.clone())], 0),
-            Cells::Copies(copies) => copies.list_messages(owner_id, inputs, &mut context.database)?,
+            Cells::Copies(copies) => {
+                copies.list_messages(owner_id, inputs, &mut context.database)?
+            }
         };
         let (mut requests, mut key_count) = (Requests::default(), 0);
         for number in self.epochs.clone() {
-            let address = inputs.roster.derive_address(&Epoch::load(number, &mut context.database)?, owner_id);
-            let messages = messages.iter().filter(|(first_epoch, _)| *first_epoch <= number);
-            let keys = Vec::from_iter(messages.flat_map(|(_, keys)| keys.iterate_release_keys(&address)));
+            let address = inputs
+                .roster
+                .derive_address(&Epoch::load(number, &mut context.database)?, owner_id);
+            let messages = messages
+                .iter()
+                .filter(|(first_epoch, _)| *first_epoch <= number);
+            let keys =
+                Vec::from_iter(messages.flat_map(|(_, keys)| keys.iterate_release_keys(&address)));
             key_count += keys.len();
             requests.push_releases(&address, &keys);
         }
-        Ok(Step { task: self.clone(), last_seq, key_count, requests })
+        Ok(Step {
+            task: self.clone(),
+            last_seq,
+            key_count,
+            requests,
+        })
     }
 }
 
@@ -226,12 +278,20 @@ impl Copies {
     fn derive_keys(&self, record: &StoredRecord, identities: &Identities) -> Vec<MessageKeys> {
         if let Some(number) = self.redeposit {
             let identities = identities.get_all().iter();
-            return identities.map(|identity| derive_redeposit_keys(identity, number, record)).collect();
+            return identities
+                .map(|identity| derive_redeposit_keys(identity, number, record))
+                .collect();
         }
         // The author's identity, and each later one, may have uploaded it.
-        let dealers = identities.get_all().iter().skip_while(|identity| identity.device_id != record.id.author);
-        let secrets = dealers.map(|identity| Dealer::new(identity, record.id.position.hash).get_secret());
+        let dealers = identities
+            .get_all()
+            .iter()
+            .skip_while(|identity| identity.device_id != record.id.author);
+        let secrets =
+            dealers.map(|identity| Dealer::new(identity, record.id.position.hash).get_secret());
         let secrets = secrets.chain(record.secret.clone());
-        secrets.map(|secret| derive_original_keys(record.header, secret)).collect()
+        secrets
+            .map(|secret| derive_original_keys(record.header, secret))
+            .collect()
     }
 }

@@ -59,23 +59,34 @@ impl ShareExchange {
     ) -> StorageResult {
         let held_seq = history.get_marks(id, peer_id).acknowledged;
         let last_seq = held_seq.min(after_seq + MAX_STATUS_SHARES as u64);
-        let last = history.get_stream_of(id).read_id(id.index, last_seq, &mut context.database)?;
+        let last = history
+            .get_stream_of(id)
+            .read_id(id.index, last_seq, &mut context.database)?;
         let range = RecordRange {
             author: id.author,
             after_seq,
             last: last.position,
         };
-        self.0.requests.insert(peer_id, (range, context.timers.get_now()));
+        self.0
+            .requests
+            .insert(peer_id, (range, context.timers.get_now()));
         context.timers.start(Timer::Status(peer_id), Duration::ZERO);
         Ok(())
     }
 
     pub fn withdraw_requests(&mut self, author: DeviceId) {
-        self.0.requests.retain(|_, (range, _)| range.author != author);
+        self.0
+            .requests
+            .retain(|_, (range, _)| range.author != author);
     }
 
     /// Takes the request in the newest status of `peer_id`.
-    pub fn apply_request(&mut self, peer_id: DeviceId, request: Option<RecordRange>, context: &mut Context) {
+    pub fn apply_request(
+        &mut self,
+        peer_id: DeviceId,
+        request: Option<RecordRange>,
+        context: &mut Context,
+    ) {
         if let Some(range) = request {
             self.0.peer_requests.insert(peer_id, range);
             context.timers.start(Timer::Status(peer_id), Duration::ZERO);
@@ -98,11 +109,15 @@ impl ShareExchange {
         let mut shares = BTreeMap::new();
         if let Some(id) = history.locate_record(range.get_last_id(), database)? {
             let stream = history.get_stream_of(id);
-            let after_seq = range.after_seq.max(range.last.seq.saturating_sub(MAX_STATUS_SHARES as u64));
+            let after_seq = range
+                .after_seq
+                .max(range.last.seq.saturating_sub(MAX_STATUS_SHARES as u64));
             let mut reader = stream.read_branch(id.index, after_seq, range.last.seq);
             while let Some(record) = reader.read_next(stream, database)? {
                 let is_own = record.id.author == identity.device_id && record.has_payload();
-                let own_share = || Dealer::new(identity, record.id.position.hash).derive_share(identity.device_id);
+                let own_share = || {
+                    Dealer::new(identity, record.id.position.hash).derive_share(identity.device_id)
+                };
                 let share = is_own.then(own_share).or(record.share);
                 shares.extend(share.map(|share| (record.id.position.seq, share)));
             }
@@ -111,20 +126,34 @@ impl ShareExchange {
     }
 
     /// Combines the answer of `peer_id` with this device's shares.
-    pub fn apply_batch(&mut self, peer_id: DeviceId, batch: &ShareBatch, history: &History, context: &mut Context) -> StorageResult {
+    pub fn apply_batch(
+        &mut self,
+        peer_id: DeviceId,
+        batch: &ShareBatch,
+        history: &History,
+        context: &mut Context,
+    ) -> StorageResult {
         let (range, database) = (batch.range, &mut context.database);
-        if self.get_request(peer_id).is_none_or(|(requested, _)| requested != range) {
+        if self
+            .get_request(peer_id)
+            .is_none_or(|(requested, _)| requested != range)
+        {
             return Ok(());
         }
         self.0.requests.remove(&peer_id);
-        context.timers.start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
+        context
+            .timers
+            .start(Timer::CustodyReview, URGENT_REVIEW_DELAY);
         let Some(id) = history.locate_record(range.get_last_id(), database)? else {
             return Ok(());
         };
         let stream = history.get_stream_of(id);
         let mut reader = stream.read_branch(id.index, range.after_seq, range.last.seq);
         while let Some(mut record) = reader.read_next(stream, database)? {
-            let shares = record.share.as_ref().zip(batch.shares.get(&record.id.position.seq));
+            let shares = record
+                .share
+                .as_ref()
+                .zip(batch.shares.get(&record.id.position.seq));
             if let Some(secret) = shares.and_then(|(own, other)| combine_shares(own, other)) {
                 record.secret = Some(secret);
                 record.save(Table::Record, database)?;

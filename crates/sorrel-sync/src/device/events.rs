@@ -124,11 +124,15 @@ struct ReportedStream {
 
 impl Reported {
     pub fn new(components: &Components) -> Self {
-        let streams = components.outbox.get_streams().iter().map(|stream| ReportedStream {
-            sent_seq: stream.sent_seq,
-            delivered_seq: stream.delivered_seq,
-            refused_seqs: BTreeMap::new(),
-        });
+        let streams = components
+            .outbox
+            .get_streams()
+            .iter()
+            .map(|stream| ReportedStream {
+                sent_seq: stream.sent_seq,
+                delivered_seq: stream.delivered_seq,
+                refused_seqs: BTreeMap::new(),
+            });
         Self {
             streams: streams.collect(),
             inbox_count: components.history.get_inbox().count_appended(),
@@ -145,16 +149,29 @@ impl Reported {
     }
 
     /// Returns the events that are new, and counts them as reported.
-    pub fn derive_events(&mut self, components: &Components, sync_state: &SyncState, database: &mut Database) -> StorageResult<Vec<Event>> {
+    pub fn derive_events(
+        &mut self,
+        components: &Components,
+        sync_state: &SyncState,
+        database: &mut Database,
+    ) -> StorageResult<Vec<Event>> {
         let (mut events, streams) = (Vec::new(), components.outbox.get_streams());
         for index in self.streams.len()..streams.len() {
             let (device_id, previous_id) = (streams[index].sender, streams[index - 1].sender);
-            events.push(Event::Restored { device_id, previous_id });
+            events.push(Event::Restored {
+                device_id,
+                previous_id,
+            });
             self.streams.push(ReportedStream::default());
         }
         let (roster, own_id) = (&components.roster, components.identities.get_current_id());
         if let Some(epoch) = roster.get_epoch() {
-            for number in self.epoch.replace(epoch).unwrap_or(roster.get_first_epoch()) + 1..=epoch {
+            for number in self
+                .epoch
+                .replace(epoch)
+                .unwrap_or(roster.get_first_epoch())
+                + 1..=epoch
+            {
                 derive_roster_events(&Epoch::load(number, database)?, roster, own_id, &mut events);
             }
         }
@@ -165,7 +182,11 @@ impl Reported {
         for (stream, reported) in streams.iter().zip(&mut self.streams) {
             reported.derive_events(stream, components, database, &mut events)?;
         }
-        for (change_id, result) in components.changes.iterate_results(self.finished_change_count).cloned() {
+        for (change_id, result) in components
+            .changes
+            .iterate_results(self.finished_change_count)
+            .cloned()
+        {
             events.push(Event::ChangeFinished { change_id, result });
         }
         self.finished_change_count = components.changes.count_finished();
@@ -173,7 +194,13 @@ impl Reported {
             self.sync_state = sync_state.clone();
             events.extend(match sync_state.clone() {
                 SyncState::Draining | SyncState::NotInGroup => None,
-                SyncState::Waiting { missing, silent_members } => Some(Event::Waiting { missing, silent_members }),
+                SyncState::Waiting {
+                    missing,
+                    silent_members,
+                } => Some(Event::Waiting {
+                    missing,
+                    silent_members,
+                }),
                 SyncState::Synced { members } => Some(Event::Synced { members }),
                 SyncState::Removed => Some(Event::Removed),
                 SyncState::Forked => Some(Event::Forked),
@@ -184,17 +211,56 @@ impl Reported {
 }
 
 impl ReportedStream {
-    fn derive_events(&mut self, stream: &OwnStream, components: &Components, database: &mut Database, events: &mut Vec<Event>) -> StorageResult {
+    fn derive_events(
+        &mut self,
+        stream: &OwnStream,
+        components: &Components,
+        database: &mut Database,
+        events: &mut Vec<Event>,
+    ) -> StorageResult {
         let (sender, history) = (stream.sender, &components.history);
-        let sent = take_blobs(stream, &mut self.sent_seq, stream.sent_seq, history, database)?;
-        events.extend(sent.into_iter().map(|(seq, key)| Event::Sent { sender, seq, key }));
-        let delivered = take_blobs(stream, &mut self.delivered_seq, stream.delivered_seq, history, database)?;
-        events.extend(delivered.into_iter().map(|(seq, key)| Event::Delivered { sender, seq, key }));
+        let sent = take_blobs(
+            stream,
+            &mut self.sent_seq,
+            stream.sent_seq,
+            history,
+            database,
+        )?;
+        events.extend(
+            sent.into_iter()
+                .map(|(seq, key)| Event::Sent { sender, seq, key }),
+        );
+        let delivered = take_blobs(
+            stream,
+            &mut self.delivered_seq,
+            stream.delivered_seq,
+            history,
+            database,
+        )?;
+        events.extend(delivered.into_iter().map(|(seq, key)| Event::Delivered {
+            sender,
+            seq,
+            key,
+        }));
         for (recipient, reason) in components.outbox.iterate_refusals() {
             let refused_seq = self.refused_seqs.entry(recipient).or_default();
-            *refused_seq = stream.get_uploaded_seq(recipient, history).max(*refused_seq);
-            let refused = take_blobs(stream, refused_seq, stream.get_head_seq(history), history, database)?;
-            events.extend(refused.into_iter().map(|(seq, key)| Event::Refused { sender, seq, key, recipient, reason }));
+            *refused_seq = stream
+                .get_uploaded_seq(recipient, history)
+                .max(*refused_seq);
+            let refused = take_blobs(
+                stream,
+                refused_seq,
+                stream.get_head_seq(history),
+                history,
+                database,
+            )?;
+            events.extend(refused.into_iter().map(|(seq, key)| Event::Refused {
+                sender,
+                seq,
+                key,
+                recipient,
+                reason,
+            }));
         }
         Ok(())
     }
@@ -208,9 +274,18 @@ fn derive_roster_events(epoch: &Epoch, roster: &Roster, own_id: DeviceId, events
         let (name, author) = (|| listing.member.card.name.clone(), entry.body.author);
         if listing.first_epoch == epoch.number {
             let previous_id = listing.member.previous_id;
-            events.push(Event::MemberAdded { device_id, name: name(), added_by: author, previous_id });
+            events.push(Event::MemberAdded {
+                device_id,
+                name: name(),
+                added_by: author,
+                previous_id,
+            });
         } else if listing.end_epoch == Some(epoch.number) {
-            events.push(Event::MemberRemoved { device_id, name: name(), removed_by: author });
+            events.push(Event::MemberRemoved {
+                device_id,
+                name: name(),
+                removed_by: author,
+            });
         }
     }
 }

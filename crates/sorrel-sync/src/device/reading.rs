@@ -65,10 +65,17 @@ pub struct MemberStatus {
 impl<S: Storage> Device<S> {
     /// Returns up to `limit` entries after `after`, fewer once they total 4 MiB. An empty result
     /// means that there are no more.
-    pub fn read_inbox(&mut self, after: Option<Cursor>, limit: usize) -> Result<Vec<InboxEntry>, DeviceError> {
+    pub fn read_inbox(
+        &mut self,
+        after: Option<Cursor>,
+        limit: usize,
+    ) -> Result<Vec<InboxEntry>, DeviceError> {
         self.transact(|components, context| {
             let after = validate_cursor(after, components, &mut context.database)?;
-            Ok(components.history.get_inbox().read(&mut context.database, after, limit)?)
+            Ok(components
+                .history
+                .get_inbox()
+                .read(&mut context.database, after, limit)?)
         })
     }
 
@@ -80,16 +87,29 @@ impl<S: Storage> Device<S> {
     pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
         self.transact(|components, context| {
             let through = validate_cursor(through, components, &mut context.database)?;
-            let Components { identities, roster, outbox, history, .. } = components;
+            let Components {
+                identities,
+                roster,
+                outbox,
+                history,
+                ..
+            } = components;
             let own_id = identities.get_current_id();
             let queued_seqs = Vec::from_iter(outbox.get_streams().iter().filter_map(|stream| {
-                (stream.sent_seq < stream.get_head_seq(history)).then_some((stream.get_branch_id(), stream.sent_seq))
+                (stream.sent_seq < stream.get_head_seq(history))
+                    .then_some((stream.get_branch_id(), stream.sent_seq))
             }));
             let get_prunable_seq = |id, branch: &Branch| {
-                let member_ids = roster.iterate_members().map(|(id, _)| id).filter(|&id| id != own_id);
-                let acknowledged_seq = branch.find_least_mark(member_ids, |marks| marks.acknowledged);
+                let member_ids = roster
+                    .iterate_members()
+                    .map(|(id, _)| id)
+                    .filter(|&id| id != own_id);
+                let acknowledged_seq =
+                    branch.find_least_mark(member_ids, |marks| marks.acknowledged);
                 let queued = queued_seqs.iter().find(|queued| queued.0 == id);
-                queued.map_or(acknowledged_seq, |&(_, sent_seq)| acknowledged_seq.min(sent_seq))
+                queued.map_or(acknowledged_seq, |&(_, sent_seq)| {
+                    acknowledged_seq.min(sent_seq)
+                })
             };
             Ok(history.prune(through, get_prunable_seq, &mut context.database)?)
         })
@@ -97,7 +117,12 @@ impl<S: Storage> Device<S> {
 
     /// Returns the name of a current or former member.
     pub fn get_device_name(&mut self, device_id: DeviceId) -> Result<Option<String>, DeviceError> {
-        self.transact(|components, _| Ok(components.roster.get_card(device_id).map(|card| card.name.clone())))
+        self.transact(|components, _| {
+            Ok(components
+                .roster
+                .get_card(device_id)
+                .map(|card| card.name.clone()))
+        })
     }
 
     /// Returns a snapshot of the members, the outbox and the inbox.
@@ -106,16 +131,23 @@ impl<S: Storage> Device<S> {
             let silent_members = components.list_silent_members(&mut context.database)?;
             let history = &components.history;
             let [head_count, sent_count, delivered_count] = sum_streams(components, |stream| {
-                [stream.sent_seq, stream.find_acknowledged_seq(history).min(stream.sent_seq)]
+                [
+                    stream.sent_seq,
+                    stream.find_acknowledged_seq(history).min(stream.sent_seq),
+                ]
             });
             let members = components.roster.iterate_members();
             Ok(Status {
                 device_id: components.identities.get_current_id(),
-                members: members.map(|(id, member)| build_member_status(id, member, components)).collect(),
+                members: members
+                    .map(|(id, member)| build_member_status(id, member, components))
+                    .collect(),
                 queued_count: head_count - sent_count,
                 sent_count: sent_count - delivered_count,
                 delivered_count,
-                missing_count: history.count_missing_records().max(components.reassembly.count_unassembled()),
+                missing_count: history
+                    .count_missing_records()
+                    .max(components.reassembly.count_unassembled()),
                 silent_members,
                 exclusive_count: components.count_exclusive_blobs(),
                 inbox_count: history.get_inbox().count_stored(),
@@ -126,28 +158,58 @@ impl<S: Storage> Device<S> {
     }
 }
 
-fn validate_cursor(cursor: Option<Cursor>, components: &Components, database: &mut Database) -> Result<Cursor, DeviceError> {
+fn validate_cursor(
+    cursor: Option<Cursor>,
+    components: &Components,
+    database: &mut Database,
+) -> Result<Cursor, DeviceError> {
     let cursor = cursor.unwrap_or_default();
     let is_known = components.history.get_inbox().contains(database, cursor)?;
     is_known.then_some(cursor).ok_or(DeviceError::UnknownCursor)
 }
 
 /// Sums the head of each own stream, and its two `get_seqs`.
-fn sum_streams(components: &Components, get_seqs: impl Fn(&crate::outbox::OwnStream) -> [u64; 2]) -> [u64; 3] {
-    components.outbox.get_streams().iter().fold([0; 3], |sums, stream| {
-        let head_seq = stream.get_head_seq(&components.history);
-        let [first, second] = get_seqs(stream).map(|seq| seq.min(head_seq));
-        [sums[0] + head_seq, sums[1] + first, sums[2] + second]
-    })
+fn sum_streams(
+    components: &Components,
+    get_seqs: impl Fn(&crate::outbox::OwnStream) -> [u64; 2],
+) -> [u64; 3] {
+    components
+        .outbox
+        .get_streams()
+        .iter()
+        .fold([0; 3], |sums, stream| {
+            let head_seq = stream.get_head_seq(&components.history);
+            let [first, second] = get_seqs(stream).map(|seq| seq.min(head_seq));
+            [sums[0] + head_seq, sums[1] + first, sums[2] + second]
+        })
 }
 
-fn build_member_status(device_id: DeviceId, member: &Member, components: &Components) -> MemberStatus {
-    let (history, is_own) = (&components.history, device_id == components.identities.get_current_id());
+fn build_member_status(
+    device_id: DeviceId,
+    member: &Member,
+    components: &Components,
+) -> MemberStatus {
+    let (history, is_own) = (
+        &components.history,
+        device_id == components.identities.get_current_id(),
+    );
     let [head_count, uploaded_count, delivered_count] = sum_streams(components, |stream| {
-        let acknowledged_seq = history.get_marks(stream.get_branch_id(), device_id).acknowledged;
-        if is_own { [u64::MAX; 2] } else { [stream.get_uploaded_seq(device_id, history), acknowledged_seq] }
+        let acknowledged_seq = history
+            .get_marks(stream.get_branch_id(), device_id)
+            .acknowledged;
+        if is_own {
+            [u64::MAX; 2]
+        } else {
+            [
+                stream.get_uploaded_seq(device_id, history),
+                acknowledged_seq,
+            ]
+        }
     });
-    let copy_refusal = components.outbox.get_stored_refusal(device_id).filter(|_| uploaded_count < head_count);
+    let copy_refusal = components
+        .outbox
+        .get_stored_refusal(device_id)
+        .filter(|_| uploaded_count < head_count);
     MemberStatus {
         device_id,
         name: member.card.name.clone(),
@@ -156,7 +218,11 @@ fn build_member_status(device_id: DeviceId, member: &Member, components: &Compon
         queued_count: head_count - uploaded_count,
         sent_count: uploaded_count - delivered_count,
         delivered_count,
-        unacknowledged_count: if is_own { 0 } else { history.count_unacknowledged(device_id) },
+        unacknowledged_count: if is_own {
+            0
+        } else {
+            history.count_unacknowledged(device_id)
+        },
         refusal: copy_refusal
             .or(components.transfers.get_refusal(device_id))
             .or(components.exchange.get_refusal(device_id)),

@@ -48,29 +48,57 @@ impl<S: Storage> Device<S> {
     /// reports the earlier blob.
     pub fn send(&mut self, key: Option<&str>, data: Bytes) -> Result<SendReceipt, DeviceError> {
         if data.len() > MAX_BLOB_BYTES {
-            return Err(DeviceError::BlobTooLarge { blob_bytes: data.len() });
+            return Err(DeviceError::BlobTooLarge {
+                blob_bytes: data.len(),
+            });
         }
         if let Some(key) = key.filter(|key| key.len() > MAX_KEY_BYTES) {
-            return Err(DeviceError::KeyTooLong { key_bytes: key.len() });
+            return Err(DeviceError::KeyTooLong {
+                key_bytes: key.len(),
+            });
         }
         let receipt = self.transact(|components, context| {
             let index_key = key.map(|key| derive_send_key(components, key));
             let known_id = index_key.map(|key| context.database.get::<BlobId>(key));
             if let Some(id @ BlobId { sender, seq }) = known_id.transpose()?.flatten() {
                 let state = find_state(components, id).unwrap_or(BlobState::Queued);
-                return Ok(SendReceipt { sender, seq, state, is_repeat: true });
+                return Ok(SendReceipt {
+                    sender,
+                    seq,
+                    state,
+                    is_repeat: true,
+                });
             }
             require_membership(components)?;
-            let Components { identities, history, roster, .. } = components;
-            let origin = Origin::Local { key: key.map(str::to_owned), epoch: roster.get_epoch().unwrap_or(0) };
-            let seq = history.append_own_record(identities.get_current(), origin, data, roster, context)?;
+            let Components {
+                identities,
+                history,
+                roster,
+                ..
+            } = components;
+            let origin = Origin::Local {
+                key: key.map(str::to_owned),
+                epoch: roster.get_epoch().unwrap_or(0),
+            };
+            let seq = history.append_own_record(
+                identities.get_current(),
+                origin,
+                data,
+                roster,
+                context,
+            )?;
             let sender = identities.get_current_id();
             components.outbox.record_send(BlobId { sender, seq });
             Components::schedule_review(context);
             if let Some(index_key) = index_key {
                 context.database.put(index_key, &BlobId { sender, seq })?;
             }
-            Ok(SendReceipt { sender, seq, state: BlobState::Queued, is_repeat: false })
+            Ok(SendReceipt {
+                sender,
+                seq,
+                state: BlobState::Queued,
+                is_repeat: false,
+            })
         })?;
         self.committed.is_idle &= receipt.is_repeat;
         Ok(receipt)
@@ -85,7 +113,10 @@ impl<S: Storage> Device<S> {
     pub fn find_own_blob(&mut self, seq: u64) -> Result<Option<BlobId>, DeviceError> {
         self.transact(|components, _| {
             let streams = components.outbox.get_streams().iter().rev();
-            let mut ids = streams.map(|stream| BlobId { sender: stream.sender, seq });
+            let mut ids = streams.map(|stream| BlobId {
+                sender: stream.sender,
+                seq,
+            });
             Ok(ids.find(|&id| find_state(components, id).is_some()))
         })
     }
@@ -94,18 +125,27 @@ impl<S: Storage> Device<S> {
     /// until they total 4 MiB or number `limit`. An empty result means that there are no more.
     ///
     /// The inbox omits them, so an app whose own state is lost needs them to rebuild it.
-    pub fn read_own_blobs(&mut self, after: Option<BlobId>, limit: usize) -> Result<Vec<OwnBlob>, DeviceError> {
+    pub fn read_own_blobs(
+        &mut self,
+        after: Option<BlobId>,
+        limit: usize,
+    ) -> Result<Vec<OwnBlob>, DeviceError> {
         self.transact(|components, context| {
             let (mut blobs, mut read_bytes) = (Vec::new(), 0);
             let own_streams = components.outbox.get_streams();
-            let start = own_streams.iter().position(|own| after.is_some_and(|id| id.sender == own.sender));
+            let start = own_streams
+                .iter()
+                .position(|own| after.is_some_and(|id| id.sender == own.sender));
             for own in &own_streams[start.unwrap_or(0)..] {
                 let Some(stream) = components.history.get_stream(own.sender) else {
                     continue;
                 };
-                let after_seq = after.filter(|id| id.sender == own.sender).map_or(0, |id| id.seq);
+                let after_seq = after
+                    .filter(|id| id.sender == own.sender)
+                    .map_or(0, |id| id.seq);
                 let after_seq = after_seq.max(stream.branches[0].pruned_seq);
-                let mut reader = stream.read_branch(0, after_seq, own.get_head_seq(&components.history));
+                let mut reader =
+                    stream.read_branch(0, after_seq, own.get_head_seq(&components.history));
                 while blobs.len() < limit
                     && read_bytes < MAX_READ_BYTES
                     && let Some(record) = reader.read_next(stream, &mut context.database)?
@@ -113,7 +153,11 @@ impl<S: Storage> Device<S> {
                     if record.is_local() && record.has_payload() {
                         let data = record.load_payload(&mut context.database)?;
                         read_bytes += data.len();
-                        blobs.push(OwnBlob { sender: own.sender, seq: record.id.position.seq, data });
+                        blobs.push(OwnBlob {
+                            sender: own.sender,
+                            seq: record.id.position.seq,
+                            data,
+                        });
                     }
                 }
             }
@@ -134,8 +178,13 @@ impl fmt::Debug for OwnBlob {
 }
 
 fn find_state(components: &Components, id: BlobId) -> Option<BlobState> {
-    let (stream, history) = (components.outbox.find_stream(BranchId::first(id.sender))?, &components.history);
-    (1..=stream.get_head_seq(history)).contains(&id.seq).then(|| stream.get_state(id.seq, history))
+    let (stream, history) = (
+        components.outbox.find_stream(BranchId::first(id.sender))?,
+        &components.history,
+    );
+    (1..=stream.get_head_seq(history))
+        .contains(&id.seq)
+        .then(|| stream.get_state(id.seq, history))
 }
 
 /// The hash is keyed, because storage keys may be visible in an encrypted store.

@@ -61,7 +61,12 @@ pub(crate) struct Hooks {
 }
 
 impl Hooks {
-    pub fn trace_message(&mut self, keys: &MessageKeys, address: &Address, record: Option<RecordId>) {
+    pub fn trace_message(
+        &mut self,
+        keys: &MessageKeys,
+        address: &Address,
+        record: Option<RecordId>,
+    ) {
         if let Some(traces) = &mut self.traces {
             let cell_ids = (0..keys.cell_count).map(|index| keys.derive_cell_id(index, address));
             traces.extend(cell_ids.map(|cell_id| CellTrace { cell_id, record }));
@@ -87,19 +92,34 @@ impl<S: Storage> Device<S> {
 
     /// Returns the traces since the last call. The first call starts tracing.
     pub fn take_cell_traces(&mut self) -> Vec<CellTrace> {
-        self.context.hooks.traces.replace(Vec::new()).unwrap_or_default()
+        self.context
+            .hooks
+            .traces
+            .replace(Vec::new())
+            .unwrap_or_default()
     }
 
     /// Returns whether the record and its blob are stored, applied or not.
     pub fn holds_record(&mut self, id: RecordId) -> Result<bool, DeviceError> {
-        self.transact(|_, context| Ok(StoredRecord::load_held(id, &mut context.database)?.is_some()))
+        self.transact(
+            |_, context| Ok(StoredRecord::load_held(id, &mut context.database)?.is_some()),
+        )
     }
 
     /// Returns the state of a record that is part of its stream, or `None` for any other.
-    pub fn find_applied_record(&mut self, id: RecordId) -> Result<Option<AppliedRecord>, DeviceError> {
+    pub fn find_applied_record(
+        &mut self,
+        id: RecordId,
+    ) -> Result<Option<AppliedRecord>, DeviceError> {
         self.transact(|_, context| {
             let record = StoredRecord::load(Table::Record, id, &mut context.database)?;
-            Ok(record.map(|record| if record.has_payload() { AppliedRecord::WithBlob } else { AppliedRecord::Pruned }))
+            Ok(record.map(|record| {
+                if record.has_payload() {
+                    AppliedRecord::WithBlob
+                } else {
+                    AppliedRecord::Pruned
+                }
+            }))
         })
     }
 
@@ -117,13 +137,20 @@ impl<S: Storage> Device<S> {
     /// Lists the epoch, the owner and the ID of every mailbox of the epochs that had this device.
     pub fn list_mailbox_ids(&mut self) -> Result<Vec<(u64, DeviceId, MailboxId)>, DeviceError> {
         let epochs = self.transact(|components, _| {
-            let (roster, is_removed) = (&components.roster, components.roster.has_removed(&components.identities));
-            Ok(roster.get_first_epoch()..roster.get_epoch().map_or(0, |epoch| epoch + u64::from(!is_removed)))
+            let (roster, is_removed) = (
+                &components.roster,
+                components.roster.has_removed(&components.identities),
+            );
+            Ok(roster.get_first_epoch()
+                ..roster
+                    .get_epoch()
+                    .map_or(0, |epoch| epoch + u64::from(!is_removed)))
         })?;
         let mut mailbox_ids = Vec::new();
         for epoch in epochs {
             let keys = self.derive_write_keys(epoch)?.mailboxes.into_iter();
-            mailbox_ids.extend(keys.map(|(device_id, key)| (epoch, device_id, key.derive_mailbox_id())));
+            mailbox_ids
+                .extend(keys.map(|(device_id, key)| (epoch, device_id, key.derive_mailbox_id())));
         }
         Ok(mailbox_ids)
     }
@@ -131,14 +158,19 @@ impl<S: Storage> Device<S> {
     /// Returns the keys with which a member could seal the mailboxes of `epoch`, or claim its slot.
     pub fn derive_write_keys(&mut self, epoch: u64) -> Result<EpochWriteKeys, DeviceError> {
         self.transact(|components, context| {
-            let (roster, stored) = (&components.roster, Epoch::load(epoch, &mut context.database)?);
+            let (roster, stored) = (
+                &components.roster,
+                Epoch::load(epoch, &mut context.database)?,
+            );
             let slot = match roster.get_epoch() == Some(epoch) {
                 true => roster.get_next_slot(&mut context.database)?,
                 false => stored.get_slot(0),
             };
             let members = roster.iterate_members_of(epoch);
             Ok(EpochWriteKeys {
-                mailboxes: members.map(|(id, _)| (id, roster.derive_address(&stored, id).write_key)).collect(),
+                mailboxes: members
+                    .map(|(id, _)| (id, roster.derive_address(&stored, id).write_key))
+                    .collect(),
                 next_slot: slot.get_address().write_key,
             })
         })
@@ -162,17 +194,29 @@ impl<S: Storage> Device<S> {
         const PAYLOAD: &[u8] = b"forged";
         let (components, context): (_, &mut Context) = (&mut *self.components, &mut self.context);
         let identity = components.identities.get_current();
-        let mut sealer = components.links.create_data_sealer(identity, recipient, &components.roster);
+        let mut sealer =
+            components
+                .links
+                .create_data_sealer(identity, recipient, &components.roster);
         let mut payload_hash = compute_payload_hash(&[0; 16], PAYLOAD);
         match forgery {
             Forgery::UnknownVersion => sealer.version += 1,
             Forgery::BadSignature => payload_hash[0] ^= 1,
         }
-        let branch = components.history.find_branch(BranchId::first(identity.device_id));
+        let branch = components
+            .history
+            .find_branch(BranchId::first(identity.device_id));
         let parent = branch.map(|branch| branch.head).unwrap_or_default();
         let header = RecordHeader::sign(identity, parent, PAYLOAD.len() as u32, &payload_hash);
-        let segments = vec![encode_original(header, [0; 16], Secret([0; 32])).into(), PAYLOAD.into()];
-        let message = OutgoingMessage::new(MessageKind::Original, Secret(context.rng.random()), segments);
+        let segments = vec![
+            encode_original(header, [0; 16], Secret([0; 32])).into(),
+            PAYLOAD.into(),
+        ];
+        let message = OutgoingMessage::new(
+            MessageKind::Original,
+            Secret(context.rng.random()),
+            segments,
+        );
         let group = components.get_group().expect("the device is a member");
         message.seal_cell(0, group.get_address(recipient), &sealer, &mut context.rng)
     }

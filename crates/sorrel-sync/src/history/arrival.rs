@@ -41,10 +41,17 @@ pub(crate) fn parse_records(
         let payload = content.split_to(payload_bytes);
         let payload_hash = compute_payload_hash(&copy.payload_salt, &payload);
         let is_from_author = kind == MessageKind::Original && copy.header.author == sender;
-        let origin = if is_from_author { Origin::Author } else { Origin::Holder };
+        let origin = if is_from_author {
+            Origin::Author
+        } else {
+            Origin::Holder
+        };
         let mut record = StoredRecord::new(copy.header, payload_hash, copy.payload_salt, origin);
         record.share = copy.share.map(|share| match share {
-            ShareCopy::Own(value) => Share { holder: recipient, value },
+            ShareCopy::Own(value) => Share {
+                holder: recipient,
+                value,
+            },
             ShareCopy::Forwarded(share) => share,
         });
         Some((record, payload))
@@ -54,7 +61,14 @@ pub(crate) fn parse_records(
 
 impl History {
     /// Signs `payload` as the next record of `author`, and returns its sequence number.
-    pub fn append_own_record(&mut self, author: &Identity, origin: Origin, payload: Bytes, roster: &Roster, context: &mut Context) -> StorageResult<u64> {
+    pub fn append_own_record(
+        &mut self,
+        author: &Identity,
+        origin: Origin,
+        payload: Bytes,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult<u64> {
         let stream = self.get_stream_mut(author.device_id);
         let parent = stream.branches[0].head;
         let salt = derive_payload_salt(author, parent, &payload);
@@ -63,7 +77,9 @@ impl History {
         let record = StoredRecord::new(header, payload_hash, salt, origin);
         let seq = record.id.position.seq;
         stream.append(0, parent, record.id.position);
-        context.database.put_bytes(record.get_key(Table::Payload), payload)?;
+        context
+            .database
+            .put_bytes(record.get_key(Table::Payload), payload)?;
         record.save(Table::Record, &mut context.database)?;
         // Another copy of this device may have signed the same record.
         self.gaps.remove(&author.device_id);
@@ -72,17 +88,27 @@ impl History {
     }
 
     /// Stores the new ones of `arrived`, and applies what has become applicable.
-    pub fn store_records(&mut self, mut arrived: Vec<ArrivedRecord>, roster: &Roster, context: &mut Context) -> StorageResult {
+    pub fn store_records(
+        &mut self,
+        mut arrived: Vec<ArrivedRecord>,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
         arrived.sort_by_key(|(record, _)| record.id);
         arrived.dedup_by_key(|(record, _)| record.id);
         let mut chain = Vec::<StoredRecord>::new();
         for (record, payload) in arrived {
-            if chain.last().is_some_and(|parent| !record.is_child_of(parent)) {
+            if chain
+                .last()
+                .is_some_and(|parent| !record.is_child_of(parent))
+            {
                 self.store_chain(std::mem::take(&mut chain), roster, context)?;
             }
             let stream = self.get_stream_mut(record.id.author);
             if !stream.has_record(record.id.position, &mut context.database)? {
-                context.database.put_bytes(record.get_key(Table::Payload), payload)?;
+                context
+                    .database
+                    .put_bytes(record.get_key(Table::Payload), payload)?;
                 chain.push(record);
             }
         }
@@ -90,10 +116,19 @@ impl History {
     }
 
     /// Reports the gap that ends at `last` as lost, and continues the stream after it.
-    pub fn report_loss(&mut self, last: RecordId, roster: &Roster, context: &mut Context) -> StorageResult {
+    pub fn report_loss(
+        &mut self,
+        last: RecordId,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
         let (sender, last_seq) = (last.author, last.position.seq);
         if let Some(first_seq) = self.get_stream_mut(sender).skip_to(last.position) {
-            let report = StoredContent::Lost { sender, first_seq, last_seq };
+            let report = StoredContent::Lost {
+                sender,
+                first_seq,
+                last_seq,
+            };
             self.stored.inbox.append(&mut context.database, report)?;
         }
         self.record_change(sender);
@@ -101,13 +136,23 @@ impl History {
     }
 
     /// Applies the orphans of `author`, whose card has become known.
-    pub fn retry_orphans(&mut self, author: DeviceId, roster: &Roster, context: &mut Context) -> StorageResult {
+    pub fn retry_orphans(
+        &mut self,
+        author: DeviceId,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
         let highest_seq = self.get_stream_mut(author).get_highest_seq();
         self.apply_orphans(author, 0, highest_seq, roster, context)
     }
 
     /// Stores new, consecutive records.
-    fn store_chain(&mut self, chain: Vec<StoredRecord>, roster: &Roster, context: &mut Context) -> StorageResult {
+    fn store_chain(
+        &mut self,
+        chain: Vec<StoredRecord>,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
         let Some(first) = chain.first() else {
             return Ok(());
         };
@@ -139,10 +184,13 @@ impl History {
         let mut orphans = self.get_stream_mut(author).scan_orphans(first_seq);
         let mut pending: Option<(usize, Vec<StoredRecord>)> = None;
         while self.get_stream_mut(author).orphan_count > 0 {
-            let orphan = orphans.read_next(&mut context.database)?.map(|(_, orphan)| orphan);
+            let orphan = orphans
+                .read_next(&mut context.database)?
+                .map(|(_, orphan)| orphan);
             let is_complete = |(_, chain): &mut (usize, Vec<StoredRecord>)| {
                 let pair = orphan.as_ref().zip(chain.last());
-                chain.len() == MAX_CHAIN_LENGTH || !pair.is_some_and(|(child, last)| child.is_child_of(last))
+                chain.len() == MAX_CHAIN_LENGTH
+                    || !pair.is_some_and(|(child, last)| child.is_child_of(last))
             };
             if let Some((parent_index, chain)) = pending.take_if(is_complete) {
                 self.remove_orphans(&chain, context)?;
@@ -160,7 +208,12 @@ impl History {
         self.resolve_claims(author, roster, &mut context.database)
     }
 
-    fn find_applicable_parent(&mut self, record: &StoredRecord, roster: &Roster, context: &mut Context) -> StorageResult<Option<usize>> {
+    fn find_applicable_parent(
+        &mut self,
+        record: &StoredRecord,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult<Option<usize>> {
         let stream = self.get_stream_mut(record.id.author);
         let index = stream.find_branch(record.header.parent, &mut context.database)?;
         Ok(index.filter(|_| roster.get_card(record.id.author).is_some()))
@@ -190,7 +243,11 @@ impl History {
     ) -> StorageResult<u64> {
         let is_forged = |record: &mut StoredRecord| {
             let card = roster.get_card(record.id.author);
-            !card.is_some_and(|card| record.header.verify(&record.payload_hash, &card.verifying_key))
+            !card.is_some_and(|card| {
+                record
+                    .header
+                    .verify(&record.payload_hash, &card.verifying_key)
+            })
         };
         while let Some(record) = chain.pop_if(is_forged) {
             context.counters.invalid_records += 1;

@@ -52,7 +52,11 @@ impl Gaps {
                 boundary.map_or(highest_seq, |&seq| seq.max(highest_seq))
             };
             let author = stream.author;
-            RecordRange { author, after_seq, last }
+            RecordRange {
+                author,
+                after_seq,
+                last,
+            }
         });
         // The highest run shows a new device how far the stream goes.
         let highest_end = run_ends.pop_last();

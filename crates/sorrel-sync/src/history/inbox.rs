@@ -69,8 +69,15 @@ pub enum InboxContent {
 /// The stored form of [`InboxContent`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum StoredContent {
-    Blob { id: RecordId, is_recovered: bool },
-    Lost { sender: DeviceId, first_seq: u64, last_seq: u64 },
+    Blob {
+        id: RecordId,
+        is_recovered: bool,
+    },
+    Lost {
+        sender: DeviceId,
+        first_seq: u64,
+        last_seq: u64,
+    },
     LostHistory,
 }
 
@@ -111,11 +118,7 @@ impl InboxBounds {
     }
 
     /// Returns whether `cursor` is a position in this inbox, or lies in its pruned part.
-    pub fn contains(
-        &self,
-        database: &mut Database,
-        cursor: Cursor,
-    ) -> Result<bool, StorageError> {
+    pub fn contains(&self, database: &mut Database, cursor: Cursor) -> Result<bool, StorageError> {
         if cursor == self.last || cursor == self.pruned || cursor.index < self.pruned.index {
             return Ok(true);
         }
@@ -137,11 +140,25 @@ impl InboxBounds {
         {
             let content = match content {
                 StoredContent::Blob { id, is_recovered } => {
-                    let data = database.get_required_bytes(Key::new(Table::Payload).with_record(id))?;
+                    let data =
+                        database.get_required_bytes(Key::new(Table::Payload).with_record(id))?;
                     read_bytes += data.len();
-                    InboxContent::Blob { sender: id.author, seq: id.position.seq, data, is_recovered }
+                    InboxContent::Blob {
+                        sender: id.author,
+                        seq: id.position.seq,
+                        data,
+                        is_recovered,
+                    }
                 }
-                StoredContent::Lost { sender, first_seq, last_seq } => InboxContent::Lost { sender, first_seq, last_seq },
+                StoredContent::Lost {
+                    sender,
+                    first_seq,
+                    last_seq,
+                } => InboxContent::Lost {
+                    sender,
+                    first_seq,
+                    last_seq,
+                },
                 StoredContent::LostHistory => InboxContent::LostHistory,
             };
             entries.push(InboxEntry { cursor, content });
@@ -190,11 +207,23 @@ impl FromStr for Cursor {
 impl fmt::Debug for InboxContent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Blob { sender, seq, data, is_recovered } => {
+            Self::Blob {
+                sender,
+                seq,
+                data,
+                is_recovered,
+            } => {
                 let data_bytes = data.len();
-                write!(formatter, "Blob({sender:?}, seq={seq}, data_bytes={data_bytes}, is_recovered={is_recovered})")
+                write!(
+                    formatter,
+                    "Blob({sender:?}, seq={seq}, data_bytes={data_bytes}, is_recovered={is_recovered})"
+                )
             }
-            Self::Lost { sender, first_seq, last_seq } => write!(formatter, "Lost({sender:?}, {first_seq}..={last_seq})"),
+            Self::Lost {
+                sender,
+                first_seq,
+                last_seq,
+            } => write!(formatter, "Lost({sender:?}, {first_seq}..={last_seq})"),
             Self::LostHistory => formatter.write_str("LostHistory"),
         }
     }

@@ -29,7 +29,10 @@ pub(crate) struct StoredRecord {
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// The app sent it from this storage.
-    Local { key: Option<String>, epoch: u64 },
+    Local {
+        key: Option<String>,
+        epoch: u64,
+    },
     /// The author's own upload, which shows that the author holds it.
     Author,
     Holder,
@@ -42,7 +45,12 @@ pub(crate) struct BranchReader {
 }
 
 impl StoredRecord {
-    pub fn new(header: RecordHeader, payload_hash: PayloadHash, payload_salt: PayloadSalt, origin: Origin) -> Self {
+    pub fn new(
+        header: RecordHeader,
+        payload_hash: PayloadHash,
+        payload_salt: PayloadSalt,
+        origin: Origin,
+    ) -> Self {
         Self {
             id: header.compute_id(&payload_hash),
             header,
@@ -55,7 +63,11 @@ impl StoredRecord {
         }
     }
 
-    pub fn load(table: Table, id: RecordId, database: &mut Database) -> StorageResult<Option<Self>> {
+    pub fn load(
+        table: Table,
+        id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<Option<Self>> {
         database.get(Key::new(table).with_record(id))
     }
 
@@ -94,7 +106,11 @@ impl StoredRecord {
 }
 
 impl BranchReader {
-    pub fn read_next(&mut self, stream: &Stream, database: &mut Database) -> StorageResult<Option<StoredRecord>> {
+    pub fn read_next(
+        &mut self,
+        stream: &Stream,
+        database: &mut Database,
+    ) -> StorageResult<Option<StoredRecord>> {
         while let Some((_, record)) = self.scan.read_next(database)? {
             if record.branch_index == stream.find_owner(self.branch_index, record.id.position.seq) {
                 return Ok(Some(record));
@@ -106,7 +122,12 @@ impl BranchReader {
 
 impl Stream {
     /// Reads the records of branch `branch_index` with `after_seq < seq <= through_seq`.
-    pub fn read_branch(&self, branch_index: usize, after_seq: u64, through_seq: u64) -> BranchReader {
+    pub fn read_branch(
+        &self,
+        branch_index: usize,
+        after_seq: u64,
+        through_seq: u64,
+    ) -> BranchReader {
         BranchReader {
             scan: scan_records(Table::Record, self.author, after_seq, through_seq),
             branch_index,
@@ -114,11 +135,18 @@ impl Stream {
     }
 
     /// Returns the branch that `position` is on, if that record is applied or ends a loss.
-    pub fn find_branch(&self, position: Position, database: &mut Database) -> StorageResult<Option<usize>> {
+    pub fn find_branch(
+        &self,
+        position: Position,
+        database: &mut Database,
+    ) -> StorageResult<Option<usize>> {
         let mut branches = self.branches.iter();
-        let index = branches.clone().rposition(|branch| branch.head == position).or_else(|| {
-            branches.position(|branch| branch.parent_index.is_none() && branch.base == position)
-        });
+        let index = branches
+            .clone()
+            .rposition(|branch| branch.head == position)
+            .or_else(|| {
+                branches.position(|branch| branch.parent_index.is_none() && branch.base == position)
+            });
         if index.is_some() || position.seq >= self.get_highest_seq() {
             return Ok(index);
         }
@@ -140,13 +168,25 @@ impl Stream {
     }
 
     /// Reads the record `seq` on the path of branch `index`, which must have it.
-    pub fn read_record(&self, index: usize, seq: u64, database: &mut Database) -> StorageResult<StoredRecord> {
-        let record = self.read_branch(index, seq - 1, seq).read_next(self, database)?;
+    pub fn read_record(
+        &self,
+        index: usize,
+        seq: u64,
+        database: &mut Database,
+    ) -> StorageResult<StoredRecord> {
+        let record = self
+            .read_branch(index, seq - 1, seq)
+            .read_next(self, database)?;
         record.ok_or_else(|| StorageError::Corrupt(format!("missing record with seq={seq}")))
     }
 
     /// Like [`Self::read_record`], for its ID only.
-    pub fn read_id(&self, index: usize, seq: u64, database: &mut Database) -> StorageResult<RecordId> {
+    pub fn read_id(
+        &self,
+        index: usize,
+        seq: u64,
+        database: &mut Database,
+    ) -> StorageResult<RecordId> {
         let head = self.branches[index].head;
         if head.seq == seq {
             return Ok(self.get_id(head));
@@ -156,7 +196,12 @@ impl Stream {
 
     /// Scans the orphans with a sequence number above `after_seq`, in order.
     pub fn scan_orphans(&self, after_seq: u64) -> PagedScan<StoredRecord> {
-        scan_records(Table::Orphan, self.author, after_seq, self.highest_orphan_seq)
+        scan_records(
+            Table::Orphan,
+            self.author,
+            after_seq,
+            self.highest_orphan_seq,
+        )
     }
 
     pub fn get_id(&self, position: Position) -> RecordId {
@@ -165,7 +210,12 @@ impl Stream {
     }
 }
 
-fn scan_records(table: Table, author: DeviceId, after_seq: u64, through_seq: u64) -> PagedScan<StoredRecord> {
+fn scan_records(
+    table: Table,
+    author: DeviceId,
+    after_seq: u64,
+    through_seq: u64,
+) -> PagedScan<StoredRecord> {
     let prefix = Key::new(table).with_device(author);
     let seqs = [after_seq, through_seq.max(after_seq)];
     let [start, end] = seqs.map(|seq| prefix.with_integer(seq.saturating_add(1)));

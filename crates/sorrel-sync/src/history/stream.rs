@@ -196,9 +196,16 @@ impl Stream {
     pub fn skip_to(&mut self, last: Position) -> Option<u64> {
         let highest_seq = self.get_highest_seq();
         // Nothing shows where a lost branch leaves the stored ones, so a known fork widens the report.
-        let forks = self.branches.iter().filter(|branch| branch.parent_index.is_some());
+        let forks = self
+            .branches
+            .iter()
+            .filter(|branch| branch.parent_index.is_some());
         let fork_seq = forks.map(|branch| branch.base.seq).min();
-        let after_seq = if last.seq > highest_seq { fork_seq.unwrap_or(highest_seq) } else { 0 };
+        let after_seq = if last.seq > highest_seq {
+            fork_seq.unwrap_or(highest_seq)
+        } else {
+            0
+        };
         self.branches.push(Branch {
             base: last,
             head: last,
@@ -235,7 +242,10 @@ impl Stream {
         if !self.claims.contains(&claim) {
             self.claims.push(claim);
         }
-        let named = self.claims.iter().filter(|other| other.device_id == claim.device_id);
+        let named = self
+            .claims
+            .iter()
+            .filter(|other| other.device_id == claim.device_id);
         if named.clone().count() > MAX_CLAIMS_PER_DEVICE {
             let lowest = named.min_by_key(|other| other.position).copied();
             self.claims.retain(|other| Some(*other) != lowest);
@@ -254,7 +264,10 @@ impl Stream {
 
     /// Returns the last record that two branches are known to have in common.
     fn find_shared_seq(&self, mut first: usize, mut second: usize) -> u64 {
-        let mut seq = self.branches[first].head.seq.min(self.branches[second].head.seq);
+        let mut seq = self.branches[first]
+            .head
+            .seq
+            .min(self.branches[second].head.seq);
         while first != second {
             let child = &self.branches[first.max(second)];
             let Some(parent_index) = child.parent_index else {
@@ -293,8 +306,14 @@ mod tests {
 
         stream.raise_marks(0, PEER_ID, Marks::from_acknowledged(100));
 
-        assert_eq!(stream.branches[restored].get_marks(PEER_ID).acknowledged, 90);
-        assert_eq!([90, 91].map(|seq| stream.find_owner(restored, seq)), [0, restored]);
+        assert_eq!(
+            stream.branches[restored].get_marks(PEER_ID).acknowledged,
+            90
+        );
+        assert_eq!(
+            [90, 91].map(|seq| stream.find_owner(restored, seq)),
+            [0, restored]
+        );
     }
 
     #[test]

@@ -230,7 +230,9 @@ impl Link {
     }
 
     fn find_sending_key(&self) -> Option<&LinkKey> {
-        self.keys.iter().find(|key| Some(key.id) == self.sending_key_id)
+        self.keys
+            .iter()
+            .find(|key| Some(key.id) == self.sending_key_id)
     }
 }
 

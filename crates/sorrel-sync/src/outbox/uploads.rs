@@ -106,12 +106,17 @@ impl Outbox {
                 schedule_acknowledgment(peer_id, context);
             }
             let stored_refusal = self.stored.refusals.get(&peer_id).copied();
-            has_relay_recovered |= stored_refusal == Some(RefusalReason::RelayFull) && refusal.is_none();
+            has_relay_recovered |=
+                stored_refusal == Some(RefusalReason::RelayFull) && refusal.is_none();
             if refusal != stored_refusal {
                 set_entry(&mut self.stored.refusals, peer_id, refusal);
             }
             let step_count = peer.upload.count_confirmed_cells() / PROGRESS_STEP_CELLS;
-            let first_label = peer.upload.iterate_labels().next().filter(|_| step_count > 0);
+            let first_label = peer
+                .upload
+                .iterate_labels()
+                .next()
+                .filter(|_| step_count > 0);
             let progress = first_label.map(|label| (label.id, step_count * PROGRESS_STEP_CELLS));
             if progress != self.stored.partial_uploads.get(&peer_id).copied() {
                 set_entry(&mut self.stored.partial_uploads, peer_id, progress);
@@ -121,7 +126,12 @@ impl Outbox {
     }
 
     /// Queues and sends copies, one request per recipient in turn. The tokens are checked.
-    pub fn send_copies(&mut self, inputs: OutboxInputs, reader: &mut Reader, context: &mut Context) -> StorageResult {
+    pub fn send_copies(
+        &mut self,
+        inputs: OutboxInputs,
+        reader: &mut Reader,
+        context: &mut Context,
+    ) -> StorageResult {
         let (mut records, mut sealers) = (BTreeMap::new(), BTreeMap::new());
         let mut peer_ids = Vec::from_iter(inputs.group.iterate_peer_ids());
         // The connection's window may be full before the last recipient's turn.
@@ -132,13 +142,22 @@ impl Outbox {
         while !peer_ids.is_empty() {
             for peer_id in std::mem::take(&mut peer_ids) {
                 self.queue_copies(peer_id, &inputs, &mut records, context)?;
-                let Some(peer) = self.uploads.get_mut(&peer_id).filter(|peer| !peer.upload.is_empty()) else {
+                let Some(peer) = self
+                    .uploads
+                    .get_mut(&peer_id)
+                    .filter(|peer| !peer.upload.is_empty())
+                else {
                     continue;
                 };
-                let ticket = *self.session_ticket.get_or_insert_with(|| reader.request_token());
+                let ticket = *self
+                    .session_ticket
+                    .get_or_insert_with(|| reader.request_token());
                 if reader.is_confirmed(ticket) && peer.upload.prepare_request(context) {
-                    let sealer = sealers.entry(peer_id).or_insert_with(|| (inputs.create_sealer)(peer_id));
-                    peer.upload.send_request(inputs.group.get_address(peer_id), sealer, context);
+                    let sealer = sealers
+                        .entry(peer_id)
+                        .or_insert_with(|| (inputs.create_sealer)(peer_id));
+                    peer.upload
+                        .send_request(inputs.group.get_address(peer_id), sealer, context);
                     peer_ids.push(peer_id);
                 }
             }
@@ -150,7 +169,9 @@ impl Outbox {
     /// space again. So one upload retries often, and the others follow its success.
     fn retry_full_relay(&mut self, has_recovered: bool, context: &mut Context) {
         let uploads = self.uploads.values_mut().map(|peer| &mut peer.upload);
-        let mut refused = Vec::from_iter(uploads.filter(|upload| upload.get_refusal() == Some(RefusalReason::RelayFull)));
+        let mut refused = Vec::from_iter(
+            uploads.filter(|upload| upload.get_refusal() == Some(RefusalReason::RelayFull)),
+        );
         if refused.is_empty() {
             return context.timers.stop(Timer::FullRelayRetry);
         }
@@ -167,11 +188,19 @@ impl Outbox {
     }
 
     /// Returns the record that `peer_id` needs after `previous`, or first.
-    fn find_next_blob(&self, peer_id: DeviceId, previous: Option<BlobId>, history: &History) -> Option<BlobId> {
+    fn find_next_blob(
+        &self,
+        peer_id: DeviceId,
+        previous: Option<BlobId>,
+        history: &History,
+    ) -> Option<BlobId> {
         let streams = self.stored.streams.iter();
-        let mut streams = streams.skip_while(|stream| previous.is_some_and(|id| id.sender != stream.sender));
+        let mut streams =
+            streams.skip_while(|stream| previous.is_some_and(|id| id.sender != stream.sender));
         streams.find_map(|stream| {
-            let previous_seq = previous.filter(|id| id.sender == stream.sender).map(|id| id.seq);
+            let previous_seq = previous
+                .filter(|id| id.sender == stream.sender)
+                .map(|id| id.seq);
             let seq = previous_seq.unwrap_or_else(|| stream.get_uploaded_seq(peer_id, history)) + 1;
             let sender = stream.sender;
             (seq <= stream.get_head_seq(history)).then_some(BlobId { sender, seq })
@@ -200,11 +229,20 @@ impl Outbox {
             }),
         };
         // An acknowledgment, a release, a loss or another process has moved the starting point.
-        if peer.upload.iterate_labels().next().is_some_and(|label| Some(label.id) != first_id) {
+        if peer
+            .upload
+            .iterate_labels()
+            .next()
+            .is_some_and(|label| Some(label.id) != first_id)
+        {
             peer.upload = Upload::new(refusal);
             schedule_acknowledgment(peer_id, context);
         }
-        let mut last_id = peer.upload.iterate_labels().next_back().map(|label| label.id);
+        let mut last_id = peer
+            .upload
+            .iterate_labels()
+            .next_back()
+            .map(|label| label.id);
         while self.uploads[&peer_id].upload.has_room()
             && let Some(id) = self.find_next_blob(peer_id, last_id, inputs.history)
         {
@@ -221,25 +259,49 @@ impl Outbox {
         Ok(())
     }
 
-    fn queue_copy(&mut self, peer_id: DeviceId, loaded: &LoadedRecord, inputs: &OutboxInputs, context: &mut Context) {
+    fn queue_copy(
+        &mut self,
+        peer_id: DeviceId,
+        loaded: &LoadedRecord,
+        inputs: &OutboxInputs,
+        context: &mut Context,
+    ) {
         let (record, payload) = (&loaded.record, loaded.payload.clone().unwrap_or_default());
         let (sender, seq) = (record.id.author, record.id.position.seq);
         let share = loaded.dealer.derive_share(peer_id).value;
-        let batch = encode_original(record.header, record.payload_salt.unwrap_or_default(), share);
+        let batch = encode_original(
+            record.header,
+            record.payload_salt.unwrap_or_default(),
+            share,
+        );
         let segments = vec![batch.into(), payload.clone()];
-        let mut message = OutgoingMessage::new(MessageKind::Original, loaded.dealer.get_secret(), segments);
+        let mut message =
+            OutgoingMessage::new(MessageKind::Original, loaded.dealer.get_secret(), segments);
         #[cfg(feature = "simulation")]
-        context.hooks.trace_message(&message.keys, inputs.group.get_address(peer_id), Some(record.id));
+        context.hooks.trace_message(
+            &message.keys,
+            inputs.group.get_address(peer_id),
+            Some(record.id),
+        );
 
-        let peer = self.uploads.get_mut(&peer_id).expect("the caller has created it");
-        let is_new = self.first_own_id.is_some_and(|first| first.sender == sender && first.seq <= seq)
+        let peer = self
+            .uploads
+            .get_mut(&peer_id)
+            .expect("the caller has created it");
+        let is_new = self
+            .first_own_id
+            .is_some_and(|first| first.sender == sender && first.seq <= seq)
             && seq > peer.queued_seq;
         if is_new {
             peer.queued_seq = seq;
         }
         // The relay keeps the first version of a cell, so a replay's report might never arrive.
         let timer = Timer::Acknowledgment(peer_id);
-        if is_new && peer.upload.is_empty() && message.keys.has_priority() && context.timers.is_set(timer) {
+        if is_new
+            && peer.upload.is_empty()
+            && message.keys.has_priority()
+            && context.timers.is_set(timer)
+        {
             let report = codec::encode(&(inputs.build_report)(peer_id));
             if report.len() <= message.count_padding_bytes() {
                 message.report = report.into();
@@ -250,24 +312,46 @@ impl Outbox {
         let (id, is_first) = (BlobId { sender, seq }, peer.upload.is_empty());
         peer.upload.push_message(message, Label { id, payload });
         if is_first && !is_new {
-            let progress = self.stored.partial_uploads.get(&peer_id).filter(|progress| progress.0 == id);
-            peer.upload.resume_message(progress.map_or(0, |progress| progress.1));
+            let progress = self
+                .stored
+                .partial_uploads
+                .get(&peer_id)
+                .filter(|progress| progress.0 == id);
+            peer.upload
+                .resume_message(progress.map_or(0, |progress| progress.1));
         }
     }
 
-    fn load_record(&self, id: BlobId, inputs: &OutboxInputs, context: &mut Context) -> StorageResult<LoadedRecord> {
-        let stream = inputs.history.get_stream(id.sender).expect("the blob exists");
+    fn load_record(
+        &self,
+        id: BlobId,
+        inputs: &OutboxInputs,
+        context: &mut Context,
+    ) -> StorageResult<LoadedRecord> {
+        let stream = inputs
+            .history
+            .get_stream(id.sender)
+            .expect("the blob exists");
         let record = stream.read_record(0, id.seq, &mut context.database)?;
         let payload_bytes = record.header.payload_bytes;
-        let uploads = self.uploads.values().filter(|_| payload_bytes >= SHARED_PAYLOAD_BYTES);
-        let shared = uploads.flat_map(|peer| peer.upload.iterate_labels()).find(|label| label.id == id);
+        let uploads = self
+            .uploads
+            .values()
+            .filter(|_| payload_bytes >= SHARED_PAYLOAD_BYTES);
+        let shared = uploads
+            .flat_map(|peer| peer.upload.iterate_labels())
+            .find(|label| label.id == id);
         let payload = match shared {
             Some(label) => Some(label.payload.clone()),
             None if payload_bytes as usize > context.max_blob_bytes => None,
             None => Some(record.load_payload(&mut context.database)?),
         };
         let dealer = Dealer::new(inputs.identity, record.id.position.hash);
-        Ok(LoadedRecord { record, payload, dealer })
+        Ok(LoadedRecord {
+            record,
+            payload,
+            dealer,
+        })
     }
 }
 
@@ -278,9 +362,19 @@ pub(crate) fn derive_original_keys(header: RecordHeader, secret: Secret) -> Mess
 }
 
 /// Encodes the start of an original copy. Its length is the same for every recipient.
-pub(crate) fn encode_original(header: RecordHeader, payload_salt: PayloadSalt, share_value: Secret) -> Vec<u8> {
+pub(crate) fn encode_original(
+    header: RecordHeader,
+    payload_salt: PayloadSalt,
+    share_value: Secret,
+) -> Vec<u8> {
     let share = Some(ShareCopy::Own(share_value));
-    codec::encode(&[RecordCopy { header, payload_salt, share }][..])
+    codec::encode(
+        &[RecordCopy {
+            header,
+            payload_salt,
+            share,
+        }][..],
+    )
 }
 
 fn set_entry<T>(map: &mut BTreeMap<DeviceId, T>, peer_id: DeviceId, value: Option<T>) {

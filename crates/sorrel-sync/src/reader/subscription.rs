@@ -74,7 +74,9 @@ impl Subscription {
         };
         let now = context.timers.get_now();
         Self {
-            tag: context.session.subscribe(&request, epoch, now, &mut context.rng),
+            tag: context
+                .session
+                .subscribe(&request, epoch, now, &mut context.rng),
             token_key: TokenKey::new(owner, &mailbox_id),
             known_tokens: BTreeSet::new(),
             is_checked: false,
@@ -114,7 +116,8 @@ impl Subscription {
         let (mut cells, is_backlog) = (Vec::new(), !self.is_caught_up);
         for push in context.session.take_pushes(self.tag) {
             for token in push.tokens.into_iter().filter(|_| tokens.is_some()) {
-                if self.token_key.find_origin(token, &mut context.database)? == TokenOrigin::Foreign {
+                if self.token_key.find_origin(token, &mut context.database)? == TokenOrigin::Foreign
+                {
                     return Ok(Delivery::ForeignToken);
                 }
                 self.known_tokens.insert(token);
@@ -127,7 +130,8 @@ impl Subscription {
             return Ok(Delivery::Cells(cells));
         }
         self.cell_count += cells.len();
-        self.credit.record_cells(cells.len(), context.timers.get_now());
+        self.credit
+            .record_cells(cells.len(), context.timers.get_now());
         if let Some(tokens) = tokens {
             tokens.advance(context)?;
             self.unacked_ids.extend(cells.iter().map(|cell| cell.id));
@@ -203,7 +207,10 @@ mod tests {
         let mut window = CreditWindow::default();
         for step in 0..600 {
             window.take_grant();
-            window.record_cells(window.outstanding_cells.min(cells_per_s / 10), Instant(step * 100));
+            window.record_cells(
+                window.outstanding_cells.min(cells_per_s / 10),
+                Instant(step * 100),
+            );
         }
         window.take_grant();
         window.outstanding_cells

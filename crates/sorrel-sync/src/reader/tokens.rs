@@ -4,7 +4,9 @@
 //! upload, so a storage *covers* a token exactly if it descends from that commit. Any other token is
 //! *foreign*.
 
-use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
+use aws_lc_rs::cipher::{
+    AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
+};
 use rand::RngExt;
 use sorrel_wire::{MailboxId, ReaderToken};
 
@@ -64,7 +66,10 @@ impl TokenSession {
         };
         fields.counter += 1;
         self.0 = Some(fields);
-        database.put(get_session_key(fields.index), &(fields.nonce, fields.counter))
+        database.put(
+            get_session_key(fields.index),
+            &(fields.nonce, fields.counter),
+        )
     }
 
     /// Returns the token of the last [`Self::advance`].
@@ -85,21 +90,36 @@ impl TokenKey {
         Self(identity.derive_secret("token key", &mailbox_id.0))
     }
 
-    pub fn find_origin(&self, token: ReaderToken, database: &mut Database) -> StorageResult<TokenOrigin> {
+    pub fn find_origin(
+        &self,
+        token: ReaderToken,
+        database: &mut Database,
+    ) -> StorageResult<TokenOrigin> {
         let mut block = token.0;
         DecryptingKey::ecb(self.expand())
-            .and_then(|cipher| cipher.decrypt(&mut block, DecryptionContext::None).map(drop))
+            .and_then(|cipher| {
+                cipher
+                    .decrypt(&mut block, DecryptionContext::None)
+                    .map(drop)
+            })
             .expect("a token is one AES block");
         let (words, _) = block.as_chunks();
-        let [index, nonce, counter, padding] = [0, 1, 2, 3].map(|word| u32::from_be_bytes(words[word]));
+        let [index, nonce, counter, padding] =
+            [0, 1, 2, 3].map(|word| u32::from_be_bytes(words[word]));
         if padding != 0 {
             return Ok(TokenOrigin::Invalid);
         }
         let is_covered = match database.get::<(u32, u32)>(get_session_key(index))? {
-            Some((stored_nonce, stored_counter)) => stored_nonce == nonce && counter <= stored_counter,
+            Some((stored_nonce, stored_counter)) => {
+                stored_nonce == nonce && counter <= stored_counter
+            }
             None => index < count_sessions(database)?,
         };
-        Ok(if is_covered { TokenOrigin::Covered } else { TokenOrigin::Foreign })
+        Ok(if is_covered {
+            TokenOrigin::Covered
+        } else {
+            TokenOrigin::Foreign
+        })
     }
 
     fn expand(&self) -> UnboundCipherKey {

@@ -40,7 +40,10 @@ pub(crate) struct Member {
 pub(crate) enum Change {
     /// Only begins a new epoch.
     Empty,
-    Add { card: Card, may_change_roster: bool },
+    Add {
+        card: Card,
+        may_change_roster: bool,
+    },
     Remove(DeviceId),
     /// Removes the author.
     Leave,
@@ -168,9 +171,15 @@ impl Entry {
     /// Returns the next secret, if `identity` and all other `next_members` get the same one.
     pub fn open_secret(&self, identity: &Identity, next_members: &Members) -> Option<Secret> {
         let sealed = &self.body.secret;
-        let index = next_members.keys().position(|&id| id == identity.device_id)?;
+        let index = next_members
+            .keys()
+            .position(|&id| id == identity.device_id)?;
         let shared = identity.get_agreement_key().agree(&sealed.ephemeral_key);
-        let secret = Secret(apply_pad(sealed.copies.get(index)?, &shared, identity.device_id));
+        let secret = Secret(apply_pad(
+            sealed.copies.get(index)?,
+            &shared,
+            identity.device_id,
+        ));
         (SealedSecret::new(&secret, next_members) == *sealed).then_some(secret)
     }
 }
@@ -194,7 +203,8 @@ impl Welcome {
     pub fn seal(&self, card: &Card) -> SealedWelcome {
         let mut ciphertext = codec::encode(self);
         // The key depends on the whole plaintext, so it may have a constant nonce.
-        let ephemeral = AgreementKey::new(&self.secret.derive("welcome ephemeral key", &ciphertext));
+        let ephemeral =
+            AgreementKey::new(&self.secret.derive("welcome ephemeral key", &ciphertext));
         ciphertext.extend([0; TAG_BYTES]);
         let key = derive_welcome_key(&ephemeral.agree(&card.agreement_key), card);
         key.seal(Default::default(), &[], &mut ciphertext);
@@ -252,7 +262,13 @@ mod tests {
         let (members, next_members) = (list_members(&identities), list_members(&identities[..2]));
         let change = (ChangeId([0; 16]), Change::Remove(identities[2].device_id));
         let secret = Secret([7; 32]);
-        let entry = Entry::sign(&identities[0], change, &create_slot(0), &secret, &next_members);
+        let entry = Entry::sign(
+            &identities[0],
+            change,
+            &create_slot(0),
+            &secret,
+            &next_members,
+        );
 
         let verified = entry.verify(&create_slot(0), members.clone()).unwrap();
         assert!(verified.keys().eq(next_members.keys()));
@@ -264,7 +280,10 @@ mod tests {
     #[test]
     fn every_member_rejects_an_entry_with_one_wrong_copy() {
         let identities = [1, 2, 3].map(create_identity);
-        let (members, change) = (list_members(&identities), (ChangeId([0; 16]), Change::Empty));
+        let (members, change) = (
+            list_members(&identities),
+            (ChangeId([0; 16]), Change::Empty),
+        );
         let secret = Secret([7; 32]);
         let mut entry = Entry::sign(&identities[0], change, &create_slot(0), &secret, &members);
         entry.body.secret.copies[1][0] ^= 1;
@@ -285,7 +304,13 @@ mod tests {
         assert!(!apply(Change::Continue(card.clone())).unwrap()[&copy_id].may_change_roster);
         assert!(apply(Change::Leave).is_some() && apply(Change::Empty).is_some());
         assert!(apply(Change::Remove(identities[1].device_id)).is_none());
-        assert!(apply(Change::Add { card, may_change_roster }).is_none());
+        assert!(
+            apply(Change::Add {
+                card,
+                may_change_roster
+            })
+            .is_none()
+        );
     }
 
     #[test]

@@ -53,7 +53,8 @@ impl Slot {
             "the limits on names and members keep a roster within a slot"
         );
         buffer.resize(SLOT_BYTES, 0);
-        self.derive_key().seal(nonce, &[], &mut buffer[NONCE_BYTES..]);
+        self.derive_key()
+            .seal(nonce, &[], &mut buffer[NONCE_BYTES..]);
         SlotValue::try_from(Bytes::from(buffer)).expect("the buffer has SLOT_BYTES")
     }
 

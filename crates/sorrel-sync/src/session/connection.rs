@@ -193,7 +193,11 @@ impl Connection {
     }
 
     /// Returns `None` if `tag` is not an open request.
-    pub fn open_response(&mut self, tag: Tag, sealed: Sealed) -> Result<Option<Answer>, CloseReason> {
+    pub fn open_response(
+        &mut self,
+        tag: Tag,
+        sealed: Sealed,
+    ) -> Result<Option<Answer>, CloseReason> {
         let Some(request) = self.take_request(tag) else {
             return Ok(None);
         };
