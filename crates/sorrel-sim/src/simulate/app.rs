@@ -61,19 +61,19 @@ impl Simulation {
     }
 
     fn handle_report(&mut self, process_id: ProcessId, id: (DeviceId, u64), state: BlobState) {
-        let Some(index) = self.oracle.find_outbox_index(process_id.device, id) else {
+        let Some(blob) = self.oracle.find_own_blob(process_id.device, id) else {
             self.fail(format_args!(
                 "unknown report: {process_id} has {state:?} for {id:?}"
             ));
         };
-        let reported_counts = &mut self.get_process(process_id).reported_counts;
-        let reported_count = &mut reported_counts[usize::from(state == BlobState::Delivered)];
-        if std::mem::replace(reported_count, index + 1) > index {
+        let (sender_id, seq) = id;
+        let reported_seqs = &mut self.get_process(process_id).reported_seqs;
+        if reported_seqs.insert((sender_id, state), seq) >= Some(seq) {
             self.fail(format_args!(
                 "misordered report: {process_id} has {state:?} for {id:?}"
             ));
         }
-        let result = (self.oracle).check_report(process_id.device, index + 1, state);
+        let result = (self.oracle).check_report(process_id.device, blob, state);
         self.enforce(result);
     }
 
@@ -107,19 +107,19 @@ impl Simulation {
     }
 
     fn read_blob_states(&mut self, device: DeviceHandle) {
-        let app = self.oracle.get_app(device);
-        for index in app.delivered_count..app.outbox.len() {
-            let blob = (self.oracle).get_blob(self.oracle.get_app(device).outbox[index]);
+        let mut outbox = self.oracle.get_app(device).outbox.clone();
+        outbox.retain(|_, state| *state < BlobState::Delivered);
+        for blob_id in outbox.into_keys() {
+            let blob = self.oracle.get_blob(blob_id);
             let id = sorrel_sync::BlobId {
                 sender: blob.sender_id,
                 seq: blob.seq,
             };
             let state = match self.oracle.inspect(device).get_blob_state(id) {
-                Ok(Some(BlobState::Queued)) => return,
                 Ok(Some(state)) => state,
                 other => self.fail(format_args!("{device:?} has {other:?} for {id:?}")),
             };
-            let result = self.oracle.check_report(device, index + 1, state);
+            let result = self.oracle.check_report(device, blob_id, state);
             self.enforce(result);
         }
     }

@@ -1,5 +1,6 @@
 //! Drives one process of one device, as the real client does, and injects its faults.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -90,7 +91,7 @@ impl Simulation {
             connect_event: None,
             timer_event: None,
             is_just_opened: true,
-            reported_counts: [0; 2],
+            reported_seqs: BTreeMap::new(),
         };
         self.hosts[device.0].processes.insert(index, process);
         self.schedule_connect(ProcessId { device, index }, Duration::ZERO);

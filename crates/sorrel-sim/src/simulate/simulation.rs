@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, Timestamp};
+use sorrel_sync::{BlobState, DEFAULT_RELEASE_AFTER, Device, DeviceId, Event, RuntimeConfig, Timestamp};
 use sorrel_wire::frame::MessageQueue;
 use sorrel_wire::{CellId, MailboxId};
 
@@ -127,8 +127,8 @@ pub(super) struct Process {
     pub timer_event: Option<EventKey>,
     /// The app has not yet compared its own state with that of the device.
     pub is_just_opened: bool,
-    /// The numbers of own blobs up to those of the last `Sent` and `Delivered` events.
-    pub reported_counts: [usize; 2],
+    /// Per sender ID and state, the sequence number of the last `Sent` or `Delivered` event.
+    pub reported_seqs: BTreeMap<(DeviceId, BlobState), u64>,
 }
 
 pub(super) enum ScheduledEvent {

@@ -1,6 +1,6 @@
 //! The record of sends, and the checks of inbox entries against it.
 
-use sorrel_sync::{DeviceId, InboxContent, InboxEntry, RecordId};
+use sorrel_sync::{BlobState, DeviceId, InboxContent, InboxEntry, RecordId};
 
 use super::{Blob, BlobId, DeviceHandle, Oracle, UploadStart, Violation};
 use crate::history::PayloadDigest;
@@ -15,7 +15,7 @@ impl Oracle {
         data: &[u8],
     ) -> BlobId {
         let (blob, sender_id) = (BlobId(self.blobs.len()), record_id.author);
-        let previous_blob = self.get_app(author).outbox.last().copied();
+        let previous_blob = self.get_app(author).outbox.keys().next_back().copied();
         self.blobs.push(Blob {
             sender_id,
             seq,
@@ -28,7 +28,7 @@ impl Oracle {
             sent: None,
             delivered_at: None,
         });
-        self.installations[author.0].app.outbox.push(blob);
+        self.installations[author.0].app.outbox.insert(blob, BlobState::Queued);
         self.record_seen_blob(author, blob);
         let key = (sender_id, seq);
         self.blobs_by_seq.entry(key).or_default().push(blob);

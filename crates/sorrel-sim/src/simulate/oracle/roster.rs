@@ -29,7 +29,7 @@ type Roster = BTreeMap<DeviceId, MailboxId>;
 pub(super) struct RosterLog {
     /// Each epoch as the first device to reach it showed it.
     rosters: BTreeMap<u64, Roster>,
-    requests: BTreeMap<ChangeId, Request>,
+    requests: Vec<Request>,
     removals: BTreeMap<DeviceId, Removal>,
     /// The newest epoch whose change an app was told is committed.
     pub completed_epoch: u64,
@@ -37,7 +37,9 @@ pub(super) struct RosterLog {
     pub is_forked: bool,
 }
 
+#[derive(Clone, Copy)]
 struct Request {
+    change_id: ChangeId,
     kind: RosterRequest,
     target_id: DeviceId,
     author_id: DeviceId,
@@ -86,8 +88,8 @@ impl RosterLog {
         &self,
         target_id: DeviceId,
         is_addition: bool,
-    ) -> impl Iterator<Item = (&ChangeId, &Request)> {
-        self.requests.iter().filter(move |(_, request)| {
+    ) -> impl Iterator<Item = &Request> {
+        self.requests.iter().filter(move |request| {
             request.target_id == target_id
                 && matches!(request.kind, RosterRequest::Add { .. }) == is_addition
         })
@@ -125,7 +127,7 @@ impl Oracle {
             may_change_roster: false,
         };
         let mut requests = (self.log).iterate_requests(self.list_device_ids(device)[0], true);
-        requests.all(|(_, request)| request.kind != restricted_addition)
+        requests.all(|request| request.kind != restricted_addition)
     }
 
     /// Records a change that `device` has accepted.
@@ -139,14 +141,14 @@ impl Oracle {
         if target_id != author_id && !self.may_change_roster(device) {
             return Err(Violation::UnpermittedChange { device });
         }
-        let request = Request {
+        self.log.requests.push(Request {
+            change_id,
             kind,
             target_id,
             author_id,
             time: self.now,
             is_rejected: false,
-        };
-        self.log.requests.entry(change_id).or_insert(request);
+        });
         let changes = &mut self.installations[device.0].app.changes;
         changes.insert(change_id, None);
         Ok(())
@@ -164,7 +166,11 @@ impl Oracle {
             Some(known_result @ None) => *known_result = Some(result),
             _ => return Ok(()),
         }
-        let request = &self.log.requests[&change_id];
+        let own_ids = self.list_device_ids(device);
+        let index = (self.log.requests.iter())
+            .rposition(|request| request.change_id == change_id && own_ids.contains(&request.author_id))
+            .expect("the app has requested the change");
+        let request = self.log.requests[index];
         let (target_id, author_id) = (request.target_id, request.author_id);
         let is_addition = matches!(request.kind, RosterRequest::Add { .. });
         if is_committed && target_id == author_id {
@@ -198,8 +204,8 @@ impl Oracle {
             {
                 removal.returned_at.get_or_insert(self.now);
             }
-        } else if is_only_request && let Some(request) = self.log.requests.get_mut(&change_id) {
-            request.is_rejected = true;
+        } else {
+            self.log.requests[index].is_rejected = is_only_request;
         }
         Ok(())
     }
@@ -218,6 +224,7 @@ impl Oracle {
                 return Err(Violation::FalseCopy { device });
             }
             self.record_device_id(device, view.device_id);
+            self.inherit_departures(device, previous_id);
         }
         self.installations[device.0].epoch = view.epoch;
         let Some(epoch) = view.epoch else {
@@ -242,6 +249,22 @@ impl Oracle {
             true if !self.log.is_forked => Err(Violation::Leak { recipient_id, blob }),
             _ => Ok(()),
         }
+    }
+
+    /// A pending departure of a copy applies to its new ID.
+    fn inherit_departures(&mut self, device: DeviceHandle, previous_id: DeviceId) {
+        let (device_id, changes) = (self.get_device_id(device), &self.get_app(device).changes);
+        let departures: Vec<Request> = (self.log.iterate_requests(previous_id, false))
+            .filter(|request| request.author_id == previous_id)
+            .filter(|request| changes.get(&request.change_id) == Some(&None))
+            .map(|&request| Request {
+                target_id: device_id,
+                author_id: device_id,
+                is_rejected: false,
+                ..request
+            })
+            .collect();
+        self.log.requests.extend(departures);
     }
 
     /// Compares each epoch that `device` knows with the log, and appends the new ones.
@@ -292,7 +315,7 @@ impl Oracle {
             let is_copy = self.identities[&target_id].origin_id != target_id;
             has_new_copy |= is_copy;
             if self.log.get_removal(target_id).is_some()
-                || !is_copy && requests.all(|(_, request)| request.is_rejected)
+                || !is_copy && requests.all(|request| request.is_rejected)
             {
                 return Err(Violation::UnrequestedChange { target_id, epoch });
             }
@@ -312,10 +335,8 @@ impl Oracle {
     fn check_removal(&mut self, target_id: DeviceId, epoch: u64) -> Result<(), Violation> {
         let mut result = Err(Violation::UnrequestedChange { target_id, epoch });
         let requests = self.log.iterate_requests(target_id, false);
-        let requests: Vec<_> = (requests.filter(|(_, request)| !request.is_rejected))
-            .map(|(id, request)| (*id, request.kind, request.author_id, request.time))
-            .collect();
-        for (change_id, kind, author_id, time) in requests {
+        let requests: Vec<Request> = requests.filter(|r| !r.is_rejected).copied().collect();
+        for Request { change_id, kind, author_id, time, .. } in requests {
             if kind == (RosterRequest::Remove { is_forced: true })
                 || author_id == target_id
                 || self.has_recent_relay_loss
@@ -339,7 +360,7 @@ impl Oracle {
     }
 
     fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) {
-        let is_forced = (self.log.iterate_requests(device_id, false)).any(|(_, request)| {
+        let is_forced = (self.log.iterate_requests(device_id, false)).any(|request| {
             !request.is_rejected && request.kind == RosterRequest::Remove { is_forced: true }
         });
         let new_removal = Removal {

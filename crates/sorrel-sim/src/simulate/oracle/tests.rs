@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sorrel_sync::{BlobState, ChangeId, Cursor, InboxContent, InboxEntry, Rejection};
 
-use super::{DeviceHandle, EpochView, LossReason, RosterRequest, Violation};
+use super::{BlobId, DeviceHandle, EpochView, LossReason, RosterRequest, Violation};
 use crate::simulate::{MINUTE, Presence, Simulation};
 
 /// Returns a group whose first member has queued two blobs, and whose last member is asleep.
@@ -84,7 +84,7 @@ macro_rules! assert_violation {
 #[test]
 fn rejects_sent_before_the_relay_has_the_cells() {
     let (mut simulation, [author, _]) = send_to_sleeper();
-    let result = simulation.oracle.check_report(author, 1, BlobState::Sent);
+    let result = simulation.oracle.check_report(author, BlobId(0), BlobState::Sent);
     assert_violation!(result, PrematureSent);
 }
 
@@ -93,7 +93,7 @@ fn rejects_delivered_and_synced_while_the_blob_is_on_the_relay() {
     let (mut simulation, [author, sleeper]) = send_to_sleeper();
     simulation.run_for(MINUTE);
     let oracle = &mut simulation.oracle;
-    let result = oracle.check_report(author, 1, BlobState::Delivered);
+    let result = oracle.check_report(author, BlobId(0), BlobState::Delivered);
     assert_violation!(result, PrematureDelivered);
     assert_violation!(oracle.check_synced(sleeper, oracle.now), PrematureSynced);
 }
@@ -283,7 +283,7 @@ fn rejects_sent_for_an_upload_that_began_after_the_removal_of_its_author() {
     simulation.remove_device(remover, removed).unwrap();
     simulation.run_for(MINUTE);
     simulation.send_blob(removed, b"first");
-    let result = simulation.oracle.check_report(removed, 1, BlobState::Sent);
+    let result = simulation.oracle.check_report(removed, BlobId(0), BlobState::Sent);
     assert_violation!(result, SentAfterRemoval);
 }
 

@@ -77,6 +77,16 @@ pub enum Violation {
         blob: BlobId,
         recipient_id: DeviceId,
     },
+    #[error(
+        "wrong delivered count: {device:?} has delivered_count={delivered_count} for \
+         {recipient_id}, which has acknowledged_count={acknowledged_count}"
+    )]
+    WrongDeliveredCount {
+        device: DeviceHandle,
+        recipient_id: DeviceId,
+        delivered_count: u64,
+        acknowledged_count: u64,
+    },
     #[error("premature synced: {device:?} lacks {blob:?}, which was sent before its drain began")]
     PrematureSynced { device: DeviceHandle, blob: BlobId },
     #[error("hidden exclusive blob: {device:?} has exclusive_count=0, and alone holds {blob:?}")]
