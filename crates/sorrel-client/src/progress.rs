@@ -87,7 +87,7 @@ impl Progress {
             connection: ConnectionState::Offline,
             phase: SyncPhase::Pending,
             silent_members: Vec::new(),
-            is_added: false,
+            is_added: device.get_link_code().is_none(),
             is_restored: false,
             previous_id: None,
             is_idle: false,
@@ -132,7 +132,6 @@ impl Progress {
 
     /// Call it after `connection` is updated.
     pub(crate) fn read_device(&mut self, device: &SqliteDevice) {
-        self.is_added = self.is_added || device.get_link_code().is_none();
         self.counters = device.get_counters();
         self.silent_members.clear();
         self.phase = match device.get_sync_state() {

@@ -212,6 +212,9 @@ impl Worker {
         for event in &events {
             self.progress.apply_event(event);
         }
+        if !self.progress.is_added && !self.has_commit_failed {
+            self.progress.is_added = self.driver.get_device().get_link_code().is_none();
+        }
         self.update_progress();
 
         // A repeated key is reported after the events, so that a blob's state never goes back.

@@ -75,10 +75,8 @@ async fn keeps_plaintext_keys_device_ids_and_names_out_of_relay_files() {
         client.close().await;
 
         let directory = relay.get_path(name);
-        let read_key = find_read_key(&relay, &directory);
-        let write_key = read_key.derive_write_key();
+        let write_key = find_write_key(&relay, &directory);
         let seed = read_seed(&directory, &StorageOptions::default());
-        secrets.push((format!("read key of {name}"), read_key.0.into()));
         secrets.push((format!("write key of {name}"), write_key.0.into()));
         secrets.push((format!("seed of {name}"), seed));
     }
@@ -111,7 +109,7 @@ async fn keeps_plaintext_keys_device_ids_and_names_out_of_relay_files() {
         "plaintext",
         "name astrid-phone",
         "ID of astrid-phone",
-        "write key of astrid-phone",
+        "seed of family-tablet",
     ] {
         assert!(found.contains(&expected_description), "{found:?}");
     }

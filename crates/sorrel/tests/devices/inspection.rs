@@ -10,20 +10,21 @@ use bytes::Bytes;
 use data_encoding::HEXLOWER;
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
-use sorrel_client::{DeviceId, SqliteStorage, StorageOptions};
+use sorrel_client::{SqliteStorage, StorageOptions};
 use sorrel_net::device::{GatewayConnector, MessageSocket};
 use sorrel_sync::{Device, RuntimeConfig, Storage, Timestamp};
-use sorrel_wire::frame::{DownstreamBody, Tag};
+use sorrel_wire::channel::{Channel, Context};
+use sorrel_wire::frame::{DownstreamBody, Tag, UpstreamBody, UpstreamFrame};
 use sorrel_wire::keys::derive_bytes;
-use sorrel_wire::mailbox::WriteResponse;
-use sorrel_wire::{Cell, ReadKey};
+use sorrel_wire::mailbox::{WriteOperation, WriteRequest, WriteResponse};
+use sorrel_wire::{Cell, WriteKey};
 
-use crate::mailbox_client::{Mailbox, connect, generate_cells, receive_frames, send_frames};
+use crate::mailbox_client::{connect, generate_cells, receive_frames, send_frames};
 use crate::support::{TestRelay, run_with_timeout};
 
-/// Prefixes of storage keys.
-const PROFILE_TABLE: u8 = 1;
-const PEER_TABLE: u8 = 5;
+/// Storage keys.
+const PROFILE_KEY: [u8; 1] = [1];
+const LINKS_KEY: [u8; 2] = [18, 10];
 
 /// Opens the device in `directory` without a driver, so it never connects or commits.
 pub fn open_device(relay: &TestRelay, directory: &Path) -> Device<SqliteStorage> {
@@ -40,19 +41,26 @@ fn read_value(directory: &Path, options: &StorageOptions, key: &[u8]) -> Bytes {
 
 /// Returns the seed from which a device derives its long-term keys.
 pub fn read_seed(directory: &Path, options: &StorageOptions) -> Vec<u8> {
-    read_value(directory, options, &[PROFILE_TABLE])[..32].to_vec()
+    // The first byte counts the seeds.
+    read_value(directory, options, &PROFILE_KEY)[1..33].to_vec()
 }
 
-/// Returns the read key of the device's current mailbox.
-pub fn find_read_key(relay: &TestRelay, directory: &Path) -> ReadKey {
-    open_device(relay, directory).derive_read_key()
+/// Returns the write key of the device's current mailbox.
+pub fn find_write_key(relay: &TestRelay, directory: &Path) -> WriteKey {
+    let mut device = open_device(relay, directory);
+    let keys = device
+        .derive_write_keys(device.get_epoch().unwrap())
+        .unwrap();
+    let mut mailboxes = keys.mailboxes.into_iter();
+    (mailboxes.find(|(id, _)| *id == device.get_device_id()))
+        .unwrap()
+        .1
 }
 
-/// Returns the link keys that the device has for `peer_id`. Each is stored after its hash.
-pub fn read_link_keys(directory: &Path, peer_id: DeviceId) -> BTreeSet<Vec<u8>> {
-    let key = [&[PEER_TABLE][..], &peer_id.0].concat();
-    let peer = read_value(directory, &StorageOptions::default(), &key);
-    (peer.windows(8 + 32).map(|window| window.split_at(8)))
+/// Returns the link keys that the device has for any peer. Each is stored after its hash.
+pub fn read_link_keys(directory: &Path) -> BTreeSet<Vec<u8>> {
+    let links = read_value(directory, &StorageOptions::default(), &LINKS_KEY);
+    (links.windows(8 + 32).map(|window| window.split_at(8)))
         .filter(|(id, secret)| *id == derive_bytes::<8>("link key id", &[secret]))
         .map(|(_, secret)| secret.to_vec())
         .collect()
@@ -94,16 +102,18 @@ pub fn contains_secret(content: &[u8], secret: &[u8]) -> bool {
 /// A connection to one mailbox of a test device, without the device protocol.
 pub struct MailboxConnection {
     socket: MessageSocket,
-    mailbox: Mailbox,
+    channel: Channel,
+    write_key: WriteKey,
     request_count: u64,
 }
 
 impl MailboxConnection {
-    pub async fn open(relay: &TestRelay, read_key: ReadKey) -> Self {
+    pub async fn open(relay: &TestRelay, write_key: WriteKey) -> Self {
         let (socket, relay_key) = connect(&GatewayConnector::new(relay.get_url().clone())).await;
         Self {
             socket,
-            mailbox: Mailbox::new(read_key, &relay_key, &mut rand::rng()),
+            channel: Channel::initiate(&relay_key, &mut rand::rng()).unwrap(),
+            write_key,
             request_count: 0,
         }
     }
@@ -114,14 +124,25 @@ impl MailboxConnection {
             // An append is idempotent, so a failure under load is retried.
             loop {
                 let tag = self.allocate_tag();
-                let (frame, nonce) =
-                    self.mailbox
-                        .seal_append(tag, cells.to_vec(), &mut rand::rng());
-                send_frames(&mut self.socket, [frame]);
+                let request = WriteRequest {
+                    write_key: self.write_key.clone(),
+                    operation: WriteOperation::Update {
+                        append: cells.to_vec(),
+                        release: Vec::new(),
+                    },
+                };
+                let sealed = self
+                    .channel
+                    .seal(Context::Write, &request, &mut rand::rng());
+                let request_nonce = sealed.nonce;
+                let body = UpstreamBody::Write(self.channel.get_header(), sealed);
+                send_frames(&mut self.socket, [UpstreamFrame { tag, body }]);
                 for frame in receive_frames(&mut self.socket).await {
                     if let DownstreamBody::Response(sealed) = frame.body {
-                        let response = self.mailbox.open_response(nonce, sealed);
-                        return matches!(response, WriteResponse::Confirmed { .. });
+                        let response = self
+                            .channel
+                            .open(Context::Response { request_nonce }, sealed);
+                        return matches!(response.unwrap(), WriteResponse::Confirmed { .. });
                     }
                 }
             }

@@ -11,7 +11,7 @@ mod fixtures;
 mod inspection;
 mod json_formats;
 mod lifecycle;
-#[allow(dead_code, reason = "only the cluster tests subscribe")]
+#[allow(dead_code, reason = "the cluster tests use the rest")]
 #[path = "../cluster/mailbox_client.rs"]
 mod mailbox_client;
 mod outage;

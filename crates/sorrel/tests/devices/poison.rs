@@ -26,8 +26,8 @@ async fn counts_invalid_cells_and_delivers_every_blob_among_them() {
     for forgery in [Forgery::UnknownVersion, Forgery::BadSignature] {
         cells.push(device.forge_cell(recipient.get_device_id(), forgery));
     }
-    let read_key = find_read_key(&relay, &relay.get_path("b"));
-    let mut mailbox = MailboxConnection::open(&relay, read_key).await;
+    let write_key = find_write_key(&relay, &relay.get_path("b"));
+    let mut mailbox = MailboxConnection::open(&relay, write_key).await;
     assert!(mailbox.append_cells(&cells).await);
     send_blobs(&sender, &expected_blobs[50..]).await;
     sender.close().await;
@@ -52,7 +52,7 @@ async fn drains_mailbox_that_is_flooded_to_its_quota() {
     let directory = relay.get_path("b");
     let expected_blobs = generate_blobs(11, 5000);
     send_blobs(&sender, &expected_blobs[..10]).await;
-    let mut mailbox = MailboxConnection::open(&relay, find_read_key(&relay, &directory)).await;
+    let mut mailbox = MailboxConnection::open(&relay, find_write_key(&relay, &directory)).await;
     assert!(mailbox.fill_mailbox().await > 5000);
     let receipt = sender.send(None, expected_blobs[10].clone()).await.unwrap();
     let result = run_with_timeout(sender.wait_until_sent(receipt.seq)).await;

@@ -224,16 +224,16 @@ async fn moves_to_mailbox_that_removed_device_cannot_fill() {
     let [sender, recipient, lost] = relay.create_group(names, MEDIUM_RELEASE_AFTER).await;
     lost.close().await;
     let directory = relay.get_path("recipient");
-    let old_read_key = find_read_key(&relay, &directory);
+    let old_write_key = find_write_key(&relay, &directory);
 
     remove_device(&sender, &lost).await;
     send_blobs(&sender, &["first".into()]).await;
     wait_for_inbox(&recipient, 1).await;
-    wait_until(async || find_read_key(&relay, &directory) != old_read_key).await;
+    wait_until(async || find_write_key(&relay, &directory) != old_write_key).await;
     run_with_timeout(recipient.flush()).await.unwrap();
     deliver_blob(&recipient, "moved").await;
     recipient.close().await;
-    let mut old_mailbox = MailboxConnection::open(&relay, old_read_key).await;
+    let mut old_mailbox = MailboxConnection::open(&relay, old_write_key).await;
     assert_eq!(old_mailbox.fill_mailbox().await, 0);
 
     let expected_blobs = ["first".into(), generate_blob(0, 100_000)];
@@ -271,7 +271,7 @@ async fn changes_roster_while_mailbox_of_sleeper_is_full() {
         TestRelay::start_with(|options| options.mailbox_quota = Some(ByteSize::mib(1))).await;
     let names = ["remover", "sleeper", "lost"];
     let [remover, sleeper, lost] = relay.create_closed_group(names, LONG_RELEASE_AFTER).await;
-    let mut mailbox = MailboxConnection::open(&relay, find_read_key(&relay, &sleeper)).await;
+    let mut mailbox = MailboxConnection::open(&relay, find_write_key(&relay, &sleeper)).await;
     assert!(mailbox.fill_mailbox().await > 500);
 
     let output = run_command("remove", &remover, &[&get_device_id(&lost).await]).await;

@@ -7,31 +7,22 @@ use std::process::Stdio;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use serde_json::json;
-use sorrel_client::{Client, ClientOptions, DeviceId, StorageKey, StorageOptions};
+use sorrel_client::{ClientOptions, StorageKey, StorageOptions};
 
 use crate::inspection::*;
 use crate::support::command::*;
 use crate::support::*;
 
-/// Each device of a pair, as its directory and the ID of the other.
-type LinkEnds = [(PathBuf, DeviceId); 2];
+/// The directories of a pair of devices.
+type LinkEnds = [PathBuf; 2];
 
-fn get_link_ends(relay: &TestRelay, [first, second]: [&Client; 2]) -> LinkEnds {
-    [
-        (relay.get_path("a"), second.get_device_id()),
-        (relay.get_path("b"), first.get_device_id()),
-    ]
-}
-
-/// Waits until both ends have the same single link key, other than `old_key`, and returns it.
+/// Waits until both ends share a single link key, other than `old_key`, and returns it.
 async fn wait_for_link_key(ends: &LinkEnds, old_key: &[u8]) -> Vec<u8> {
     let mut key = Vec::new();
     wait_until(async || {
-        let [keys, peer_keys] = ends
-            .each_ref()
-            .map(|(directory, peer_id)| read_link_keys(directory, *peer_id));
-        key = keys.first().cloned().unwrap_or_default();
-        keys.len() == 1 && keys == peer_keys && key != old_key
+        let shared_keys = &read_link_keys(&ends[0]) & &read_link_keys(&ends[1]);
+        key = shared_keys.first().cloned().unwrap_or_default();
+        shared_keys.len() == 1 && key != old_key
     })
     .await;
     key
@@ -39,7 +30,7 @@ async fn wait_for_link_key(ends: &LinkEnds, old_key: &[u8]) -> Vec<u8> {
 
 /// Waits until the files of both open devices have `new_key` and no copy of `old_key`.
 async fn wait_for_erasure(ends: &LinkEnds, old_key: &[u8], new_key: &[u8]) {
-    for (directory, _) in ends {
+    for directory in ends {
         wait_until(async || !contains_secret(&read_files(directory), old_key)).await;
         wait_until(async || contains_secret(&read_files(directory), new_key)).await;
     }
@@ -55,7 +46,7 @@ async fn replaces_link_key_after_thirty_days_and_erases_it_from_open_files() {
         .await;
     let sender = open_with_clock(&sender, read_clock).await;
     let recipient = open_with_clock(&recipient, read_clock).await;
-    let ends = get_link_ends(&relay, [&sender, &recipient]);
+    let ends = ["a", "b"].map(|name| relay.get_path(name));
     deliver_blob(&sender, "day 0").await;
     let old_key = wait_for_link_key(&ends, &[]).await;
 
@@ -74,11 +65,8 @@ async fn replaces_link_key_after_removal_and_erases_keys_of_removed_device() {
     let [sender, recipient, lost] = relay
         .create_group(["a", "b", "lost"], MEDIUM_RELEASE_AFTER)
         .await;
-    let ends = get_link_ends(&relay, [&sender, &recipient]);
-    let lost_ends = [
-        (relay.get_path("a"), lost.get_device_id()),
-        (relay.get_path("lost"), sender.get_device_id()),
-    ];
+    let ends = ["a", "b"].map(|name| relay.get_path(name));
+    let lost_ends = ["a", "lost"].map(|name| relay.get_path(name));
     deliver_blob(&sender, "before").await;
     let old_key = wait_for_link_key(&ends, &[]).await;
     let lost_key = wait_for_link_key(&lost_ends, &[]).await;
@@ -237,7 +225,7 @@ async fn keeps_secrets_out_of_debug_output_and_standard_error() {
         output += &stderr;
     }
 
-    let read_key = find_read_key(&relay, &directory);
+    let write_key = find_write_key(&relay, &directory);
     let access_token = relay.get_url().access_token.to_string();
     let secrets = [
         plaintext.as_bytes(),
@@ -245,8 +233,7 @@ async fn keeps_secrets_out_of_debug_output_and_standard_error() {
         &code.as_bytes()[100..140],
         &storage_key,
         &read_seed(&directory, &StorageOptions::default()),
-        &read_key.0,
-        &read_key.derive_write_key().0,
+        &write_key.0,
     ];
     for (index, secret) in secrets.into_iter().enumerate() {
         assert!(
