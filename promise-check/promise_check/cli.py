@@ -19,9 +19,8 @@ from .relay.data_faults import VOLUME_FAULTS
 from .relay.schedule import DEFAULT_FAULTS, FAULTS
 from .workload.group import Settings
 from .workload.runner import run_workload
-from .workload.scenarios import OPTIONAL_SCENARIOS, SCENARIOS, VOLUME_SCENARIOS
+from .workload.scenarios import ALL_SCENARIOS, DEFAULT_SCENARIOS, VOLUME_SCENARIOS
 
-ALL_SCENARIOS = SCENARIOS | VOLUME_SCENARIOS | OPTIONAL_SCENARIOS
 HISTORY_FILE_NAME = "history.jsonl"
 
 
@@ -126,14 +125,16 @@ async def _drive_devices(
         end_time=end_time,
         settle_timeout_s=arguments.settle_timeout_s,
     )
-    names = arguments.scenarios or [*SCENARIOS, *(VOLUME_SCENARIOS if arguments.volumes else [])]
+    names = arguments.scenarios or DEFAULT_SCENARIOS + VOLUME_SCENARIOS * arguments.volumes
     scenarios = [(name, ALL_SCENARIOS[name]) for name in names]
     await run_workload(settings, history, arguments.seed, scenarios, arguments.groups or len(names))
 
 
 def _judge_files(paths: list[Path]) -> list[Violation]:
     verdict = judge_history(merge_histories(paths))
-    print(", ".join(f"{name}: {count}" for name, count in sorted(verdict.counts.items())))
+    for title, counts in [("exercised", verdict.counts), ("exemptions", verdict.exemption_counts)]:
+        items = "; ".join(f"{name}: {count}" for name, count in sorted(counts.items()))
+        print(f"{title}: {items or 'none'}")
     return verdict.violations
 
 

@@ -1,6 +1,7 @@
 """Runs short-lived commands."""
 
 import asyncio
+import contextlib
 from asyncio.subprocess import PIPE
 from pathlib import Path
 
@@ -8,30 +9,30 @@ COMMAND_TIMEOUT_S = 1200
 
 
 class CommandError(Exception):
-    pass
+    def __init__(self, message: str, exit_code: int | None = None, output: str = "") -> None:
+        super().__init__(message)
+        self.exit_code = exit_code
+        self.output = output
 
 
-async def run_command(*arguments: str | Path) -> str:
+async def run_command(
+    *arguments: str | Path, input_bytes: bytes = b"", kill_after_s: float = COMMAND_TIMEOUT_S
+) -> str:
     """Returns the standard output. Raises `CommandError` unless the exit code is 0."""
-    output, _ = await capture_outputs(*arguments)
-    return output
-
-
-async def capture_outputs(*arguments: str | Path, input_bytes: bytes = b"") -> tuple[str, str]:
-    """Like `run_command`, and also returns the standard error."""
     process = await asyncio.create_subprocess_exec(*arguments, stdin=PIPE, stdout=PIPE, stderr=PIPE)
-    description = " ".join(map(str, arguments))
+    description = " ".join(str(argument)[:100] for argument in arguments)
     try:
-        async with asyncio.timeout(COMMAND_TIMEOUT_S):
+        async with asyncio.timeout(kill_after_s):
             output, error_output = await process.communicate(input_bytes)
     except TimeoutError:
-        raise CommandError(f"`{description}` ran for {COMMAND_TIMEOUT_S} s") from None
+        raise CommandError(f"`{description}` was killed after {kill_after_s:.3f} s") from None
     finally:
         if process.returncode is None:
-            process.kill()
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
             await process.wait()
-    error_text = error_output.decode(errors="replace").strip()
     if process.returncode != 0:
-        message = error_text[-1000:]
-        raise CommandError(f"`{description}` exited with {process.returncode}: {message}")
-    return output.decode().strip(), error_text
+        error_text = error_output.decode(errors="replace").strip()[-1000:]
+        message = f"`{description}` exited with {process.returncode}: {error_text}"
+        raise CommandError(message, process.returncode, output.decode())
+    return output.decode().strip()

@@ -1,11 +1,11 @@
 """The events of a history: what the check asked for, and what the product answered.
 
-`device` names one directory. A restored or cloned directory has its own name and the same ID.
+`device` names one directory. A backup or a clone has its own name, and starts with its source's ID.
 A request is recorded before it is made and an answer after it is read, so the recorded interval
-contains the real one.
+contains the real one. Fields with a default are absent from the oldest histories.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -41,6 +41,13 @@ class DeviceCreated(DeviceEvent):
 
 
 @dataclass(frozen=True)
+class DeviceLinked(DeviceEvent):
+    """A member is about to add it."""
+
+    device_id: str
+
+
+@dataclass(frozen=True)
 class DeviceAdded(DeviceEvent):
     device_id: str
     link_code: str
@@ -49,7 +56,19 @@ class DeviceAdded(DeviceEvent):
 
 @dataclass(frozen=True)
 class DeviceCopied(DeviceEvent):
+    """The copy is a backup until `CopyOpened`."""
+
     source: str
+
+
+@dataclass(frozen=True)
+class CopyOpened(DeviceEvent):
+    pass
+
+
+@dataclass(frozen=True)
+class Pruned(DeviceEvent):
+    """Recorded both before and after the command."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +92,10 @@ class DirectoryScanned(DeviceEvent):
 
 @dataclass(frozen=True)
 class RemovalStarted(DeviceEvent):
+    """A device that leaves is its own target."""
+
     target_id: str
+    is_forced: bool = False
 
 
 @dataclass(frozen=True)
@@ -82,8 +104,40 @@ class RemovalFinished(DeviceEvent):
 
 
 @dataclass(frozen=True)
+class ChangeFailed(DeviceEvent):
+    """`command` is `add`, `remove` or `leave`."""
+
+    command: str
+    target_id: str
+    message: str
+    is_pending: bool
+    """It was killed or timed out, so the change may still be committed."""
+
+
+@dataclass(frozen=True)
+class SilentMemberAbandoned(DeviceEvent):
+    """`waiting` named a member whose directory is gone, so the user removes it by force."""
+
+    member_id: str
+
+
+@dataclass(frozen=True)
+class HandoverFinished(DeviceEvent):
+    successor_id: str
+
+
+@dataclass(frozen=True)
 class MembersListed(DeviceEvent):
     member_ids: list[str]
+    device_id: str | None = None
+    acknowledging_ids: list[str] = field(default_factory=list)
+    """The other members to which it counts any blob as delivered."""
+
+
+@dataclass(frozen=True)
+class RosterChanged(DeviceEvent):
+    member_id: str
+    is_addition: bool
 
 
 @dataclass(frozen=True)
@@ -148,11 +202,23 @@ class Received(DeviceEvent):
     sender_id: str
     seq: int
     digest: str
+    is_recovered: bool = False
+
+
+@dataclass(frozen=True)
+class LossReported(DeviceEvent):
+    """An inbox entry. A loss of unknown size has no sender and no range."""
+
+    cursor: str
+    sender_id: str | None
+    first_seq: int | None
+    last_seq: int | None
 
 
 @dataclass(frozen=True)
 class Waiting(DeviceEvent):
     missing_count: int
+    silent_ids: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -162,7 +228,7 @@ class Synced(DeviceEvent):
 
 @dataclass(frozen=True)
 class RestoreReported(DeviceEvent):
-    pass
+    device_id: str | None = None
 
 
 @dataclass(frozen=True)

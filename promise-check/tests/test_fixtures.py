@@ -1,4 +1,4 @@
-"""The stored history, which has one event of each type. `docs/formats.md` has the rules."""
+"""The stored history, with one event of each type of the first release. `docs/formats.md` has the rules."""
 
 import dataclasses
 import os
@@ -11,15 +11,18 @@ FIXTURE = Path(__file__).parents[2] / "fixtures/promise-history/v1/history.jsonl
 
 
 def build_event(event_type: type[events.Event]) -> events.Event:
-    """Each value follows from its field's name and type."""
+    """Each required value follows from its field's name and type."""
 
     def build_value(field: dataclasses.Field) -> object:
         values = {bool: True, int: len(field.name), float: 0.5, list[str]: [field.name]}
         return values.get(field.type, field.name)
 
-    return event_type(
-        **{field.name: build_value(field) for field in dataclasses.fields(event_type)}
-    )
+    required_fields = [
+        field
+        for field in dataclasses.fields(event_type)
+        if field.default is field.default_factory is dataclasses.MISSING
+    ]
+    return event_type(**{field.name: build_value(field) for field in required_fields})
 
 
 def list_leaf_types(base: type[events.Event]) -> list[type[events.Event]]:

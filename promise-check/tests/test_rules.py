@@ -1,10 +1,11 @@
 """Each rule accepts a correct history and rejects a doctored one, which no other rule does."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from promise_check import events as e
-from promise_check.checker.judge import RULES, judge_history
+from promise_check.checker.judge import RULES, Verdict, judge_history
 from promise_check.history import HistoryError, HistoryWriter, Record, merge_histories
 
 Events = list[e.Event]
@@ -55,25 +56,64 @@ def kill_session(device: str) -> e.Event:
     return e.SessionEnded(device, is_killed=True)
 
 
+def remove_devices(remover: str, targets: str, is_forced: bool) -> Events:
+    return [
+        event
+        for target in targets
+        for event in (
+            e.RemovalStarted(remover, target.upper(), is_forced),
+            e.RemovalFinished(remover, target.upper()),
+            e.RemovalReported(target),
+        )
+    ]
+
+
+def destroy_devices(names: str) -> Events:
+    return [e.DeviceDestroyed(name) for name in names]
+
+
 PAIR = [*form_group("a", "b"), *send_blob(1), *send_blob(2)]
 TRIO = [*form_group("a", "b", "c"), *send_blob(1)]
 WAKE = [start_session("b"), receive_blob(1), receive_blob(2)]
 COMPLETE_PAIR = [*PAIR, *WAKE]
 COMPLETE_TRIO = [*TRIO, *map(start_session, "bc"), receive_blob(1), receive_blob(1, "c")]
-REMOVE_C = [e.RemovalStarted("a", "C"), e.RemovalFinished("a", "C"), *list_members("a", "b")]
-FORK = [*COMPLETE_PAIR, e.DeviceCopied("a'", "a"), *list_members("a", "b")] + [
+REMOVE_C = [*remove_devices("a", "c", is_forced=False), *list_members("a", "b")]
+COPY_A = [e.DeviceCopied("a'", "a"), e.CopyOpened("a'")]
+FORK = [
+    *form_group("a", "b"),
+    *send_blob(1),
+    *COPY_A,
+    *send_blob(2),
+    *WAKE,
+    e.DeviceDestroyed("a"),
     e.MembersListed("a'", ["A", "B"]),
     start_session("a'"),
     *send_blob(2, "a'"),
     *send_blob(3, "a'"),
+    receive_blob(2, "a'"),
 ]
+COMPLETE_FORK = [*FORK, receive_blob(2, author="a'"), receive_blob(3, author="a'")]
 OUTAGE = [*COMPLETE_PAIR, e.QuorumLost(), submit_blob(3), report_state("queued", 3)]
 SLEEPER_OUTAGE = [*form_group("a", "b"), e.QuorumLost(), *send_blob(1), *WAKE[:2]]
 QUOTA = [e.QuotaConfigured(2 << 20), *form_group("a", "b"), *send_blob(1, size=2 << 20)]
 ADD_C = [e.DeviceAdded("c", "C", "code", "a"), *list_members("a", "b", "c"), start_session("c")]
-SKIP = [*COMPLETE_PAIR, *ADD_C, *send_blob(3), receive_blob(3), receive_blob(3, "c")]
-"""Device c skips the two blobs from before its addition."""
-REMOVE_HOLDERS = [*(e.RemovalStarted("c", device_id) for device_id in "AB"), *list_members("c")]
+NEW_DEVICE = [*COMPLETE_PAIR, *ADD_C]
+HISTORY = [receive_blob(1, "c"), receive_blob(2, "c")]
+LOSS = e.LossReported("c", "loss", "A", 1, 2)
+EVICTED = [*form_group("a", "b", "c"), *send_blob(1), *send_blob(2), *WAKE, start_session("c")]
+"""Device c lacks two blobs that a and b hold."""
+RESTORE_B = [
+    *form_group("a", "b"),
+    e.DeviceCopied("b'", "b"),
+    *send_blob(1),
+    *WAKE[:2],
+    e.CopyOpened("b'"),
+    e.DeviceDestroyed("b"),
+    start_session("b'"),
+    e.RestoreReported("b'", "B2"),
+    *(e.MembersListed(name, ["A", "B", "B2"]) for name in ("a", "b'")),
+]
+RESTORE_LOSS = e.LossReported("b'", "loss", "A", 1, 1)
 
 CORRECT_HISTORIES: dict[str, Events] = {
     "a pair": [*COMPLETE_PAIR, e.Synced("b", 2), report_state("delivered", 1)],
@@ -100,15 +140,40 @@ CORRECT_HISTORIES: dict[str, Events] = {
         e.Waiting("b", 1),
         receive_blob(1),
     ],
-    "a fork": [*FORK, receive_blob(2, author="a'"), receive_blob(3, author="a'")],
-    "a removal": [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), *send_blob(1, "c")],
-    "history whose holders are removed": [*SKIP[:-1], *REMOVE_HOLDERS, SKIP[-1]],
+    "a fork": COMPLETE_FORK,
+    "a restore": [*RESTORE_B, receive_blob(1, "b'"), e.Synced("b'", 3)],
+    "a new device": [*NEW_DEVICE, *HISTORY, e.Synced("c", 3)],
+    "a refused removal": [
+        *COMPLETE_PAIR,
+        e.RemovalStarted("a", "B"),
+        e.ChangeFailed("a", "remove", "B", "pass --force", is_pending=False),
+    ],
+    "a recovered blob": [
+        *EVICTED,
+        *destroy_devices("ab"),
+        LOSS,
+        replace(receive_blob(1, "c"), is_recovered=True),
+    ],
+    "a removal": [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), submit_blob(1, "c")],
     "a refusal": [*QUOTA, e.Refused("a", "a2", "B", "mailbox_quota"), *WAKE[:2]],
     "a private directory": [*COMPLETE_PAIR, e.DirectoryScanned("a", [], [])],
     "an invalid line": [
         *COMPLETE_PAIR,
         e.InvalidInputSubmitted("a"),
         e.ErrorReported("a", None, ""),
+    ],
+}
+
+EXEMPT_HISTORIES: dict[str, Events] = {
+    "destruction": [*EVICTED, *destroy_devices("ab"), LOSS],
+    "forced removal": [*EVICTED, *remove_devices("c", "ab", True), *list_members("c"), LOSS],
+    "pruning": [*COMPLETE_PAIR, e.Pruned("a"), e.Pruned("b"), *ADD_C, LOSS],
+    "pruning and restore": [*RESTORE_B, e.Pruned("a"), RESTORE_LOSS],
+    "forced removal, of unknown size": [
+        *NEW_DEVICE,
+        *remove_devices("c", "ab", True),
+        *list_members("c"),
+        e.LossReported("c", "loss", None, None, None),
     ],
 }
 
@@ -120,23 +185,9 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ("exactly_once", [*COMPLETE_PAIR, kill_session("b"), start_session("b", "cursor a2"), WAKE[1]]),
     ("order", [*PAIR, start_session("b"), receive_blob(2), receive_blob(1)]),
     ("order", [*FORK, receive_blob(3, author="a'"), receive_blob(2, author="a'")]),
-    ("order", [*SKIP[:-1], *REMOVE_HOLDERS, SKIP[-1], receive_blob(1, "c")]),
-    ("order", [*SKIP, e.DeviceDestroyed("c")]),
-    (
-        "order",
-        [e.ReleaseConfigured(1), *SKIP[:-1], *map(e.DeviceDestroyed, "ab"), SKIP[-1]]
-        + [e.DeviceDestroyed("c")],
-    ),
-    (
-        "order",
-        [*SKIP[:-1], e.RemovalStarted("c", "A"), *list_members("b", "c"), SKIP[-1]]
-        + [e.DeviceDestroyed("c")],
-    ),
-    (
-        "order",
-        [*SKIP[:-1], *send_blob(4), receive_blob(4), *REMOVE_HOLDERS, receive_blob(4, "c")]
-        + [e.DeviceDestroyed("c")],
-    ),
+    ("order", [*NEW_DEVICE, HISTORY[1], e.DeviceDestroyed("c")]),
+    ("order", [*EXEMPT_HISTORIES["destruction"], HISTORY[0]]),
+    ("order", [*NEW_DEVICE, replace(HISTORY[0], is_recovered=True), HISTORY[1]]),
     ("stable_inbox", [*COMPLETE_PAIR, kill_session("b"), *WAKE[:2], e.Synced("b", 2)]),
     ("stable_inbox", [*COMPLETE_PAIR, kill_session("b"), start_session("b"), receive_blob(2)]),
     ("idempotency", [*COMPLETE_PAIR, e.StateReported("a", "a1", 3, "sent", True)]),
@@ -167,13 +218,55 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ("quota", [*COMPLETE_PAIR, e.Refused("a", "a2", "Z", "mailbox_quota")]),
     ("quota", [*COMPLETE_PAIR, e.Refused("a", "a2", "B", "unknown")]),
     ("durability", [*PAIR, *WAKE[:2], e.Synced("b", 2), receive_blob(2)]),
+    ("durability", [*NEW_DEVICE, e.Synced("c", 3), *HISTORY]),
+    ("durability", [*RESTORE_B, e.Synced("b'", 3), receive_blob(1, "b'")]),
+    *(
+        ("loss", [*history, LOSS, e.DeviceDestroyed("c")])
+        for history in [
+            [*EVICTED, e.DeviceDestroyed("a")],
+            # Nobody may prune what c lacks.
+            [*EVICTED, e.Pruned("a"), e.Pruned("b")],
+            [*EVICTED, *remove_devices("c", "ab", is_forced=False)],
+            # With one holder, the relay keeps the copies.
+            [*form_group("a", "b", "c"), *PAIR[-6:], *destroy_devices("ab")]
+            + [start_session("c"), HISTORY[0]],
+            [*COMPLETE_PAIR, e.Pruned("a"), *ADD_C],
+            [*NEW_DEVICE, e.HandoverFinished("a", "C"), *destroy_devices("ab")],
+        ]
+    ),
+    ("loss", [*RESTORE_B, RESTORE_LOSS, e.DeviceDestroyed("b'")]),
+    ("loss", [*EVICTED, *destroy_devices("ab"), replace(LOSS, last_seq=3)]),
+    ("loss", [*NEW_DEVICE, *HISTORY, e.LossReported("c", "loss", None, None, None)]),
+    ("completeness", [*EVICTED, *destroy_devices("ab")]),
+    ("completeness", RESTORE_B),
+    (
+        "completeness",
+        [*COMPLETE_TRIO, e.RemovalStarted("a", "C", True), *send_blob(1, "c"), *REMOVE_C],
+    ),
     ("custody", [*PAIR, *WAKE[:2], e.Waiting("b", 1), receive_blob(2)]),
     ("custody", [*TRIO, start_session("b"), e.Waiting("b", 1), WAKE[1], e.DeviceDestroyed("c")]),
     ("completeness", [*PAIR, *WAKE[:2]]),
     ("completeness", [*PAIR, e.DeviceDestroyed("a"), *WAKE[:2]]),
     ("completeness", OUTAGE),
     ("completeness", [*COMPLETE_TRIO, *send_blob(1, "c"), *REMOVE_C]),
-    ("completeness", [*COMPLETE_TRIO, *REMOVE_C, *send_blob(1, "c"), receive_blob(1, author="c")]),
+    ("completeness", [*COMPLETE_TRIO, *REMOVE_C, submit_blob(1, "c"), receive_blob(1, author="c")]),
+    (
+        "removal",
+        [*COMPLETE_TRIO, *REMOVE_C, *send_blob(1, "c")]
+        + [start_session("a"), receive_blob(1, "a", "c"), receive_blob(1, author="c")],
+    ),
+    ("removal", [*COMPLETE_TRIO, *REMOVE_C[:2], *REMOVE_C[3:]]),
+    ("removal", [*COMPLETE_TRIO, *REMOVE_C, start_session("c", "cursor a1"), e.Synced("c", 3)]),
+    ("removal", [*COMPLETE_TRIO, *REMOVE_C, *remove_devices("c", "b", True), *list_members("a")]),
+    (
+        "roster",
+        [*COMPLETE_PAIR, e.RosterChanged("a", "X", True), e.RosterChanged("a", "Y", True)]
+        + [e.RosterChanged("b", "Y", True), e.RosterChanged("b", "X", True)],
+    ),
+    ("roster", [*COMPLETE_PAIR, e.MembersListed("a", ["A"]), *list_members("a", "b")]),
+    ("acknowledgment", [*PAIR, e.MembersListed("a", ["A", "B"], "A", ["B"]), *WAKE]),
+    ("acknowledgment", [*PAIR, e.HandoverFinished("a", "B"), *WAKE]),
+    ("failure", [*COMPLETE_PAIR, e.ChangeFailed("a", "add", "C", "error", is_pending=False)]),
     ("removal", [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), receive_blob(2, "c")]),
     ("roster", [*COMPLETE_TRIO, *REMOVE_C, e.MembersListed("b", ["A", "B", "C"])]),
     ("false_report", [*COMPLETE_PAIR, e.RestoreReported("b")]),
@@ -187,9 +280,18 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
 ]
 
 
+def judge_events(history: Events) -> Verdict:
+    return judge_history(Record(index, "group", event) for index, event in enumerate(history))
+
+
 def list_violated_rules(history: Events) -> list[str]:
-    records = [Record(index, "group", event) for index, event in enumerate(history)]
-    return [violation.rule for violation in judge_history(records).violations]
+    return [violation.rule for violation in judge_events(history).violations]
+
+
+@pytest.mark.parametrize("cause", EXEMPT_HISTORIES)
+def test_counts_permitted_loss_by_cause(cause: str) -> None:
+    verdict = judge_events([*EXEMPT_HISTORIES[cause], e.GroupFinished()])
+    assert (verdict.violations, list(verdict.exemption_counts)) == ([], [f"loss by {cause}"])
 
 
 @pytest.mark.parametrize("name", CORRECT_HISTORIES)

@@ -1,15 +1,15 @@
-"""No sent blob is lost: not by the relay, not by eviction, and not in the end."""
+"""Every sent blob reaches every member, or a loss report that has a permitted cause."""
 
-import math
 from collections.abc import Iterator
 
 from .. import events
+from .losses import find_loss_cause
 from .rule import describe_blobs
-from .state import Blob, DeviceState, GroupState
+from .state import Blob, DeviceState, GroupState, get_lost_seqs
 
 
 def check_durability(group: GroupState, event: events.Event) -> Iterator[str]:
-    """A device that reports `synced` has every blob that was `sent` before it started.
+    """`synced` covers every blob that was `sent` before the process started, history included.
 
     Unlike completeness, a later replay or repair cannot satisfy this rule.
     """
@@ -24,17 +24,40 @@ def check_custody(group: GroupState, event: events.Event) -> Iterator[str]:
     if not isinstance(event, events.Waiting):
         return
     device = group.devices[event.device]
+    # Another copy of the directory may have acknowledged the cells, and a removal releases them.
+    if group.is_copied(device) or group.may_be_removed(device):
+        return
     for blob in _list_overdue_blobs(group, device):
-        # Only a sender's next blob is known to be absent. Later ones may wait for it locally.
-        if blob.seq != len(device.received_seqs.get(blob.author.device_id, ())) + 1:
+        if device.device_id not in blob.recipient_ids or not is_next_blob(device, blob):
             continue
-        holder_ids = {
-            other.device_id
+        holder_ids = {blob.author.original_id} | {
+            other.original_id
             for other in group.devices.values()
             if other is not device and other.was_online_since(blob.submit_time)
         }
         if len(holder_ids) < 2:
             yield f"{device.name} is waiting for {blob}, which only its author can hold"
+
+
+def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
+    """A loss report names only blobs that no member can supply."""
+    if not isinstance(event, events.LossReported) or group.devices[event.device].is_replaying():
+        return
+    if event.sender_id is None:
+        if not group.removal_times and not group.copied_ids:
+            yield f"{event.device} reported a loss of unknown size without a removal or a copy"
+        return
+    blobs = group.list_reported_blobs(event)
+    lost_blobs = [blob for blob in blobs if find_loss_cause(group, blob)]
+    kept_blobs = [blob for blob in blobs if blob not in lost_blobs and blob.seq is not None]
+    # After a fork, the range can also span another branch, which the device must still get.
+    if any(group.is_copied(author) for author in group.list_directories(event.sender_id)):
+        if not lost_blobs:
+            yield f"{event.device} reported a loss, but lacks no blob that is lost: {event}"
+    elif kept_blobs:
+        yield f"{event.device} reported {describe_blobs(kept_blobs)} as lost, which is available"
+    elif len(lost_blobs) < len(get_lost_seqs(event)):
+        yield f"{event.device} reported blobs as lost that it has, or that do not exist: {event}"
 
 
 def check_completeness(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -45,42 +68,32 @@ def check_completeness(group: GroupState, event: events.Event) -> Iterator[str]:
 
 
 def list_missing_blobs(group: GroupState, device: DeviceState) -> list[Blob]:
-    """Lists the blobs that `device` lacks and must get if the remaining devices stay online."""
+    """Lists the blobs that `device` lacks, and that were sent or that a remaining device has."""
     remaining_devices = group.list_remaining_devices()
-
-    def is_promised(blob: Blob) -> bool:
-        if blob.author in remaining_devices:
-            return blob.seq is not None or blob.sent_time < math.inf
-        removal_time = group.removal_times.get(blob.author.device_id, math.inf)
-        is_held = any(blob in other.received_blobs for other in remaining_devices)
-        if blob.sent_time < removal_time:
-            # A later member gets the history only from a device that has it.
-            return device.device_id in blob.recipient_ids or is_held
-        # A blob that races with its author's removal reaches everyone or no one.
-        return removal_time < math.inf and is_held
-
     return [
         blob
         for blob in group.blobs.values()
-        if blob not in device.received_blobs
-        and blob not in device.skipped_blobs
-        and blob.author.device_id != device.device_id
-        and is_promised(blob)
+        if device.is_missing(blob)
+        and (
+            blob.is_sent
+            or (blob.seq is not None and any(other.has_blob(blob) for other in remaining_devices))
+        )
     ]
 
 
+def is_next_blob(device: DeviceState, blob: Blob) -> bool:
+    """Later blobs of its branch may have arrived, and wait for this one inside the device."""
+    return blob.seq == 1 or (
+        blob.predecessor is not None and not device.is_missing(blob.predecessor)
+    )
+
+
 def _list_overdue_blobs(group: GroupState, device: DeviceState) -> list[Blob]:
-    """Lists the blobs that were `sent` to `device` before its process started, and that it lacks."""
-    # Another copy of the directory may have acknowledged the cells.
-    is_exempt = device.device_id in group.copied_ids or device.device_id in group.removal_times
-    if device.session is None or is_exempt:
+    if device.session is None:
         return []
     start_time = device.session.start_time
     return [
         blob
         for blob in group.blobs.values()
-        if blob not in device.received_blobs
-        and device.device_id in blob.recipient_ids
-        and blob.sent_time
-        < min(start_time, group.removal_times.get(blob.author.device_id, math.inf))
+        if blob.sent_time < start_time and device.is_missing(blob)
     ]

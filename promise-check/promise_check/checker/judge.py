@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 from .. import events
 from ..history import Record
-from . import delivery_rules, group_rules, inbox_rules, outbox_rules
+from . import delivery_rules, group_rules, inbox_rules, outbox_rules, roster_rules
 from .rule import Rule
 from .state import GroupState, RelayState
+from .updates import apply_record
 
 RULES: dict[str, Rule] = {
     "integrity": inbox_rules.check_integrity,
@@ -23,10 +24,11 @@ RULES: dict[str, Rule] = {
     "quota": outbox_rules.check_quota,
     "durability": delivery_rules.check_durability,
     "custody": delivery_rules.check_custody,
+    "loss": delivery_rules.check_loss,
     "completeness": delivery_rules.check_completeness,
-    "removal": group_rules.check_removal,
-    "roster": group_rules.check_roster,
-    "false_report": group_rules.check_false_report,
+    "removal": roster_rules.check_removal,
+    "roster": roster_rules.check_roster,
+    "false_report": roster_rules.check_false_report,
     "device_files": group_rules.check_device_files,
     "failure": group_rules.check_failure,
     "progress": group_rules.check_progress,
@@ -49,6 +51,8 @@ class Verdict:
     """The first of each rule in each group. Later ones are usually its consequences."""
     counts: Counter[str]
     """What the history exercised."""
+    exemption_counts: Counter[str]
+    """Sent blobs that a member reported as lost, by their permitted cause."""
 
 
 def judge_history(records: Iterable[Record]) -> Verdict:
@@ -58,17 +62,16 @@ def judge_history(records: Iterable[Record]) -> Verdict:
     counts: Counter[str] = Counter()
     for record in records:
         group = groups[record.group]
+        counts.update(_list_count_names(group, record.event))
         for violation in judge_record(group, record):
             violations.setdefault((violation.rule, record.group), violation)
-        counts.update(_list_count_names(relay, record.event))
         if isinstance(record.event, events.QuorumLost):
             relay.quorum_loss_time = record.time
         elif isinstance(record.event, events.QuorumRestored):
             relay.quorum_loss_time = math.inf
-    counts["history blobs skipped"] = sum(
-        len(device.skipped_blobs) for group in groups.values() for device in group.devices.values()
-    )
-    return Verdict([*violations.values(), *_check_coverage(groups, counts)], counts)
+    exemption_counts = sum((group.exemption_counts for group in groups.values()), Counter[str]())
+    all_violations = [*violations.values(), *_check_coverage(groups, counts)]
+    return Verdict(all_violations, counts, exemption_counts)
 
 
 def judge_record(group: GroupState, record: Record) -> list[Violation]:
@@ -78,7 +81,7 @@ def judge_record(group: GroupState, record: Record) -> list[Violation]:
         for name, rule in RULES.items()
         for message in rule(group, record.event)
     ]
-    group.apply_record(record)
+    apply_record(group, record)
     return violations
 
 
@@ -94,16 +97,21 @@ def _check_coverage(groups: dict[str | None, GroupState], counts: Counter[str]) 
     return violations
 
 
-def _list_count_names(relay: RelayState, event: events.Event) -> list[str]:
+def _list_count_names(group: GroupState, event: events.Event) -> list[str]:
     match event:
         case events.GroupStarted():
             return [f"groups {event.scenario}"]
         case events.StateReported() if not event.is_repeat:
             return [f"blobs {event.state}"]
-        case events.Submitted() if relay.quorum_loss_time < math.inf:
+        case events.Submitted() if group.relay.quorum_loss_time < math.inf:
             return ["Submitted", "Submitted without a quorum"]
         case events.Refused():
             return [f"Refused {event.reason}"]
+        case events.ErrorReported() | events.ChangeFailed():
+            operation = event.command if isinstance(event, events.ChangeFailed) else "send"
+            return [f"{operation} failed by {group_rules.find_failure_cause(group, event)}"]
+        case events.RemovalStarted():
+            return ["RemovalStarted forced" if event.is_forced else "RemovalStarted"]
         case events.SessionEnded() if event.is_killed:
             return ["devices killed"]
         case (
@@ -112,7 +120,10 @@ def _list_count_names(relay: RelayState, event: events.Event) -> list[str]:
             | events.Synced()
             | events.Waiting()
             | events.DeviceAdded()
-            | events.DeviceCopied()
+            | events.CopyOpened()
+            | events.SilentMemberAbandoned()
+            | events.RestoreReported()
+            | events.LossReported()
             | events.DeviceDestroyed()
             | events.RemovalFinished()
             | events.FaultInjected()

@@ -1,5 +1,6 @@
 """What a sender is told about its blobs is true."""
 
+import math
 from collections.abc import Iterator
 
 from .. import events
@@ -15,13 +16,14 @@ def check_idempotency(group: GroupState, event: events.Event) -> Iterator[str]:
     if not isinstance(event, events.StateReported):
         return
     device = group.devices[event.device]
-    blob = group.find_reported_blob(event)
-    if blob is None:
-        if device.device_id not in group.copied_ids:
-            yield f"{device.name} reported a blob that was never submitted: {event}"
+    blob = group.blobs.get(event.key or "")
+    # A copy starts at 1 again under its new ID.
+    is_new_id = event.seq == 1 and group.is_copied(device)
+    if blob is None or blob not in device.own_blobs:
+        yield f"{device.name} reported a blob that was never submitted to it: {event}"
     elif blob.seq not in (None, event.seq):
         yield f"{device.name} reported {blob} with seq {event.seq}"
-    elif blob.author is device and device.outbox.get(event.seq, blob) is not blob:
+    elif blob.seq is None and event.seq in device.outbox and not is_new_id:
         yield f"{device.name} reused the seq of {device.outbox[event.seq]} for key {blob.key}"
 
 
@@ -30,7 +32,7 @@ def check_state_order(group: GroupState, event: events.Event) -> Iterator[str]:
     if not isinstance(event, events.StateReported):
         return
     device = group.devices[event.device]
-    blob = group.find_reported_blob(event)
+    blob = group.blobs.get(event.key or "")
     if blob is None or blob.author is not device or device.session is None:
         return
     first_forbidden_index = STATES.index(event.state) + event.is_repeat
@@ -41,8 +43,10 @@ def check_state_order(group: GroupState, event: events.Event) -> Iterator[str]:
     elif event.state == "queued":
         if device.session.input_indexes.get(blob.key, -1) < device.session.last_queued_index:
             yield f"{blob} was queued after a later input line"
-    elif event.state == "sent" and event.seq < device.session.last_sent_seq:
-        yield f"{blob} was sent after seq {device.session.last_sent_seq}"
+    elif event.state == "sent" and device.session.last_sent_blob is not None:
+        later_blob = device.session.last_sent_blob
+        if event.seq < (later_blob.seq or 0) and not group.is_copied(device):
+            yield f"{blob} was sent after {later_blob}"
 
 
 def check_quorum(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -52,15 +56,26 @@ def check_quorum(group: GroupState, event: events.Event) -> Iterator[str]:
         return
     for recipient_id in _list_absent_recipients(group, blob):
         yield f"{blob} was sent while no shard had a majority and {recipient_id} was offline"
+    if len(group.devices) == 1:
+        yield f"{blob} was sent in a group of one while no shard had a majority"
 
 
 def check_acknowledgment(group: GroupState, event: events.Event) -> Iterator[str]:
-    """`delivered` needs every recipient to have been online since the submission."""
-    if not isinstance(event, events.StateReported) or event.state != "delivered":
-        return
-    if blob := group.find_reported_blob(event):
-        for recipient_id in _list_absent_recipients(group, blob):
-            yield f"{blob} was delivered although {recipient_id} has not run since"
+    """`delivered` and a handover need the member to have been online since the submission."""
+    match event:
+        case events.StateReported(state="delivered", key=str(key)) if key in group.blobs:
+            for recipient_id in _list_absent_recipients(group, group.blobs[key]):
+                yield f"{group.blobs[key]} was delivered although {recipient_id} has not run since"
+        case events.MembersListed():
+            for member_id in event.acknowledging_ids:
+                # A copy's new ID can be listed before the copy reports it.
+                is_known = bool(group.list_directories(member_id))
+                if is_known and not group.was_member_online_since(member_id, -math.inf):
+                    yield f"{event.device} counts blobs as delivered to {member_id}, which never ran"
+        case events.HandoverFinished():
+            for blob in filter(group.devices[event.device].has_blob, group.blobs.values()):
+                if not group.was_member_online_since(event.successor_id, blob.submit_time):
+                    yield f"{blob} was handed over although {event.successor_id} has not run since"
 
 
 def check_quota(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -78,8 +93,7 @@ def check_quota(group: GroupState, event: events.Event) -> Iterator[str]:
     stored_bytes = sum(
         other.size
         for other in blob.author.outbox.values()
-        if (other is blob or other.sent_time < float("inf"))
-        and _list_absent_recipients(group, other)
+        if (other is blob or other.is_sent) and _list_absent_recipients(group, other)
     )
     if stored_bytes > group.mailbox_quota_bytes + QUOTA_SLACK_BYTES:
         yield f"{stored_bytes} bytes are sent to a sleeper, with a quota of {group.mailbox_quota_bytes}"
@@ -89,16 +103,13 @@ def _find_sent_blob(group: GroupState, event: events.Event) -> Blob | None:
     if isinstance(event, events.SendCommandSucceeded):
         return group.blobs[event.key]
     if isinstance(event, events.StateReported) and event.state != "queued":
-        return group.find_reported_blob(event)
+        return group.blobs.get(event.key or "")
     return None
 
 
 def _list_absent_recipients(group: GroupState, blob: Blob) -> list[str]:
     return [
         recipient_id
-        for recipient_id in sorted(blob.recipient_ids - set(group.removal_times))
-        if not any(
-            directory.was_online_since(blob.submit_time)
-            for directory in group.list_directories(recipient_id)
-        )
+        for recipient_id in sorted(blob.recipient_ids - group.list_targeted_ids())
+        if not group.was_member_online_since(recipient_id, blob.submit_time)
     ]

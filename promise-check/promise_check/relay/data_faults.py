@@ -170,6 +170,28 @@ async def hide_rollback(injector: Injector) -> None:
     await injector.start_servers(current)
 
 
+async def roll_back_machine(injector: Injector) -> None:
+    """Like `hide_rollback`, but `log-position` returns to an earlier start too, in place."""
+    cluster = injector.cluster
+    damaged, *lagging = injector.choose_nodes(1 + cluster.replica_count // 2)
+    current = exclude_servers(cluster.nodes, [damaged, *lagging])
+    credentials_directory = damaged.data_directory.with_name("credentials")
+    credentials_snapshot = damaged.directory / "credentials-snapshot"
+    await injector.crash_nodes([damaged])
+    shutil.rmtree(credentials_snapshot, ignore_errors=True)
+    shutil.copytree(credentials_directory, credentials_snapshot)
+    await _save_witnessed_snapshot(injector, damaged)
+    await injector.crash_nodes(lagging)
+    await asyncio.sleep(6)
+    await injector.crash_nodes([damaged, *current])
+    injector.record_step("roll back the machine of", [damaged])
+    restore_directory(damaged.data_directory, damaged.snapshot_directory, is_in_place=True)
+    restore_directory(credentials_directory, credentials_snapshot, is_in_place=True)
+    await injector.start_servers([damaged, *lagging])
+    await asyncio.sleep(7)
+    await injector.start_servers(current)
+
+
 async def _disturb_recovery(injector: Injector) -> None:
     for _ in range(injector.random.randint(0, 2)):
         await asyncio.sleep(injector.random.uniform(0.1, 1.5))
@@ -207,6 +229,7 @@ DATA_FAULTS: list[Fault] = [
     corrupt_disk,
     expose_stale_majority,
     hide_rollback,
+    roll_back_machine,
     resize_cluster,
     replace_silent_node,
     rotate_relay_key,

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .. import events
-from ..commands import COMMAND_TIMEOUT_S, CommandError, capture_outputs, run_command
+from ..commands import COMMAND_TIMEOUT_S, CommandError, run_command
 
 MAX_LINE_BYTES = 32 << 20
 
@@ -23,12 +23,13 @@ class Device:
         self.name = directory.name
         self.directory = directory
         self.device_id = ""
+        self.link_code = ""
         self.storage_key_path: Path | None = None
         self.cursor: str | None = None
         self.last_drain: events.Synced | events.Waiting | None = None
         """The latest `synced` or `waiting` of the running process."""
-        self.last_command_warnings = ""
-        """The standard error of the latest `run_online_command` that succeeded."""
+        self.is_copied = False
+        """Whether it or its source was copied, so that its ID can change."""
         self.has_pruned = False
         self.refusals: list[events.Refused] = []
         self.unqueued_blobs: dict[str, bytes] = {}
@@ -36,6 +37,7 @@ class Device:
         self._sorrel_path = sorrel_path
         self._record_event = record_event
         self._key_count = 0
+        self._status_lock = asyncio.Lock()
         self._process: Process | None = None
         self._reader: asyncio.Task[None] | None = None
         self._expected_exit_code: int | None = None
@@ -48,29 +50,60 @@ class Device:
         return await run_command(*self._build_arguments(command), *arguments)
 
     async def run_online_command(
-        self, command: str, *arguments: str, data: bytes = b"", timeout_s: int = COMMAND_TIMEOUT_S
+        self,
+        command: str,
+        *arguments: str,
+        data: bytes = b"",
+        timeout_s: int = COMMAND_TIMEOUT_S,
+        kill_after_s: float = COMMAND_TIMEOUT_S,
     ) -> str:
         """By default, waits for the relay through any outage."""
         self._record_event(events.CommandStarted(self.name, command))
-        arguments = (*arguments, f"--timeout={timeout_s}s")
         try:
-            output, self.last_command_warnings = await capture_outputs(
-                *self._build_arguments(command), *arguments, input_bytes=data
+            return await run_command(
+                *self._build_arguments(command),
+                *arguments,
+                f"--timeout={timeout_s}s",
+                input_bytes=data,
+                kill_after_s=kill_after_s,
             )
-            return output
         finally:
             self._record_event(events.CommandFinished(self.name, command))
+            await self.refresh_device_id()
 
     async def get_status(self) -> dict[str, Any]:
+        # Concurrent results would be recorded out of order.
+        async with self._status_lock:
+            status = await self.read_status()
+            members, self.device_id = status["members"], status["id"]
+            member_ids = [member["id"] for member in members]
+            acknowledging_ids = [
+                member["id"]
+                for member in members
+                if member["delivered"] and member["id"] != self.device_id
+            ]
+            event = events.MembersListed(self.name, member_ids, self.device_id, acknowledging_ids)
+            self._record_event(event)
+            return status
+
+    async def read_status(self) -> dict[str, Any]:
+        """Records nothing."""
         status: dict[str, Any] = json.loads(await self.run_offline_command("status", "--json"))
-        member_ids = [member["id"] for member in status["members"]]
-        self._record_event(events.MembersListed(self.name, member_ids))
         return status
 
+    async def refresh_device_id(self) -> None:
+        """A command prints no `restored` event, and a kill can discard one."""
+        if self.is_copied:
+            await self.get_status()
+
     async def prune(self) -> None:
-        if self.cursor is not None:
-            self.has_pruned = True
-            await self.run_offline_command("prune", "--through", self.cursor)
+        await self.get_status()
+        self.has_pruned = True
+        self._record_event(events.Pruned(self.name))
+        await self.run_offline_command(
+            "prune", *(["--through", self.cursor] if self.cursor else [])
+        )
+        self._record_event(events.Pruned(self.name))
 
     async def start(self, is_rereading: bool = False) -> None:
         """Starts `run` unless it is running, and repeats the sends that a crash left unanswered."""
@@ -106,6 +139,12 @@ class Device:
         if self._process and self._process.returncode is None:
             self._process.send_signal(signal_number)
 
+    async def suspend(self) -> None:
+        """Returns when every thread of `run` has stopped, so that its files no longer change."""
+        self.send_signal(signal.SIGSTOP)
+        while self._process and not _is_stopped(self._process.pid):
+            await asyncio.sleep(0.005)
+
     def send_blob(self, data: bytes, key: str | None = None) -> str:
         """Returns the idempotency key, which is new unless `key` is given."""
         key = self._record_submission(data, key)
@@ -135,16 +174,16 @@ class Device:
         arguments = ["--json", *(["--after", self.cursor] if self.cursor else [])]
         self._record_event(events.SessionStarted(self.name, self.cursor))
         try:
-            output = await run_command(*self._build_arguments("recv"), *arguments)
-        except CommandError:
-            return False
-        else:
-            for line in output.splitlines():
-                self._handle_output(json.loads(line))
+            output, is_synced = await run_command(*self._build_arguments("recv"), *arguments), True
+        except CommandError as error:
+            output, is_synced = error.output, False
+        await self.refresh_device_id()
+        for line in output.splitlines():
+            self._handle_output(json.loads(line))
+        if is_synced:
             self._record_event(events.Synced(self.name, member_count))
-            return True
-        finally:
-            self._record_event(events.SessionEnded(self.name, is_killed=False))
+        self._record_event(events.SessionEnded(self.name, is_killed=False))
+        return is_synced
 
     def send_invalid_line(self, line: bytes) -> None:
         self._record_event(events.InvalidInputSubmitted(self.name))
@@ -166,8 +205,9 @@ class Device:
             self._process.stdin.write(line + b"\n")
 
     async def _wait_for_exit(self) -> None:
-        if self._reader is not None:
+        if self._reader is not None and self.is_running:
             await asyncio.wait_for(asyncio.shield(self._reader), COMMAND_TIMEOUT_S)
+            await self.refresh_device_id()
 
     async def _read_events(self, process: Process) -> None:
         assert process.stdout is not None
@@ -198,13 +238,25 @@ class Device:
             case "blob":
                 self.cursor = cursor = fields["cursor"]
                 digest = _hash(base64.b64decode(fields["data"]))
-                event = events.Received(self.name, cursor, fields["sender"], fields["seq"], digest)
+                sender_id, seq = fields["sender"], fields["seq"]
+                is_recovered = fields.get("recovered", False)
+                event = events.Received(self.name, cursor, sender_id, seq, digest, is_recovered)
+            case "lost":
+                self.cursor = cursor = fields["cursor"]
+                seqs = fields["first_seq"], fields["last_seq"]
+                event = events.LossReported(self.name, cursor, fields["sender"], *seqs)
             case "waiting":
-                event = self.last_drain = events.Waiting(self.name, fields["missing"])
+                silent_ids = [member["id"] for member in fields.get("silent", [])]
+                event = self.last_drain = events.Waiting(self.name, fields["missing"], silent_ids)
+            case "member_added" | "member_removed" as kind:
+                event = events.RosterChanged(self.name, fields["id"], kind == "member_added")
+            case "forked":
+                event = events.ProcessFailed(f"{self.name} reported two roster logs")
             case "synced":
                 event = self.last_drain = events.Synced(self.name, fields["members"])
             case "restored":
-                event = events.RestoreReported(self.name)
+                self.device_id = fields.get("id", self.device_id)
+                event = events.RestoreReported(self.name, self.device_id)
             case "removed":
                 event = events.RemovalReported(self.name)
             case "error":
@@ -216,6 +268,14 @@ class Device:
 
 def encode_send(key: str, data: bytes) -> bytes:
     return json.dumps({"op": "send", "key": key, "data": base64.b64encode(data).decode()}).encode()
+
+
+def _is_stopped(pid: int) -> bool:
+    try:
+        stats = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except OSError:
+        return False
+    return all(stat.rpartition(") ")[2][0] in "TZ" for stat in stats)
 
 
 def _hash(data: bytes) -> str:

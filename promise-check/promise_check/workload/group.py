@@ -2,9 +2,10 @@
 
 import asyncio
 import inspect
-import math
+import itertools
 import random
 import shutil
+import signal
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
@@ -16,15 +17,15 @@ from ..backups import restore_directory
 from ..checker.delivery_rules import list_missing_blobs
 from ..checker.judge import judge_record
 from ..checker.state import GroupState
-from ..commands import COMMAND_TIMEOUT_S
+from ..commands import COMMAND_TIMEOUT_S, CommandError
 from ..history import HistoryWriter
 from ..markers import NAME_MARKER
 from .device import Device
 
 WEEK_S = 7 * 24 * 3600
 ACKNOWLEDGMENT_DELAY_S = 8
-MAX_PROMPT_GROUP_SIZE = 8
-"""Larger groups delay their acknowledgments for too long to wait for `delivered`."""
+UNFORCED_TIMEOUT_S = 3
+"""How long an unforced removal waits for missing blobs."""
 
 
 @dataclass(frozen=True)
@@ -51,9 +52,12 @@ class Group:
         self.directory = settings.device_directory / name
         self.state = GroupState()
         self.devices: list[Device] = []
+        self.unused_backups: list[Device] = []
         self.has_violation = False
         """Whether to keep the directories as evidence. The verdict comes from the history file."""
+        self.release_after_s = WEEK_S
         self._history = history
+        self._directory_indexes = itertools.count()
 
     def record_event(self, event: events.Event) -> None:
         record = self._history.append_event(event, self.name)
@@ -63,11 +67,17 @@ class Group:
         names = {device.name for device in self.state.list_remaining_devices()}
         return [device for device in self.devices if device.name in names]
 
+    def list_live_devices(self) -> list[Device]:
+        """Includes removed devices."""
+        return [device for device in self.devices if self.state.devices[device.name].is_live]
+
     async def create_devices(self, device_count: int, release_after_s: int) -> list[Device]:
         """Returns running devices that all know each other."""
+        self.release_after_s = release_after_s
         self.record_event(events.ReleaseConfigured(release_after_s))
-        founder = self._insert_device(self.directory / "d0")
-        founder.device_id = await self._initialize_directory(founder, "create")
+        founder = self.build_device()
+        founder.device_id = await self.initialize_directory(founder, "create")
+        self.devices.append(founder)
         self.record_event(events.DeviceCreated(founder.name, founder.device_id))
         for _ in range(device_count - 1):
             await self.add_device(founder)
@@ -75,53 +85,114 @@ class Group:
         await self.wait_for_roster(self.devices)
         return list(self.devices)
 
-    async def add_device(
+    def build_device(self, parent_directory: Path | None = None) -> Device:
+        directory = (parent_directory or self.directory) / f"d{next(self._directory_indexes)}"
+        return Device(self.settings.sorrel_path, directory, self.record_event)
+
+    async def initialize_directory(self, device: Device, command: str) -> str:
+        return await device.run_offline_command(
+            command,
+            f"--relay={self.settings.relay_url}",
+            f"--name={NAME_MARKER}-{device.name}",
+            f"--release-after={self.release_after_s}s",
+        )
+
+    async def link_device(self, device: Device | None = None) -> Device:
+        device = device or self.build_device()
+        device.link_code = await self.initialize_directory(device, "link")
+        device.device_id = (await device.read_status())["id"]
+        self.record_event(events.DeviceLinked(device.name, device.device_id))
+        self.devices.append(device)
+        return device
+
+    async def add_device(self, adder: Device, device: Device | None = None) -> Device:
+        """Links `device`, or a new one, and requires its addition."""
+        device = await self.link_device(device)
+        if not await self.try_add_device(adder, device):
+            raise CommandError(f"{adder.name} did not add {device.name}")
+        return device
+
+    async def try_add_device(
+        self, adder: Device, device: Device, *options: str, kill_after_s: float = COMMAND_TIMEOUT_S
+    ) -> bool:
+        arguments = ["add", device.link_code, *options]
+        is_added = await self._run_change(adder, device.device_id, arguments, kill_after_s)
+        if is_added:
+            self.record_event(
+                events.DeviceAdded(device.name, device.device_id, device.link_code, adder.name)
+            )
+        return is_added
+
+    async def remove_device(self, remover: Device, target: Device) -> None:
+        """Repeats an unforced removal until it succeeds."""
+        attempt = partial(self.try_remove_member, remover, target.device_id)
+        await self.wait_until(f"{remover.name} removes {target.name}", attempt)
+
+    async def try_remove_member(
         self,
-        adder: Device,
-        parent_directory: Path | None = None,
-        timeout_s: int = COMMAND_TIMEOUT_S,
-        is_encrypted: bool = False,
-    ) -> Device:
-        directory = (parent_directory or self.directory) / f"d{len(self.devices)}"
-        device = self._insert_device(directory)
-        if is_encrypted:
-            device.storage_key_path = self.directory / f"{device.name}.key"
-            device.storage_key_path.write_text(self.random.randbytes(32).hex())
-        link_code = await self._initialize_directory(device, "link")
-        device.device_id = await adder.run_online_command("add", link_code, timeout_s=timeout_s)
-        self.record_event(events.DeviceAdded(device.name, device.device_id, link_code, adder.name))
-        return device
+        remover: Device,
+        target_id: str,
+        is_forced: bool = False,
+        kill_after_s: float = COMMAND_TIMEOUT_S,
+    ) -> bool:
+        """A device that is its own target leaves."""
+        arguments = ["leave"] if target_id == remover.device_id else ["remove", target_id]
+        arguments += ["--force"] if is_forced else []
+        timeout_s = COMMAND_TIMEOUT_S if is_forced else UNFORCED_TIMEOUT_S
+        self.record_event(events.RemovalStarted(remover.name, target_id, is_forced))
+        is_removed = await self._run_change(remover, target_id, arguments, kill_after_s, timeout_s)
+        if is_removed:
+            self.record_event(events.RemovalFinished(remover.name, target_id))
+        return is_removed
 
-    async def remove_device(
-        self, remover: Device, target: Device, timeout_s: int = COMMAND_TIMEOUT_S
-    ) -> None:
-        self.record_event(events.RemovalStarted(remover.name, target.device_id))
-        await remover.run_online_command("remove", target.device_id, timeout_s=timeout_s)
-        self.record_event(events.RemovalFinished(remover.name, target.device_id))
+    async def expect_refusal(self, device: Device, *arguments: str) -> None:
+        try:
+            await device.run_offline_command(*arguments, f"--timeout={COMMAND_TIMEOUT_S}s")
+        except CommandError as error:
+            if error.exit_code != 1:
+                raise
+        else:
+            raise CommandError(f"`{arguments[0]}` on {device.name} succeeded, and had to fail")
 
-    async def back_up_device(self, device: Device) -> Path:
-        await device.close()
-        backup_directory = self.directory / f"{device.name}-copy"
-        shutil.copytree(device.directory, backup_directory)
-        return backup_directory
+    async def back_up_device(self, source: Device) -> Device:
+        """Takes a snapshot, also of a running device. Nothing may send from it meanwhile."""
+        # Otherwise the check could not tell which blobs the backup has in its outbox.
+        await self.wait_until(
+            f"{source.name} has queued its blobs", lambda: not source.unqueued_blobs
+        )
+        await source.refresh_device_id()
+        backup = self.build_device()
+        backup.device_id, backup.cursor = source.device_id, source.cursor
+        backup.has_pruned, backup.is_copied = source.has_pruned, True
+        self.record_event(events.DeviceCopied(backup.name, source.name))
+        self.devices.append(backup)
+        await source.suspend()
+        shutil.copytree(source.directory, backup.directory)
+        source.send_signal(signal.SIGCONT)
+        return backup
 
-    async def open_backup(self, source: Device, backup_directory: Path) -> Device:
-        device = self._insert_device(backup_directory)
-        device.device_id = source.device_id
-        self.record_event(events.DeviceCopied(device.name, source.name))
-        await device.get_status()
-        return device
+    async def open_copy(self, backup: Device) -> Device:
+        """The directories that it was copied from stay in use."""
+        original_id = self.state.devices[backup.name].original_id
+        for device in self.devices:
+            device.is_copied |= self.state.devices[device.name].original_id == original_id
+        self.record_event(events.CopyOpened(backup.name))
+        await backup.get_status()
+        return backup
 
-    async def restore_backup(self, source: Device, backup_directory: Path) -> Device:
+    async def restore_backup(self, source: Device, backup: Device) -> Device:
+        await source.kill()
+        await self.open_copy(backup)
         await self.destroy_device(source)
-        restore_directory(source.directory, backup_directory, self.random.random() < 0.5)
+        restore_directory(source.directory, backup.directory, self.random.random() < 0.5)
         # The restored directory takes the backup's name, under which the history knows it.
-        shutil.rmtree(backup_directory)
-        source.directory.rename(backup_directory)
-        return await self.open_backup(source, backup_directory)
+        shutil.rmtree(backup.directory)
+        source.directory.rename(backup.directory)
+        return backup
 
     async def destroy_device(self, device: Device) -> None:
         await device.kill()
+        device.is_copied = False
         self.record_event(events.DeviceDestroyed(device.name))
 
     async def start_devices(self, devices: Iterable[Device]) -> None:
@@ -142,8 +213,9 @@ class Group:
         return not list_missing_blobs(self.state, self.state.devices[device.name])
 
     async def has_roster(self, device: Device) -> bool:
-        members = (await device.get_status())["members"]
-        return {member["id"] for member in members} == self.state.list_member_ids()
+        listed_ids = {member["id"] for member in (await device.get_status())["members"]}
+        has_members = listed_ids >= self.state.list_certain_member_ids()
+        return has_members and listed_ids.isdisjoint(self.state.removal_times)
 
     async def sleep_up_to(self, seconds: float) -> None:
         await asyncio.sleep(self.random.uniform(0, seconds))
@@ -165,15 +237,19 @@ class Group:
             await asyncio.sleep(min(2, 0.01 + elapsed_s / 3))
 
     async def wait_until_drained(self, device: Device) -> None:
-        await self.wait_until(f"{device.name} is drained", lambda: device.last_drain is not None)
+        state = self.state.devices[device.name]
+        await self.wait_until(
+            f"{device.name} is drained",
+            lambda: device.last_drain is not None or state.has_reported_removal,
+        )
 
     async def wait_until_sent(self, device: Device) -> None:
-        outbox = self.state.devices[device.name].outbox
+        state = self.state.devices[device.name]
 
         async def is_sent() -> bool:
             if device.unqueued_blobs:
                 return False
-            if not outbox or outbox[max(outbox)].sent_time < math.inf:
+            if all(blob.is_sent for blob in state.own_blobs):
                 return True
             # A kill can discard the event, and the next process does not repeat it.
             return bool((await device.get_status())["outbox"]["queued"] == 0)
@@ -189,33 +265,25 @@ class Group:
             await self.wait_until_drained(device)
             await self.wait_until(f"{device.name} has the roster", partial(self.has_roster, device))
 
-    async def converge(self) -> None:
-        """Connects the remaining devices until they agree and their outboxes are empty."""
-        devices = self.list_remaining_devices()
-        await self.start_devices(devices)
-        await self.wait_for_roster(devices)
-        for device in devices:
-            await self.wait_until_sent(device)
-        await self.wait_until_complete(devices)
-        if len(self.state.list_member_ids()) <= min(len(devices), MAX_PROMPT_GROUP_SIZE):
-            for device in devices:
-
-                async def is_delivered(device: Device = device) -> bool:
-                    outbox = (await device.get_status())["outbox"]
-                    return bool(outbox["queued"] == outbox["sent"] == 0)
-
-                await self.wait_until(f"{device.name} has delivered its blobs", is_delivered)
-        await self.wait_until_complete(devices)
-
-    def _insert_device(self, directory: Path) -> Device:
-        device = Device(self.settings.sorrel_path, directory, self.record_event)
-        self.devices.append(device)
-        return device
-
-    async def _initialize_directory(self, device: Device, command: str) -> str:
-        return await device.run_offline_command(
-            command,
-            f"--relay={self.settings.relay_url}",
-            f"--name={NAME_MARKER}-{device.name}",
-            f"--release-after={self.state.release_after_s}s",
-        )
+    async def _run_change(
+        self,
+        device: Device,
+        target_id: str,
+        arguments: list[str],
+        kill_after_s: float,
+        timeout_s: int = COMMAND_TIMEOUT_S,
+    ) -> bool:
+        try:
+            await device.run_online_command(
+                *arguments, timeout_s=timeout_s, kill_after_s=kill_after_s
+            )
+        except CommandError as error:
+            is_killed = error.exit_code is None and kill_after_s < COMMAND_TIMEOUT_S
+            if error.exit_code != 1 and not is_killed:
+                raise
+            is_pending = is_killed or "pending" in str(error)
+            self.record_event(
+                events.ChangeFailed(device.name, arguments[0], target_id, str(error), is_pending)
+            )
+            return False
+        return True

@@ -9,6 +9,7 @@ import time
 from .. import events
 from ..commands import CommandError
 from ..history import HistoryWriter
+from .convergence import converge_group
 from .group import Group, Settings, WaitTimeoutError
 from .scenarios import Scenario
 
@@ -40,15 +41,18 @@ async def _run_group(group: Group, scenario: Scenario) -> None:
     group.directory.mkdir(parents=True)
     try:
         try:
-            await scenario(group)
-            await group.converge()
+            # After a failed command, the devices must still converge.
+            for step in (scenario, converge_group):
+                try:
+                    await step(group)
+                except CommandError as error:
+                    group.record_event(events.ProcessFailed(str(error)))
         except WaitTimeoutError:
             pass  # The history has the timeout.
-        except CommandError as error:
-            group.record_event(events.ProcessFailed(str(error)))
         group.record_event(events.GroupFinished())
     finally:
         for device in group.devices:
+            device.is_copied = False
             await device.kill()
     if group.has_violation:
         print(f"keeping {group.directory}, which has a violation", file=sys.stderr)

@@ -6,7 +6,7 @@ import signal
 
 from ..markers import PLAINTEXT_MARKER
 from .device import Device
-from .group import Group
+from .group import ACKNOWLEDGMENT_DELAY_S, Group
 
 SENDS_PER_S = 15
 MARKER_INTERVAL_BYTES = 256
@@ -29,6 +29,19 @@ def generate_blob(generator: random.Random, size: int | None = None) -> bytes:
 def send_burst(group: Group, device: Device, blob_count: int, size: int | None = None) -> None:
     for _ in range(blob_count):
         device.send_blob(generate_blob(group.random, size))
+
+
+async def send_blobs(group: Group, device: Device, blob_count: int) -> None:
+    """Starts `device` unless it is running, and waits until the blobs are sent."""
+    await group.start_devices([device])
+    send_burst(group, device, blob_count, size=200)
+    await group.wait_until_sent(device)
+
+
+async def wait_for_eviction(group: Group, holders: list[Device]) -> None:
+    """Waits until the running `holders` have had the time to release a sleeper's copies."""
+    await group.wait_until_complete(holders)
+    await asyncio.sleep(ACKNOWLEDGMENT_DELAY_S + 2 * group.release_after_s)
 
 
 async def send_traffic(

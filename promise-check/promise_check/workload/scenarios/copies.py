@@ -1,7 +1,10 @@
 """Device directories that are restored from a backup or cloned."""
 
+import signal
+
+from ..convergence import converge_group
 from ..group import WEEK_S, Group
-from ..traffic import send_traffic
+from ..traffic import send_blobs, send_burst, send_traffic
 
 
 async def run_restore(group: Group) -> None:
@@ -11,112 +14,144 @@ async def run_restore(group: Group) -> None:
     )
     original, *peers = group.random.sample(devices, len(devices))
     await send_traffic(group, devices, 2)
-    backup_directory = await group.back_up_device(original)
-    await group.start_devices([original])
+    backup = await group.back_up_device(original)
     await send_traffic(group, devices, 4, crash_probability=0.02)
-    restored = await group.restore_backup(original, backup_directory)
-    await group.start_devices([restored])
-    await send_traffic(group, [restored, *peers], 4, crash_probability=0.03)
+    await group.start_devices([await group.restore_backup(original, backup)])
+    await send_traffic(group, [backup, *peers], 4, crash_probability=0.03)
 
 
 async def run_clone(group: Group) -> None:
-    """Two copies of a device send at the same time, until one is destroyed."""
+    """Two copies of a device send at the same time. One of them may then be destroyed."""
     devices = await group.create_devices(
         group.random.randint(2, 4), group.random.choice([4, WEEK_S])
     )
     original = group.random.choice(devices)
     await send_traffic(group, devices, 2)
-    clone = await group.open_backup(original, await group.back_up_device(original))
-    await group.start_devices([original, clone])
+    clone = await group.open_copy(await group.back_up_device(original))
+    await group.start_devices([clone])
     await send_traffic(group, [*devices, clone], 6, crash_probability=0.02)
-    destroyed, survivor = group.random.sample([original, clone], 2)
-    await group.destroy_device(destroyed)
-    # The other copy consumed some of the mailbox. A device polls its peers when it is opened.
-    await survivor.close()
+    if group.random.random() < 0.6:
+        await group.destroy_device(group.random.choice([original, clone]))
+
+
+async def run_connected_clone(group: Group) -> None:
+    """A clone is suspended while its original reads the mailbox, and is never restarted."""
+    original, peer = await group.create_devices(2, WEEK_S)
+    clone = await group.open_copy(await group.back_up_device(original))
+    await group.start_devices([clone])
+    await group.wait_until_drained(clone)
+    await clone.suspend()
+    # More than its connection can buffer.
+    send_burst(group, peer, 100, size=100_000)
+    await group.wait_until_sent(peer)
+    await group.wait_until_complete([original])
+    await original.close()
+    clone.send_signal(signal.SIGCONT)
+
+
+async def run_restore_without_peers(group: Group) -> None:
+    """A device has read blobs since its backup, and is restored while their author is offline."""
+    phone, laptop = await group.create_devices(2, WEEK_S)
+    backup = await group.back_up_device(phone)
+    await send_blobs(group, laptop, 20)
+    await laptop.close()
+    await group.wait_until_complete([phone])
+    await phone.close()
+    await group.restore_backup(phone, backup)
+    if group.random.random() < 0.5:
+        await backup.receive_by_command()
+    else:
+        await group.drain_devices_in_turn([backup])
+
+
+async def run_restore_after_prune(group: Group) -> None:
+    """The only peer has pruned what the backup lacks, and sends one more blob."""
+    phone, laptop = await group.create_devices(2, WEEK_S)
+    backup = await group.back_up_device(phone)
+    await send_blobs(group, laptop, 20)
+    await converge_group(group)
+    await laptop.prune()
+    await group.restore_backup(phone, backup)
+    await send_blobs(group, laptop, 1)
 
 
 async def run_restore_after_additions(group: Group) -> None:
     """A backup knows none of the devices that were added since, one of them by itself."""
     original, peer = await group.create_devices(2, group.random.choice([2, WEEK_S]))
     await send_traffic(group, [original, peer], 1)
-    backup_directory = await group.back_up_device(original)
+    backup = await group.back_up_device(original)
     for adder in (original, peer):
-        await group.start_devices([await group.add_device(adder), adder])
-        await group.wait_for_roster(group.devices)
-        await send_traffic(group, group.devices, 1, crash_probability=0.05)
-        await group.start_devices(group.devices)
+        await group.add_device(adder)
+        await send_traffic(group, group.list_live_devices(), 1, crash_probability=0.05)
     await group.stop_devices(group.devices)
-    restored = await group.restore_backup(original, backup_directory)
-    await group.start_devices([restored])
-    await send_traffic(group, [restored], 1)
+    await group.start_devices([await group.restore_backup(original, backup)])
+    await send_traffic(group, [backup], 1)
     if group.random.random() < 0.5:
-        await group.destroy_device(restored)
+        await group.destroy_device(backup)
+
+
+async def run_restore_after_removal(group: Group) -> None:
+    """A device removes its only peer, is restored to before that, and sends."""
+    phone, laptop = await group.create_devices(2, WEEK_S)
+    backup = await group.back_up_device(phone)
+    await laptop.close()
+    await group.remove_device(phone, laptop)
+    await group.restore_backup(phone, backup)
+    await send_blobs(group, backup, 5)
 
 
 async def run_backup_before_joining(group: Group) -> None:
-    """The adder has pruned what the backup lacks, and another member still holds it."""
-    # Members find the copy at their next probe, whose interval is at most `release_after` / 4.
-    adder, _ = members = await group.create_devices(2, release_after_s=120)
+    """The backup has never run. Its adder has pruned the history, and another member holds it."""
+    adder, _ = members = await group.create_devices(2, WEEK_S)
     await send_traffic(group, members, 0.5)
     original = await group.add_device(adder)
-    backup_directory = await group.back_up_device(original)
-    await group.converge()
-    await send_traffic(group, group.devices, 1)
-    await group.converge()
+    backup = await group.back_up_device(original)
+    await send_traffic(group, [*members, original], 1)
+    await converge_group(group)
     await group.stop_devices(group.devices)
     await adder.prune()
-    await group.restore_backup(original, backup_directory)
-    await group.start_devices(members)
-    await send_traffic(group, [group.random.choice(members)], 0.2)
+    await group.restore_backup(original, backup)
 
 
 async def run_backup_without_members(group: Group) -> None:
-    """A backup knows no remaining member. It sends, and is found when a member writes to it."""
-    # After a removal, the member writes to the backup's mailbox only after `release_after` / 4.
-    original, *old_peers = await group.create_devices(group.random.randint(1, 2), release_after_s=4)
-    backup_directory = await group.back_up_device(original)
-    peer = await group.add_device(group.random.choice(group.devices))
-    await group.converge()
+    """A backup knows no remaining member. It may send, and no member writes to it."""
+    original, *old_peers = await group.create_devices(group.random.randint(1, 2), WEEK_S)
+    backup = await group.back_up_device(original)
+    peer = await group.add_device(group.random.choice([original, *old_peers]))
     for target in old_peers:
         await group.remove_device(peer, target)
         await group.destroy_device(target)
-    await send_traffic(group, [original, peer], 1)
-    await group.converge()
-    restored = await group.restore_backup(original, backup_directory)
-    await group.start_devices([restored])
-    await send_traffic(group, [restored], 0.5)
-    await group.wait_until_sent(restored)
-    await send_traffic(group, [peer], 0.2)
+    await send_blobs(group, peer, 20)
+    await converge_group(group)
+    await group.start_devices([await group.restore_backup(original, backup)])
+    send_burst(group, backup, group.random.choice([0, 5]))
 
 
 async def run_stale_backup(group: Group) -> None:
-    """A backup from before a removal sends with nobody online, and is then destroyed.
-
-    The removal has replaced the link keys and mailboxes that the backup knows.
-    """
-    release_after_s = group.random.choice([2, WEEK_S])
-    original, target, earlier_target, *peers = await group.create_devices(
-        group.random.randint(4, 5), release_after_s
+    """A backup from before a removal sends with nobody online, and is then destroyed."""
+    original, target, *peers = devices = await group.create_devices(
+        group.random.randint(3, 5), group.random.choice([2, WEEK_S])
     )
-    # After an earlier removal, the backup knows mailboxes other than the permanent home mailboxes.
-    if group.random.random() < 0.5:
-        await group.remove_device(peers[0], earlier_target)
-    else:
-        peers.append(earlier_target)
-    await group.wait_for_roster([original, target, *peers])
-    await send_traffic(group, [original, target, *peers], 1)
-    await group.converge()
-    backup_directory = await group.back_up_device(original)
-    await group.start_devices([original])
+    await send_traffic(group, devices, 1)
+    backup = await group.back_up_device(original)
     await group.remove_device(peers[0], target)
-    await group.wait_for_roster([original, *peers])
     await send_traffic(group, [original, *peers], 3, crash_probability=0.05)
-    await group.converge()
-    await group.sleep_up_to(10)
-    await group.stop_devices([original, *peers])
-    await group.drain_devices_in_turn([original, *peers])
-    await group.stop_devices(group.devices)
-    restored = await group.restore_backup(original, backup_directory)
-    await group.start_devices([restored])
-    await send_traffic(group, [restored], 2)
-    await group.destroy_device(restored)
+    await converge_group(group)
+    await group.stop_devices(devices)
+    await group.restore_backup(original, backup)
+    await send_blobs(group, backup, 20)
+    await group.destroy_device(backup)
+
+
+async def run_two_restores(group: Group) -> None:
+    """The only holder of a new device's history is restored to an older backup, then a newer."""
+    (author,) = await group.create_devices(1, WEEK_S)
+    backups = []
+    for _ in range(2):
+        await send_blobs(group, author, 3)
+        backups.append(await group.back_up_device(author))
+    await group.add_device(author)
+    await send_blobs(group, author, 2)
+    for backup in backups:
+        author = await group.restore_backup(author, backup)
+        await converge_group(group)

@@ -4,6 +4,7 @@ import asyncio
 
 from ... import events
 from ...volume import Volume
+from ..convergence import converge_group
 from ..device import encode_send
 from ..group import ACKNOWLEDGMENT_DELAY_S, WEEK_S, Group
 from ..traffic import generate_blob, send_burst, send_traffic
@@ -109,7 +110,7 @@ async def run_device_disk_faults(group: Group) -> None:
     peer, *_ = await group.create_devices(group.random.randint(1, 2), WEEK_S)
     volume = Volume(group.directory / "volume")
     await volume.create(size_mib=64)
-    device = await group.add_device(peer, volume.mount_directory)
+    device = await group.add_device(peer, group.build_device(volume.mount_directory))
     try:
         await group.start_devices([device])
         await group.wait_for_roster(group.devices)
@@ -129,7 +130,7 @@ async def run_device_disk_faults(group: Group) -> None:
             await volume.mount()
             await device.start(is_rereading=True)
             await group.wait_until_drained(device)
-        await group.converge()
+        await converge_group(group)
     finally:
         await group.destroy_device(device)
         await volume.unmount()

@@ -7,6 +7,7 @@ from functools import partial
 from ... import events
 from ...blindness import SecretScanner
 from ...markers import PLAINTEXT_MARKER
+from ..convergence import converge_group
 from ..device import Device
 from ..group import WEEK_S, Group
 from ..traffic import generate_blob, send_burst, send_traffic
@@ -43,13 +44,16 @@ async def run_stopped_process(group: Group) -> None:
 async def run_device_files(group: Group) -> None:
     """An encrypted directory never has plaintext, and another has none after `prune`."""
     (plain_device,) = await group.create_devices(1, WEEK_S)
-    encrypted_device = await group.add_device(plain_device, is_encrypted=True)
+    encrypted_device = group.build_device()
+    encrypted_device.storage_key_path = group.directory / "storage.key"
+    encrypted_device.storage_key_path.write_text(group.random.randbytes(32).hex())
+    await group.add_device(plain_device, encrypted_device)
     await group.start_devices([encrypted_device])
     await group.wait_for_roster(group.devices)
     await send_traffic(group, group.devices, 4, crash_probability=0.05)
     await encrypted_device.kill()
     _scan_directory(group, encrypted_device)
-    await group.converge()
+    await converge_group(group)
     await group.stop_devices([plain_device])
     await plain_device.prune()
     _scan_directory(group, plain_device)

@@ -1,0 +1,259 @@
+"""Applies a record to the state of its group."""
+
+import math
+
+from .. import events
+from ..history import Record
+from .losses import find_loss_cause, is_intact_holder, update_loss_cause
+from .state import Blob, DeviceState, GroupState, InboxEntry, Removal, Session, get_lost_seqs
+
+HOLDER_EVENTS = (
+    events.CopyOpened,
+    events.DeviceDestroyed,
+    events.Pruned,
+    events.RemovalStarted,
+    events.RemovalFinished,
+)
+
+
+def apply_record(group: GroupState, record: Record) -> None:
+    match event := record.event:
+        case events.GroupFinished():
+            group.is_finished = True
+        case events.QuotaConfigured():
+            group.mailbox_quota_bytes = event.mailbox_quota_bytes
+        case events.Refused():
+            group.refused_ids.add(event.recipient_id)
+        case events.DeviceCreated() | events.DeviceLinked() | events.DeviceAdded():
+            group.devices.setdefault(event.device, DeviceState(event.device, [event.device_id]))
+            group.devices[event.device].has_joined |= isinstance(event, events.DeviceCreated)
+            if not isinstance(event, events.DeviceLinked):
+                group.added_ids.add(event.device_id)
+        case events.DeviceCopied():
+            group.devices[event.device] = _copy_device(group.devices[event.source], event.device)
+        case events.DeviceEvent():
+            device = group.devices[event.device]
+            _apply_directory_event(group, device, event, record.time)
+            _apply_roster_event(group, device, event, record.time)
+            _apply_blob_event(group, device, event, record.time)
+    if isinstance(event, HOLDER_EVENTS):
+        for blob in group.blobs.values():
+            update_loss_cause(group, blob)
+
+
+def _copy_device(source: DeviceState, name: str) -> DeviceState:
+    return DeviceState(
+        name,
+        list(source.device_ids),
+        source.confirmed_id_index,
+        is_backup=True,
+        has_joined=source.has_joined,
+        outbox=dict(source.outbox),
+        own_blobs=set(source.own_blobs),
+        inbox=list(source.inbox),
+        received_blobs=set(source.received_blobs),
+        lost_blobs=set(source.lost_blobs),
+        pruned_blobs=set(source.pruned_blobs),
+        covered_seqs=set(source.covered_seqs),
+    )
+
+
+def _apply_directory_event(
+    group: GroupState, device: DeviceState, event: events.DeviceEvent, time: float
+) -> None:
+    match event:
+        case events.CopyOpened():
+            device.is_backup = False
+            group.copied_ids.add(device.original_id)
+        case events.DeviceDestroyed():
+            device.is_destroyed = True
+        case events.DiskFilled():
+            device.has_had_full_disk = True
+        case events.Pruned():
+            _apply_pruning(group, device)
+        case events.CommandStarted():
+            device.process_count += 1
+        case events.SessionStarted():
+            device.process_count += 1
+            cursors = [None, *(entry.cursor for entry in device.inbox)]
+            device.session = Session(time, cursors.index(event.after_cursor))
+        case events.CommandFinished() | events.SessionEnded():
+            device.process_count -= 1
+            device.last_offline_time = time
+            if isinstance(event, events.SessionEnded):
+                device.session = None
+        case events.InvalidInputSubmitted():
+            device.invalid_input_count += 1
+        case events.ErrorReported():
+            device.invalid_input_count = max(0, device.invalid_input_count - 1)
+        case events.Synced() | events.Waiting():
+            device.has_joined = True
+
+
+def _apply_pruning(group: GroupState, device: DeviceState) -> None:
+    """Marks every blob that each member known to `device` may have acknowledged."""
+    member_ids = group.list_certain_member_ids().intersection(device.listed_ids or [])
+    device.pruned_blobs.update(
+        blob
+        for blob in group.blobs.values()
+        if all(
+            group.was_member_online_since(member_id, blob.submit_time)
+            for member_id in member_ids - set(device.device_ids)
+        )
+    )
+
+
+def _apply_roster_event(
+    group: GroupState, device: DeviceState, event: events.DeviceEvent, time: float
+) -> None:
+    match event:
+        case events.RemovalStarted() if not group.is_removed(device):
+            group.removals.append(Removal(device, event.target_id, event.is_forced))
+        case events.RemovalFinished():
+            group.successful_removals.add((device.device_id, event.target_id))
+            _commit_removal(group, event.target_id, time)
+        case events.ChangeFailed() if event.command != "add":
+            _apply_failed_removal(group, device, event)
+        case events.RemovalReported():
+            device.has_reported_removal = True
+            if len(device.list_active_ids()) == 1 and group.may_be_removed(device):
+                _commit_removal(group, device.device_id, time)
+        case events.RestoreReported():
+            _apply_device_id(device, event.device_id)
+        case events.MembersListed():
+            _apply_device_id(device, event.device_id)
+            if device.device_id in event.member_ids:
+                device.former_member_ids |= set(device.listed_ids or []) - set(event.member_ids)
+            device.listed_ids = event.member_ids
+            for member_id in device.former_member_ids & group.list_targeted_ids():
+                _commit_removal(group, member_id, time)
+        case events.RosterChanged():
+            device.roster_changes.append((event.member_id, event.is_addition))
+        case events.Synced():
+            device.confirmed_id_index = len(device.device_ids) - 1
+            group.added_ids.add(device.device_id)
+        case events.HandoverFinished():
+            successors = frozenset(group.list_directories(event.successor_id))
+            for blob in filter(device.has_blob, group.blobs.values()):
+                if is_intact_holder(group, device, blob):
+                    blob.custodian_sets.append(successors)
+
+
+def _apply_device_id(device: DeviceState, device_id: str | None) -> None:
+    if device_id is not None and device_id not in device.device_ids:
+        device.device_ids.append(device_id)
+
+
+def _apply_failed_removal(
+    group: GroupState, device: DeviceState, event: events.ChangeFailed
+) -> None:
+    for removal in group.removals:
+        is_attempt = removal.remover is device and removal.target_id == event.target_id
+        if is_attempt and not removal.is_pending:
+            removal.is_pending = event.is_pending
+            if not event.is_pending:
+                group.removals.remove(removal)
+            return
+
+
+def _commit_removal(group: GroupState, target_id: str, time: float) -> None:
+    """An unforced removal makes its remover the custodian of all that its target could supply."""
+    if target_id in group.removal_times:
+        return
+    removers = {removal.remover for removal in group.removals if removal.target_id == target_id}
+    targets = [device for device in group.devices.values() if target_id in device.list_active_ids()]
+    for blob in group.blobs.values():
+        for target in targets:
+            if target.is_backup or not removers or not is_intact_holder(group, target, blob):
+                continue
+            if target.has_blob(blob):
+                blob.custodian_sets.append(frozenset([target]))
+            blob.custodian_sets = [
+                custodians - {target} | removers if target in custodians else custodians
+                for custodians in blob.custodian_sets
+            ]
+    group.removal_times[target_id] = time
+
+
+def _apply_blob_event(
+    group: GroupState, device: DeviceState, event: events.DeviceEvent, time: float
+) -> None:
+    match event:
+        case events.Submitted():
+            _apply_submission(group, device, event, time)
+        case events.StateReported() if event.key in group.blobs:
+            _apply_state_report(group, device, group.blobs[event.key], event, time)
+        case events.SendCommandSucceeded():
+            _mark_sent(group.blobs[event.key], time)
+        case events.Received() | events.LossReported():
+            if not device.is_replaying():
+                _append_to_inbox(group, device, event)
+            if device.session is not None:
+                device.session.replay_index += 1
+
+
+def _apply_submission(
+    group: GroupState, device: DeviceState, event: events.Submitted, time: float
+) -> None:
+    if device.session is not None:
+        indexes = device.session.input_indexes
+        indexes.setdefault(event.key, len(indexes))
+    if event.key in group.blobs:
+        return
+    recipient_ids = frozenset(group.added_ids - set(group.removal_times) - set(device.device_ids))
+    blob = Blob(event.key, event.digest, event.size, device, time, recipient_ids)
+    group.blobs[event.key] = blob
+    group.blobs_by_digest.setdefault(event.digest, []).append(blob)
+    device.own_blobs.add(blob)
+
+
+def _apply_state_report(
+    group: GroupState, device: DeviceState, blob: Blob, event: events.StateReported, time: float
+) -> None:
+    _assign_seq(group, blob, event.seq)
+    if event.state != "queued":
+        _mark_sent(blob, time)
+    if blob.author is not device:
+        return
+    blob.reported_states.add(event.state)
+    if device.session is not None and not event.is_repeat:
+        if event.state == "queued":
+            device.session.last_queued_index = device.session.input_indexes.get(blob.key, -1)
+        elif event.state == "sent":
+            device.session.last_sent_blob = blob
+
+
+def _mark_sent(blob: Blob | None, time: float) -> None:
+    """`sent` covers all earlier blobs, whose own events a kill may have discarded."""
+    while blob is not None and blob.sent_time == math.inf:
+        blob.sent_time = time
+        blob = blob.predecessor
+
+
+def _append_to_inbox(group: GroupState, device: DeviceState, event: InboxEntry) -> None:
+    device.inbox.append(event)
+    if isinstance(event, events.Received):
+        device.covered_seqs.add((event.sender_id, event.seq))
+        if blob := group.find_received_blob(event):
+            device.received_blobs.add(blob)
+            blob.sender_id = event.sender_id
+            _assign_seq(group, blob, event.seq)
+        return
+    if event.sender_id is not None:
+        device.covered_seqs.update((event.sender_id, seq) for seq in get_lost_seqs(event))
+    for blob in group.list_reported_blobs(event):
+        if cause := find_loss_cause(group, blob):
+            device.lost_blobs.add(blob)
+            if blob.is_sent:
+                size = "" if event.sender_id else ", of unknown size"
+                group.exemption_counts[f"loss by {cause}{size}"] += 1
+
+
+def _assign_seq(group: GroupState, blob: Blob, seq: int) -> None:
+    if blob.seq is not None:
+        return
+    outbox = blob.author.outbox
+    if seq == 1 and group.is_copied(blob.author):
+        outbox.clear()
+    blob.seq, blob.predecessor = seq, outbox.get(seq - 1)
+    outbox.setdefault(seq, blob)
