@@ -12,6 +12,7 @@ mod local_changes;
 mod notebook;
 mod trash;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::Write;
 use std::path::PathBuf;
@@ -20,7 +21,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
-use sorrel_client::{Client, ClientOptions, DeviceError, DeviceId, SyncOutcome, SyncPhase};
+use sorrel_client::{
+    BlobId, Client, ClientOptions, DeviceError, DeviceId, InboxContent, SyncOutcome, SyncPhase,
+};
 
 use crate::change::Change;
 use crate::database::Database;
@@ -106,7 +109,7 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     notebook.record_differences(&edits);
 
     let outcome = sync_device(client, arguments.timeout).await?;
-    receive_changes(client, &notebook.database).await?;
+    let loss_count = receive_changes(client, &notebook.database).await?;
     recover_own_changes(client, &notebook.database).await?;
     // After receiving, so that each is compared with the group's version.
     notebook.record_differences(&new_files);
@@ -116,6 +119,10 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     }
 
     check_outcome(outcome)?;
+    ensure!(
+        loss_count == 0,
+        "some changes are lost; everything else is synced"
+    );
     let skipped_count = notebook.count_skipped_files();
     ensure!(
         skipped_count == 0,
@@ -148,8 +155,12 @@ async fn sync_device(client: &Client, time_limit: Duration) -> Result<SyncOutcom
 fn check_outcome(outcome: SyncOutcome) -> Result<()> {
     match outcome {
         SyncOutcome::Synced => Ok(()),
-        SyncOutcome::Waiting { missing_count } => {
-            bail!("missing_count={missing_count} changes must come from a peer; sync it and retry")
+        SyncOutcome::Waiting { silent_members, .. } => {
+            let ids = Vec::from_iter(silent_members.iter().map(DeviceId::to_string));
+            bail!(
+                "changes must come from a peer; sync one of [{}] and retry",
+                ids.join(", ")
+            )
         }
         SyncOutcome::NotInGroup => bail!(DeviceError::NotInGroup),
         SyncOutcome::Removed => bail!(DeviceError::Removed),
@@ -161,12 +172,14 @@ fn check_outcome(outcome: SyncOutcome) -> Result<()> {
 }
 
 /// Each page is committed together with its cursor, so a crash neither skips nor repeats a change.
-async fn receive_changes(client: &Client, database: &Database) -> Result<()> {
+/// Returns the number of loss reports.
+async fn receive_changes(client: &Client, database: &Database) -> Result<usize> {
+    // It differs in a new group, and after a restore.
     let device_id = client.get_device_id();
     if !database.is_bound_to_device(device_id)? {
         database.bind_to_device(device_id)?;
     }
-    let mut cursor = database.load_cursor()?;
+    let (mut cursor, mut loss_count) = (database.load_cursor()?, 0);
     loop {
         let page = match client.read_inbox(cursor, PAGE_BLOB_COUNT).await {
             // The device was restored. Known changes are ignored, so start again.
@@ -177,32 +190,55 @@ async fn receive_changes(client: &Client, database: &Database) -> Result<()> {
             result => result?,
         };
         let Some(last) = page.last() else {
-            return Ok(());
+            return Ok(loss_count);
         };
         cursor = Some(last.cursor);
-        let changes =
-            (page.iter()).filter_map(|entry| decode_change(entry.sender, entry.seq, &entry.data));
-        database.insert_received_changes(changes, cursor)?;
+        let mut changes = Vec::new();
+        for entry in &page {
+            match &entry.content {
+                InboxContent::Blob {
+                    sender, seq, data, ..
+                } => {
+                    changes.extend(decode_change(*sender, *seq, data));
+                    continue;
+                }
+                InboxContent::Lost {
+                    sender,
+                    first_seq,
+                    last_seq,
+                } => print_diagnostic(format_args!(
+                    "lost: no member has the changes {first_seq} to {last_seq} of sender={sender}"
+                )),
+                InboxContent::LostHistory => {
+                    print_diagnostic("lost: no member is left that knew the earlier changes");
+                }
+            }
+            loss_count += 1;
+        }
+        database.insert_received_changes(changes.into_iter(), cursor)?;
     }
 }
 
 /// Reads this device's own blobs if it has some that `database` did not count. Then the notes
-/// directory is new or a backup, or peers have returned blobs to a restored device.
+/// directory is new or a backup.
 async fn recover_own_changes(client: &Client, database: &Database) -> Result<()> {
     let device_id = client.get_device_id();
     let own_blob_count = client.get_status().await?.own_blob_count;
     if own_blob_count == database.load_own_blob_count(device_id)? {
         return Ok(());
     }
-    let mut after_seq = 0;
+    let mut after = None;
     loop {
-        let page = client.read_own_blobs(after_seq, PAGE_BLOB_COUNT).await?;
+        let page = client.read_own_blobs(after, PAGE_BLOB_COUNT).await?;
         let Some(last) = page.last() else {
             return database.save_own_blob_count(device_id, own_blob_count);
         };
-        after_seq = last.seq;
+        after = Some(BlobId {
+            sender: last.sender,
+            seq: last.seq,
+        });
         let changes =
-            (page.iter()).filter_map(|blob| decode_change(device_id, blob.seq, &blob.data));
+            (page.iter()).filter_map(|blob| decode_change(blob.sender, blob.seq, &blob.data));
         database.insert_received_changes(changes, None)?;
     }
 }
@@ -212,23 +248,24 @@ async fn recover_own_changes(client: &Client, database: &Database) -> Result<()>
 async fn send_changes(client: &Client, database: &Database, time_limit: Duration) -> Result<()> {
     let device_id = client.get_device_id();
     let mut own_blob_count = database.load_own_blob_count(device_id)?;
-    let mut last_seq = None;
+    // A restored device has blobs under several IDs, each of which counts from 1.
+    let mut last_seqs = BTreeMap::new();
     for id in database.list_unsent_ids()? {
         let key = blake3::Hash::from_bytes(id).to_hex();
         let receipt = (client.send(Some(&key), database.load_unsent_change(id)?)).await?;
         own_blob_count += u64::from(!receipt.is_repeat);
-        last_seq = last_seq.max(Some(receipt.seq));
+        let last_seq = last_seqs.entry(receipt.sender).or_insert(0);
+        *last_seq = receipt.seq.max(*last_seq);
     }
-    let Some(last_seq) = last_seq else {
+    if last_seqs.is_empty() {
         return Ok(());
-    };
+    }
     database.save_own_blob_count(device_id, own_blob_count)?;
-    let confirmation = tokio::time::timeout(time_limit, async {
-        client.flush().await?;
-        client.wait_until_sent(last_seq).await
-    });
-    let confirmation = confirmation.await;
-    confirmation.context("the confirmation exceeded --timeout; the next run continues it")??;
+    let client = client.with_time_limit(time_limit);
+    client.flush().await?;
+    for last_seq in last_seqs.into_values() {
+        client.wait_until_sent(last_seq).await?;
+    }
     database.clear_unsent_changes()
 }
 

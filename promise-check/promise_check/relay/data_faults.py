@@ -157,36 +157,34 @@ async def wipe_all_disks(injector: Injector) -> None:
 
 async def hide_rollback(injector: Injector) -> None:
     """Like `expose_stale_majority`, but no reachable node has seen the writes that are undone."""
-    cluster = injector.cluster
-    damaged, *lagging = injector.choose_nodes(1 + cluster.replica_count // 2)
-    current = exclude_servers(cluster.nodes, [damaged, *lagging])
-    await injector.crash_nodes(lagging)
-    await _save_snapshot(injector, damaged)
-    await asyncio.sleep(4)
-    await injector.crash_nodes([damaged, *current])
-    _restore_snapshot(injector, damaged)
-    await injector.start_servers([damaged, *lagging])
-    await asyncio.sleep(7)
-    await injector.start_servers(current)
+    await _hide_rollback(injector, is_whole_machine=False)
 
 
 async def roll_back_machine(injector: Injector) -> None:
-    """Like `hide_rollback`, but `log-position` returns to an earlier start too, in place."""
+    """Like `hide_rollback`, but `log-position` and the inodes return to the earlier start too."""
+    await _hide_rollback(injector, is_whole_machine=True)
+
+
+async def _hide_rollback(injector: Injector, is_whole_machine: bool) -> None:
     cluster = injector.cluster
     damaged, *lagging = injector.choose_nodes(1 + cluster.replica_count // 2)
     current = exclude_servers(cluster.nodes, [damaged, *lagging])
     credentials_directory = damaged.data_directory.with_name("credentials")
     credentials_snapshot = damaged.directory / "credentials-snapshot"
+    await injector.crash_nodes(lagging)
+    await asyncio.sleep(injector.random.choice([0, WITNESS_DELAY_S]))
     await injector.crash_nodes([damaged])
     shutil.rmtree(credentials_snapshot, ignore_errors=True)
     shutil.copytree(credentials_directory, credentials_snapshot)
-    await _save_witnessed_snapshot(injector, damaged)
-    await injector.crash_nodes(lagging)
-    await asyncio.sleep(6)
+    await _save_snapshot(injector, damaged)
+    await asyncio.sleep(8)
     await injector.crash_nodes([damaged, *current])
-    injector.record_step("roll back the machine of", [damaged])
-    restore_directory(damaged.data_directory, damaged.snapshot_directory, is_in_place=True)
-    restore_directory(credentials_directory, credentials_snapshot, is_in_place=True)
+    if is_whole_machine:
+        injector.record_step("roll back the machine of", [damaged])
+        restore_directory(damaged.data_directory, damaged.snapshot_directory, is_in_place=True)
+        restore_directory(credentials_directory, credentials_snapshot, is_in_place=True)
+    else:
+        _restore_snapshot(injector, damaged)
     await injector.start_servers([damaged, *lagging])
     await asyncio.sleep(7)
     await injector.start_servers(current)

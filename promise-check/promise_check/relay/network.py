@@ -11,7 +11,8 @@ DEVICES = "devices"
 
 
 class Network:
-    def __init__(self, find_socket_owner: Callable[[int], Awaitable[str]]) -> None:
+    def __init__(self, find_socket_owner: Callable[[int], Awaitable[str]] | None = None) -> None:
+        """Without `find_socket_owner`, every client counts as a device."""
         self._find_socket_owner = find_socket_owner
         self._blocked_routes: set[tuple[str, str]] = set()
         self._delays_s: dict[str, float] = {}
@@ -21,14 +22,17 @@ class Network:
 
     async def start_proxy(
         self, name: str, public_address: Address, private_address: Address, source_ip: str | None
-    ) -> None:
-        """With `source_ip`, the process sees that address and every client counts as a device."""
+    ) -> Address:
+        """Returns the bound address.
+
+        With `source_ip`, the process sees that address and every client counts as a device.
+        """
 
         async def accept_connection(
             reader: asyncio.StreamReader, writer: asyncio.StreamWriter
         ) -> None:
             source = DEVICES
-            if source_ip is None:
+            if source_ip is None and self._find_socket_owner is not None:
                 inode = find_socket_inode(writer.get_extra_info("peername"), public_address)
                 source = await self._find_socket_owner(inode)
             task = asyncio.create_task(
@@ -37,7 +41,9 @@ class Network:
             self._connections[task] = (source, name)
             task.add_done_callback(self._connections.pop)
 
-        self._servers.append(await asyncio.start_server(accept_connection, *public_address))
+        server = await asyncio.start_server(accept_connection, *public_address)
+        self._servers.append(server)
+        return (public_address[0], server.sockets[0].getsockname()[1])
 
     def block_routes(self, sources: Iterable[str], destinations: Iterable[str]) -> None:
         """Holds back the bytes in that direction, as TCP does when packets are lost."""

@@ -58,7 +58,7 @@ impl Group {
         let (url, options) = (self.cluster.get_url(), ClientOptions::default);
         let founder = Client::open(&self.devices[0].device, options()).await?;
         let client = Client::link(&device.device, url, DeviceConfig::default(), options()).await?;
-        let link_code = client.get_link_code();
+        let link_code = client.get_link_code().unwrap();
         client.close().await;
         founder.add_device(link_code).await?;
         founder.flush().await?;

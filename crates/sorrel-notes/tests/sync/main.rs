@@ -41,6 +41,7 @@ fn main() -> anyhow::Result<()> {
         syncs_past_malformed_blob_without_standard_error,
         applies_changes_while_one_is_missing,
         sends_existing_notes_to_new_group,
+        fails_once_for_lost_changes,
         file_system::keeps_replaced_and_deleted_versions_in_trash,
         file_system::stops_at_mass_deletion,
         file_system::restores_missing_and_emptied_notes,
@@ -328,6 +329,46 @@ fn applies_changes_while_one_is_missing(group: &Group) {
         assert_eq!(output.unwrap().status.code(), Some(1));
     }
     assert!(desktop.read_notes().len() < 30);
+}
+
+fn fails_once_for_lost_changes(group: &Group) {
+    let [phone, ..] = &group.devices;
+    phone.write_note("pruned.md", "text");
+    group.converge();
+    group.converge();
+    for device in &group.devices {
+        group.runtime.block_on(async {
+            let opening = Client::open(&device.device, ClientOptions::default());
+            let client = opening.await.unwrap();
+            let last_entry = client.read_inbox(None, 100).await.unwrap().pop();
+            assert!(
+                client
+                    .prune(last_entry.map(|entry| entry.cursor))
+                    .await
+                    .unwrap()
+                    > 0
+            );
+            client.close().await;
+        });
+    }
+    let desktop = Device::new(group.directory.path(), "desktop");
+    group.runtime.block_on(group.add_device(&desktop)).unwrap();
+    phone.write_note("later.md", "text");
+
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        assert!(Instant::now() < deadline, "no loss was reported");
+        group.devices.iter().for_each(Device::sync_notes);
+        if desktop.sync_with_failure().contains("lost: ") {
+            break;
+        }
+    }
+
+    desktop.sync_notes();
+    assert_eq!(
+        Vec::from_iter(desktop.read_notes().into_keys()),
+        ["later.md"]
+    );
 }
 
 fn sends_existing_notes_to_new_group(group: &Group) {

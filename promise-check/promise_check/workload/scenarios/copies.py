@@ -1,9 +1,12 @@
 """Device directories that are restored from a backup or cloned."""
 
+import asyncio
 import signal
 
+from ...relay.network import DEVICES
 from ..convergence import converge_group
-from ..group import WEEK_S, Group
+from ..group import ACKNOWLEDGMENT_DELAY_S, WEEK_S, Group
+from ..proxy import proxy_device
 from ..traffic import send_blobs, send_burst, send_traffic
 
 
@@ -35,18 +38,23 @@ async def run_clone(group: Group) -> None:
 
 
 async def run_connected_clone(group: Group) -> None:
-    """A clone is suspended while its original reads the mailbox, and is never restarted."""
+    """A clone is suspended while its original reads the mailbox. It reconnects without a restart."""
     original, peer = await group.create_devices(2, WEEK_S)
     clone = await group.open_copy(await group.back_up_device(original))
-    await group.start_devices([clone])
-    await group.wait_until_drained(clone)
-    await clone.suspend()
-    # More than its connection can buffer.
-    send_burst(group, peer, 100, size=100_000)
-    await group.wait_until_sent(peer)
-    await group.wait_until_complete([original])
-    await original.close()
-    clone.send_signal(signal.SIGCONT)
+    async with proxy_device(group, clone) as network:
+        await group.start_devices([clone])
+        await group.wait_until_drained(clone)
+        # Its peers may still be answering what it asked at its start.
+        await asyncio.sleep(group.random.choice([0, ACKNOWLEDGMENT_DELAY_S + 2]))
+        await clone.suspend()
+        network.reset_connections(DEVICES)
+        await send_blobs(group, peer, 20)
+        await group.wait_until_complete([original])
+        await original.close()
+        clone.send_signal(signal.SIGCONT)
+        await group.wait_until_complete([clone])
+        await converge_group(group)
+        await clone.close()
 
 
 async def run_restore_without_peers(group: Group) -> None:

@@ -39,12 +39,12 @@ async def run_early_removal(group: Group) -> None:
     """A new phone removes the old one, the only holder, before or during the transfer."""
     old_phone, *laptops = await group.create_devices(group.random.randint(1, 2), WEEK_S)
     for device in group.devices:
-        send_burst(group, device, 50, size=10_000)
+        send_burst(group, device, 100, size=20_000)
         await group.wait_until_sent(device)
     await group.wait_until_complete(group.devices)
     for laptop in laptops:
         await group.remove_device(old_phone, laptop)
-    if group.random.random() < 0.5:
+    if group.random.random() < 0.7:
         await old_phone.close()
     new_phone = await group.add_device(old_phone)
     if group.random.random() < 0.5:
