@@ -16,10 +16,13 @@ mod server;
 mod session;
 
 pub use channel_cache::ChannelCache;
-pub use config::{ClusterConfig, ControlConfig, FounderList, MemberConfig, NodeConfig};
+pub use config::{
+    ClusterConfig, ControlConfig, FounderList, InvalidValue, MemberConfig, NodeConfig,
+};
 pub use control::{ClusterStatus, MemberStatus};
 pub use node::{
-    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeOptions, NodeStatus,
+    Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription, Node,
+    NodeOptions, NodeStatus,
 };
 pub use server::{NodeError, check_node_config, run_node, serve_node};
 pub use session::{GatewaySession, SessionOutput};
