@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sorrel_sync::SyncState;
+use sorrel_sync::{DeviceId, SyncState};
 
 use super::faults::FaultRates;
 use super::network::LinkProperties;
@@ -55,7 +55,7 @@ impl Simulation {
     }
 
     /// Like [`Self::run_until_converged`], with a user who removes by force each device that a
-    /// `waiting` state names and that no longer runs.
+    /// `waiting` state names and that no longer runs as a member.
     ///
     /// Returns false if the group cannot go on: it has forked after a loss of the relay's slots, or
     /// no running member may change the roster.
@@ -106,9 +106,14 @@ impl Simulation {
             let mut results = self.oracle.get_app(device).changes.values();
             results.any(Option::is_none)
         };
+        let is_gone = |&device_id: &DeviceId| {
+            let mut own_states =
+                (states.iter()).filter(|(d, _)| self.get_device_id(*d) == device_id);
+            own_states.all(|(_, state)| *state == SyncState::Removed)
+        };
         let awaited_id = states.iter().find_map(|(_, state)| match state {
             SyncState::Waiting { silent_members, .. } => {
-                (silent_members.iter().copied()).find(|id| self.oracle.is_abandoned(*id))
+                (silent_members.iter().copied()).find(is_gone)
             }
             _ => None,
         });

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{BlobState, DEFAULT_RELEASE_AFTER, Device, DeviceId, Event, RuntimeConfig, Timestamp};
+use sorrel_sync::{
+    BlobState, DEFAULT_RELEASE_AFTER, Device, DeviceId, Event, RuntimeConfig, Timestamp,
+};
 use sorrel_wire::frame::MessageQueue;
 use sorrel_wire::{CellId, MailboxId};
 

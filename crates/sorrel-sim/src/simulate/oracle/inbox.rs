@@ -28,7 +28,10 @@ impl Oracle {
             sent: None,
             delivered_at: None,
         });
-        self.installations[author.0].app.outbox.insert(blob, BlobState::Queued);
+        self.installations[author.0]
+            .app
+            .outbox
+            .insert(blob, BlobState::Queued);
         self.record_seen_blob(author, blob);
         let key = (sender_id, seq);
         self.blobs_by_seq.entry(key).or_default().push(blob);

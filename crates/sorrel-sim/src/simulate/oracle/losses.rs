@@ -50,14 +50,16 @@ impl Oracle {
         reports.push(LossReport::UnknownSize { blob_count });
     }
 
-    /// Requires for each of `seqs` a blob that `device` lacks and may lose. A restored sender can
-    /// have several with one sequence number.
+    /// Requires for each of `seqs` a blob that `device` lacks and may lose. Only the report about
+    /// a sender with copies may start earlier, since nothing shows where a lost branch began.
     pub(super) fn check_loss_report(
         &mut self,
         device: DeviceHandle,
         sender_id: DeviceId,
         seqs: RangeInclusive<u64>,
     ) -> Result<(), Violation> {
+        let may_have_forked =
+            self.identities.contains_key(&sender_id) && self.has_copies(sender_id);
         for seq in seqs.clone() {
             let blobs = self.blobs_by_seq.get(&(sender_id, seq)).cloned();
             let mut result = Err(Violation::BaselessLoss {
@@ -71,7 +73,9 @@ impl Oracle {
                     result = result.or(blob_result);
                 }
             }
-            result?;
+            if seq == *seqs.end() || !may_have_forked {
+                result?;
+            }
         }
         let reports = &mut self.installations[device.0].app.loss_reports;
         reports.push(LossReport::Range { sender_id, seqs });

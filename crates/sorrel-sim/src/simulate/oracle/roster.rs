@@ -168,7 +168,9 @@ impl Oracle {
         }
         let own_ids = self.list_device_ids(device);
         let index = (self.log.requests.iter())
-            .rposition(|request| request.change_id == change_id && own_ids.contains(&request.author_id))
+            .rposition(|request| {
+                request.change_id == change_id && own_ids.contains(&request.author_id)
+            })
             .expect("the app has requested the change");
         let request = self.log.requests[index];
         let (target_id, author_id) = (request.target_id, request.author_id);
@@ -336,7 +338,14 @@ impl Oracle {
         let mut result = Err(Violation::UnrequestedChange { target_id, epoch });
         let requests = self.log.iterate_requests(target_id, false);
         let requests: Vec<Request> = requests.filter(|r| !r.is_rejected).copied().collect();
-        for Request { change_id, kind, author_id, time, .. } in requests {
+        for Request {
+            change_id,
+            kind,
+            author_id,
+            time,
+            ..
+        } in requests
+        {
             if kind == (RosterRequest::Remove { is_forced: true })
                 || author_id == target_id
                 || self.has_recent_relay_loss

@@ -84,7 +84,9 @@ macro_rules! assert_violation {
 #[test]
 fn rejects_sent_before_the_relay_has_the_cells() {
     let (mut simulation, [author, _]) = send_to_sleeper();
-    let result = simulation.oracle.check_report(author, BlobId(0), BlobState::Sent);
+    let result = simulation
+        .oracle
+        .check_report(author, BlobId(0), BlobState::Sent);
     assert_violation!(result, PrematureSent);
 }
 
@@ -283,7 +285,9 @@ fn rejects_sent_for_an_upload_that_began_after_the_removal_of_its_author() {
     simulation.remove_device(remover, removed).unwrap();
     simulation.run_for(MINUTE);
     simulation.send_blob(removed, b"first");
-    let result = simulation.oracle.check_report(removed, BlobId(0), BlobState::Sent);
+    let result = simulation
+        .oracle
+        .check_report(removed, BlobId(0), BlobState::Sent);
     assert_violation!(result, SentAfterRemoval);
 }
 
