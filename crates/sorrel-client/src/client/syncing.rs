@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use super::Client;
 use super::waiting::ConnectionLease;
+use crate::worker::Worker;
 use crate::{ClientError, ConnectionState, Progress, SyncPhase};
 
 /// How long a sync stays for a peer's answer after the last received data. A peer that is online
@@ -96,24 +97,10 @@ impl Client {
             Ok(())
         })
         .await?;
-        let is_drained = |progress: &Progress| progress.phase != SyncPhase::Pending;
         if was_connected {
-            let silence_timeout = (self.time_limit.unwrap_or(Duration::MAX) / 4)
-                .clamp(MIN_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT);
-            let previous_traffic = measure_traffic(&self.progress.borrow());
-            let answer = self.wait_for_progress(|progress| {
-                is_drained(progress)
-                    || !progress.connection.is_connected()
-                    || measure_traffic(progress) != previous_traffic
-            });
-            if timeout(silence_timeout, answer).await.is_err() {
-                self.call_worker(|worker| {
-                    worker.reconnect();
-                    Ok(())
-                })
-                .await?;
-            }
+            self.replace_connection_if_silent().await?;
         }
+        let is_drained = |progress: &Progress| progress.phase != SyncPhase::Pending;
         let progress = self.wait_for_progress(is_drained).await?;
         match progress.phase {
             SyncPhase::Forked => Err(ClientError::Forked),
@@ -137,6 +124,31 @@ impl Client {
                 return Ok(flushed);
             }
         }
+    }
+
+    /// Watches the current connection until the drain ends. One sign of life is not enough, since a
+    /// proxy can acknowledge bytes that it never forwards.
+    async fn replace_connection_if_silent(&self) -> Result<(), ClientError> {
+        let silence_timeout = (self.time_limit.unwrap_or(Duration::MAX) / 4)
+            .clamp(MIN_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT);
+        let is_draining = |progress: &Progress| {
+            progress.phase == SyncPhase::Pending && progress.connection.is_connected()
+        };
+        let mut progress = self.progress.borrow().clone();
+        while is_draining(&progress) {
+            let traffic = measure_traffic(&progress);
+            let change = self
+                .wait_for_progress(|next| !is_draining(next) || measure_traffic(next) != traffic);
+            let Ok(result) = timeout(silence_timeout, change).await else {
+                let reconnect = |worker: &mut Worker| {
+                    worker.reconnect();
+                    Ok(())
+                };
+                return self.call_worker(reconnect).await;
+            };
+            progress = result?;
+        }
+        Ok(())
     }
 
     /// Acknowledgments are made due only once the device is idle, so that a backlog costs one

@@ -120,6 +120,13 @@ async fn recovers_after_restore_from_backup() {
         process
             .wait_for_event(json!({"event": "blob", "data": lost_events[0]["data"]}))
             .await;
+        // The original may be alive, so it is a recipient until it is removed.
+        process
+            .wait_for_event(json!({"event": "synced", "members": 3}))
+            .await;
+        run_command("remove", &device, &[&previous_id])
+            .await
+            .expect_success();
         process
             .wait_for_event(json!({"event": "delivered", "key": "key"}))
             .await;
@@ -137,6 +144,7 @@ async fn delivers_each_blob_once_while_original_and_clone_both_run() {
         .await;
     let clone = relay.get_path("clone");
     copy_device(&original, &clone);
+    let previous_id = get_device_id(&original).await;
     let peer = open_offline(&peer).await;
     let mut peer_events = peer.subscribe_events(usize::MAX).await.unwrap();
     peer.set_online(true).await.unwrap();
@@ -164,6 +172,13 @@ async fn delivers_each_blob_once_while_original_and_clone_both_run() {
                 .eq(branch_blobs)
         );
     }
+    // If each has found the other's token, nothing acknowledges for their former ID any more.
+    let device_ids = [get_device_id(&original).await, get_device_id(&clone).await];
+    assert_ne!(device_ids[0], device_ids[1]);
+    if !device_ids.contains(&previous_id) {
+        let removal = peer.remove_device(previous_id.parse().unwrap());
+        run_with_timeout(removal).await.unwrap();
+    }
     let peer_id = peer.get_device_id().to_string();
     for copy in &mut copies {
         copy.wait_for_event(json!({"event": "delivered", "key": "30"}))
@@ -181,8 +196,10 @@ async fn delivers_each_blob_once_while_original_and_clone_both_run() {
         events.retain(|event| event["sender"] == peer_id);
         assert_blobs_equal(&decode_blobs(&events), peer_blobs);
     }
-    assert!((1..=2).contains(&restore_count), "{restore_count}");
-    assert_ne!(get_device_id(&original).await, get_device_id(&clone).await);
+    assert_eq!(
+        restore_count,
+        device_ids.iter().filter(|id| **id != previous_id).count()
+    );
     assert_inbox_set_becomes(&peer, copy_blobs).await;
     let mut peer_events = std::iter::from_fn(|| peer_events.poll_event().unwrap());
     assert!(peer_events.all(|event| !matches!(event, ClientEvent::Device(Event::Restored { .. }))));

@@ -90,16 +90,20 @@ async fn stores_and_delivers_once_what_a_sender_replays_after_a_cold_restart() {
     let nodes = relay.cluster.get_manifest().nodes;
     let count_cells = async |name| sum_samples(&nodes, &format!("sorrel_node_{name}")).await;
     // Too few cells for a probe, so the replay uploads them again.
-    let blobs = generate_blobs(BLOB_COUNT, 100);
-    let sender = open_offline(&sender_path).await;
-    queue_blobs(&sender, &blobs).await;
-    sender.close().await;
-
-    // A copy of the sender stands for a process that dies before it commits the confirmations.
-    let copy_path = relay.get_path("copy");
-    copy_device(&sender_path, &copy_path);
-    let sender = open_client(&copy_path).await;
+    let blobs = generate_blobs(1 + BLOB_COUNT, 100);
+    let (sender, proxy) = (
+        open_offline(&sender_path).await,
+        Proxy::start(relay.get_url(), None).await,
+    );
+    proxy.route_client(&sender).await;
+    send_blobs(&sender, &blobs[..1]).await;
     run_with_timeout(sender.flush()).await.unwrap();
+
+    // The relay stores the other blobs, and the sender never gets the confirmations.
+    let cell_count = relay.count_stored_cells().await;
+    proxy.stall_connections();
+    queue_blobs(&sender, &blobs[1..]).await;
+    wait_until(async || relay.count_stored_cells().await >= cell_count + 3 * BLOB_COUNT).await;
     sender.close().await;
     relay.cluster.wait_until_healthy().await.unwrap();
     // A graceful stop moves every cell to the cold tier.
@@ -120,5 +124,5 @@ async fn stores_and_delivers_once_what_a_sender_replays_after_a_cold_restart() {
     assert_inbox_becomes(&recipient, &blobs).await;
     run_with_timeout(recipient.flush()).await.unwrap();
     let counters = recipient.watch_progress().borrow().counters;
-    assert_eq!(counters.data_cells_received, BLOB_COUNT);
+    assert_eq!(counters.data_cells_received, 1 + BLOB_COUNT);
 }

@@ -171,11 +171,12 @@ impl DeviceProcess {
     /// Returns the next event without recording it, or `None` at the end of the output.
     pub async fn read_event(&mut self) -> Option<Value> {
         let Ok(line) = tokio::time::timeout(TIMEOUT, self.lines.next_line()).await else {
-            let recent_events = &self.events[self.events.len().saturating_sub(10)..];
-            let recent_events = recent_events
-                .iter()
-                .map(|event| format!("{:.200}", event.to_string()));
-            panic!("timeout after {:#?}", recent_events.collect::<Vec<_>>());
+            // The events about single blobs would hide the others.
+            let events = self.events.iter().enumerate().filter(|(index, event)| {
+                index + 5 >= self.events.len() || event.get("seq").is_none()
+            });
+            let events = events.map(|(_, event)| format!("{:.200}", event.to_string()));
+            panic!("timeout after {:#?}", events.collect::<Vec<_>>());
         };
         Some(serde_json::from_str(&line.unwrap()?).unwrap())
     }

@@ -68,8 +68,8 @@ impl Proxy {
         }
     }
 
-    /// Makes the open connections carry nothing more without closing them, as an expired NAT mapping
-    /// does. New connections work.
+    /// Makes the open connections deliver nothing more to their devices, without closing them.
+    /// New connections work.
     pub fn stall_connections(&self) {
         self.stall_signal.notify_waiters();
     }
@@ -101,11 +101,16 @@ async fn forward_connection(
     gateway.set_nodelay(true)?;
     let (device_reader, device_writer) = device.split();
     let (gateway_reader, gateway_writer) = gateway.split();
+    let download = async {
+        tokio::select! {
+            biased;
+            () = stall => std::future::pending().await,
+            result = copy_bytes(gateway_reader, device_writer, downlink, &traffic.downloaded_bytes) => result,
+        }
+    };
     tokio::select! {
-        biased;
-        () = stall => std::future::pending().await,
         result = copy_bytes(device_reader, gateway_writer, uplink, &traffic.uploaded_bytes) => result,
-        result = copy_bytes(gateway_reader, device_writer, downlink, &traffic.downloaded_bytes) => result,
+        result = download => result,
     }
 }
 
