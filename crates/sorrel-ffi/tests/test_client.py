@@ -40,13 +40,15 @@ def run_async(test):
 
 
 @contextlib.asynccontextmanager
-async def create_pair(directory):
+async def create_pair(directory, history=()):
     """Yields an online phone and an offline laptop that has not yet received its addition."""
     phone = await Client.create(str(directory / "phone"), RELAY_URL, DeviceConfig(name="Phone"))
     laptop = await Client.link(
         str(directory / "laptop"), RELAY_URL, DeviceConfig(name="Läptop"), OFFLINE
     )
     try:
+        for data in history:
+            await phone.wait_until_sent((await phone.send(data)).seq)
         assert await phone.add_device(laptop.get_link_code()) == laptop.get_device_id()
         await phone.flush()
         yield phone, laptop
@@ -198,19 +200,10 @@ async def test_succeeds_after_retryable_errors(tmp_path):
 
 @run_async
 async def test_guards_removal_of_last_holder_and_reports_loss_when_forced(tmp_path):
-    async with create_pair(tmp_path) as (phone, laptop):
+    history = [b"first", bytes(2 << 20)]
+    async with create_pair(tmp_path, history) as (phone, laptop):
         phone_id = phone.get_device_id()
-        await phone.send(b"first")
-        await phone.wait_until_sent(1)
-        await phone.send_batch([OutgoingBlob(data=bytes(2 << 20)), OutgoingBlob(data=b"last")])
         await assert_fails(phone.leave_group(), SorrelError.Retryable, ErrorKind.EXCLUSIVE_BLOBS)
-        # The heads that follow an addition tell the laptop what exists.
-        tablet = await Client.link(
-            str(tmp_path / "tablet"), RELAY_URL, DeviceConfig(name=""), OFFLINE
-        )
-        await phone.add_device(tablet.get_link_code())
-        await phone.remove_device(tablet.get_device_id())
-        await tablet.shutdown()
         await phone.set_online(False)
 
         outcome = await laptop.sync_once(TIMEOUT)
@@ -220,9 +213,9 @@ async def test_guards_removal_of_last_holder_and_reports_loss_when_forced(tmp_pa
         await laptop.remove_device(phone_id, force=True)
 
         assert await laptop.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
-        first, loss, *_ = await laptop.read_inbox()
+        first, loss = await laptop.read_inbox()
         assert (first.sender, first.seq, first.data, first.lost_count) == (phone_id, 1, b"first", 0)
-        assert (loss.sender, loss.seq, loss.data) == (phone_id, 2, None) and loss.lost_count > 0
+        assert (loss.sender, loss.seq, loss.data) == (phone_id, 2, None) and loss.lost_count == 1
         assert await laptop.get_device_name(phone_id) == "Phone"
 
 

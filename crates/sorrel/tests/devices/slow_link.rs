@@ -44,7 +44,7 @@ async fn create_group_behind_slow_downlink(relay: &TestRelay) -> ([Client; 3], P
         .create_group(["a", "b", "c"], LONG_RELEASE_AFTER)
         .await;
     let downlink = LinkLimits {
-        bits_per_second: 16_000_000,
+        bits_per_second: 1_000_000,
         bytes_per_connection: u64::MAX,
     };
     let proxy = Proxy::start_with_limits(relay.get_url(), [None, Some(downlink)]).await;
@@ -53,7 +53,12 @@ async fn create_group_behind_slow_downlink(relay: &TestRelay) -> ([Client; 3], P
     (clients, proxy)
 }
 
-async fn assert_small_blob_arrives_first(recipient: &Client, proxy: &Proxy, large_blob: Bytes) {
+async fn assert_small_blob_arrives_first(
+    relay: &TestRelay,
+    recipient: &Client,
+    proxy: &Proxy,
+    large_blob: Bytes,
+) {
     let get_downloaded_bytes = || proxy.traffic.downloaded_bytes.load(Ordering::Relaxed);
     let (start_time, first_bytes) = (std::time::Instant::now(), get_downloaded_bytes());
     assert_eq!(
@@ -66,6 +71,9 @@ async fn assert_small_blob_arrives_first(recipient: &Client, proxy: &Proxy, larg
         start_time.elapsed()
     );
     assert!(preceding_bytes <= MAX_PRECEDING_BYTES, "{preceding_bytes}");
+    // The rest would take a minute.
+    let fast_proxy = Proxy::start(relay.get_url(), None).await;
+    fast_proxy.route_client(recipient).await;
     assert_inbox_set_becomes(recipient, &[SMALL_BLOB, large_blob]).await;
 }
 
@@ -77,10 +85,11 @@ async fn delivers_small_blob_during_download_of_large_blob_of_another_sender() {
     run_with_timeout(recipient.flush()).await.unwrap();
     let large_blob = generate_blob(1, 8 << 20);
 
-    send_blobs(&first, std::slice::from_ref(&large_blob)).await;
+    queue_blobs(&first, std::slice::from_ref(&large_blob)).await;
+    wait_until(async || proxy.traffic.downloaded_bytes.load(Ordering::Relaxed) > 1 << 20).await;
     send_blobs(&second, &[SMALL_BLOB]).await;
 
-    assert_small_blob_arrives_first(&recipient, &proxy, large_blob).await;
+    assert_small_blob_arrives_first(&relay, &recipient, &proxy, large_blob).await;
 }
 
 #[tokio::test]
@@ -93,5 +102,5 @@ async fn delivers_small_blob_from_backlog_before_large_blob_of_another_sender() 
 
     recipient.set_online(true).await.unwrap();
 
-    assert_small_blob_arrives_first(&recipient, &proxy, large_blob).await;
+    assert_small_blob_arrives_first(&relay, &recipient, &proxy, large_blob).await;
 }
