@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sorrel_relay::control::planner::{Survey, schedule_changes};
+use sorrel_control::planner::{Survey, schedule_changes};
 use sorrel_relay::map::{Epoch, Incarnation, MapChange, NodeState};
 use sorrel_relay::{ControlConfig, Input};
 use sorrel_store::ShardId;

@@ -93,7 +93,7 @@ def test_ignores_only_runs_that_were_written_during_the_stop(
 @pytest.mark.parametrize(
     ("line", "expected_rules"),
     [
-        ("INFO sorrel_relay::control::voters: step=Admit(NodeId(1)) address=10.1.2.34:7400", []),
+        ("INFO sorrel_control::voters: step=Admit(NodeId(1)) address=10.1.2.34:7400", []),
         ('sorrel_gateway_write_duration_seconds_bucket{le="0.001"} 0.021693445000000003', []),
         (f"WARN cannot read {CELL[:16].hex()}.run", []),
         (f"INFO stored mailbox={CELL[:16].hex()}", ["identifier"]),

@@ -10,7 +10,8 @@ use sorrel_gateway::{check_gateway_config, load_gateway_config};
 use sorrel_net::RELEASE_VERSION;
 use sorrel_net::config::load_toml;
 use sorrel_net::process::listen_for_shutdown;
-use sorrel_relay::{NodeConfig, NodeError, check_node_config};
+use sorrel_node::{NodeError, check_node_config};
+use sorrel_relay::NodeConfig;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
@@ -124,7 +125,7 @@ fn load_node_config(config_file: &Path) -> Result<NodeConfig> {
 }
 
 fn run_node(config: &NodeConfig) -> Result<()> {
-    sorrel_relay::run_node(config).map_err(|error| match error {
+    sorrel_node::run_node(config).map_err(|error| match error {
         NodeError::Store(error) => anyhow!("data_directory={:?}: {error}", config.data_directory),
         error => error.into(),
     })

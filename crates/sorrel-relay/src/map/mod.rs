@@ -23,7 +23,7 @@ pub use group::{ControlGroup, GroupId};
 pub use placement::ClusterConfigError;
 pub use pods::{MAX_POD_COUNT, PodId};
 pub use topology::Topology;
-pub(crate) use topology::find_most_common;
+pub use topology::find_most_common;
 
 /// Most replicas of one shard.
 pub const MAX_REPLICA_COUNT: usize = 5;

@@ -111,7 +111,7 @@ impl Topology {
 const SURPLUS_STRIDE: usize = 101;
 
 /// Returns the pod that occurs most often, and of several the last.
-pub(crate) fn find_most_common(pods: impl Iterator<Item = PodId> + Clone) -> Option<PodId> {
+pub fn find_most_common(pods: impl Iterator<Item = PodId> + Clone) -> Option<PodId> {
     let candidates = pods.clone();
     candidates.max_by_key(|pod| pods.clone().filter(|other| other == pod).count())
 }

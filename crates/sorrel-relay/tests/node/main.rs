@@ -6,7 +6,6 @@ mod gossip;
 mod malformed;
 mod map;
 mod membership;
-mod planner;
 mod pods;
 mod quota;
 mod repair;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sorrel_relay::control::planner::Survey;
+use sorrel_control::planner::Survey;
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::{Node, NodeStatus};
 use sorrel_store::TieredStore;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use sorrel_relay::control::planner::{Survey, has_planned_changes, schedule_changes};
+use sorrel_control::planner::{Survey, has_planned_changes, schedule_changes};
 use sorrel_relay::map::{ClusterMap, MapChange, NodeState};
 use sorrel_wire::frame::NodeId;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use sorrel_relay::control::{GATEWAY_REPORT_LIFETIME, GatewayStatus};
+use sorrel_control::{GATEWAY_REPORT_LIFETIME, GatewayStatus};
 use sorrel_wire::discovery::GatewayReport;
 use tokio::time::sleep;
 

@@ -15,13 +15,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use sorrel_control::Operator;
 use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
 use sorrel_net::{Credentials, RelayUrl};
-use sorrel_relay::control::Operator;
 use toml_edit::{DocumentMut, Item};
 
 use super::files::lock_directory;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use sorrel_control::{Operator, OperatorError, Refusal};
 use sorrel_relay::MemberConfig;
-use sorrel_relay::control::{Operator, OperatorError, Refusal};
 use sorrel_relay::map::NodeState;
 use sorrel_wire::frame::NodeId;
 

@@ -23,7 +23,7 @@ mod summary;
 
 use std::time::Duration;
 
-pub use sorrel_relay::ClusterStatus;
+pub use sorrel_control::ClusterStatus;
 
 pub use self::arguments::ClusterCommand;
 pub use self::local_cluster::LocalCluster;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
-use sorrel_relay::control::Operator;
+use sorrel_control::Operator;
 use tokio::time::sleep;
 
 use super::ClusterStatus;

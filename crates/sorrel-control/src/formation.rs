@@ -1,0 +1,215 @@
+//! Starts a control group: the first one, or the successor of one that lost its majority for good.
+//!
+//! Silence never starts a group, because the old one may be running behind a partition. Every node
+//! that matters must answer, or be declared lost by an operator. The old group's members are then
+//! deleted, so it cannot commit again, and the new group continues from the newest map.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::BasicNode;
+use sorrel_wire::frame::NodeId;
+use tokio::time::sleep;
+
+use super::client::{
+    COMMIT_TIMEOUT, Reports, Target, get_survey_interval, list_all_targets, list_member_targets,
+    list_targets,
+};
+use super::protocol::{Recovery, Refusal, Request};
+use super::raft::{Admission, Command, MemberId};
+use super::voters::select_voters;
+use super::{ControlPlane, TICK_INTERVAL};
+use sorrel_relay::map::{ClusterMap, Incarnation, MapChange};
+
+/// How often the initiator checks that the group can still reach a quorum.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl ControlPlane {
+    /// On the initiator, starts a group whenever none can exist.
+    pub(super) async fn watch_group(&self) -> Infallible {
+        let mut logged_refusal = None;
+        loop {
+            let map = self.core.get_map();
+            let mut delay = CHECK_INTERVAL;
+            if find_initiator(&map) == Some(self.node_id) {
+                let voters = list_targets(&map, map.list_group_voters());
+                let reports = self.client.collect_reports(voters).await;
+                if !is_group_viable(&map, &reports, &BTreeSet::new()) {
+                    let refusal = self.form_group(None).await.err();
+                    if let Some(reason) = refusal.as_ref().filter(|_| refusal != logged_refusal) {
+                        tracing::warn!(%reason, "cannot start a control group yet");
+                    }
+                    logged_refusal = refusal;
+                    delay = get_survey_interval(&map);
+                }
+            }
+            sleep(delay).await;
+        }
+    }
+
+    /// Starts a group on this node, unless the existing one is viable. Without `recovery`, only the
+    /// initiator does. With it, the operator has chosen this node.
+    pub(super) async fn form_group(&self, recovery: Option<&Recovery>) -> Result<(), Refusal> {
+        let _guard = self.formation_lock.lock().await;
+        // The old group is deleted below, so this node must be able to start the new one.
+        if !self.is_writable() {
+            return Err(Refusal::NotWritable);
+        }
+        let Recovery { lost_ids, members } = recovery.unwrap_or(&NO_RECOVERY);
+        let mut seeds = list_all_targets(&self.core.get_map());
+        seeds.extend(list_member_targets(members));
+        let seeds: Vec<_> = BTreeMap::from_iter(seeds).into_iter().collect();
+
+        let (reports, map) = self.survey_required_nodes(&seeds, lost_ids).await?;
+        let is_chosen = recovery.is_some() || find_initiator(&map) == Some(self.node_id);
+        if !is_chosen || is_group_viable(&map, &reports, lost_ids) {
+            return Ok(());
+        }
+        self.dissolve_members(&map, &seeds, &reports).await?;
+        // A member may have applied further entries before it was deleted.
+        let (reports, map) = self.survey_required_nodes(&seeds, lost_ids).await?;
+        if reports.values().any(|report| report.member.is_some()) {
+            return Err(Refusal::Unavailable);
+        }
+        let mut map = Arc::unwrap_or_clone(map);
+        let additions = members.iter().cloned().map(MapChange::AddNode);
+        for change in additions.chain(lost_ids.iter().copied().map(declare_lost)) {
+            // A rejected change is one that the map has already.
+            let _ = map.apply_change(&change);
+        }
+        self.start_group(map, &reports).await
+    }
+
+    async fn survey_required_nodes(
+        &self,
+        seeds: &[Target],
+        lost_ids: &BTreeSet<NodeId>,
+    ) -> Result<(Reports, Arc<ClusterMap>), Refusal> {
+        let (reports, map) = self.client.survey_cluster(seeds.to_vec()).await;
+        let map = map.ok_or(Refusal::Unavailable)?;
+        if let Some(node_id) = lost_ids.iter().find(|id| reports.contains_key(id)) {
+            return Err(Refusal::NotLost(*node_id));
+        }
+        let mut missing_ids = list_required_nodes(&map);
+        missing_ids.retain(|id| !reports.contains_key(id) && !lost_ids.contains(id));
+        match missing_ids.is_empty() {
+            true => Ok((reports, map)),
+            false => Err(Refusal::Unreachable(missing_ids.into_iter().collect())),
+        }
+    }
+
+    async fn dissolve_members(
+        &self,
+        map: &ClusterMap,
+        seeds: &[Target],
+        reports: &Reports,
+    ) -> Result<(), Refusal> {
+        let targets = list_all_targets(map).into_iter();
+        for (node_id, address) in BTreeMap::from_iter(targets.chain(seeds.iter().cloned())) {
+            if let Some(member) = reports
+                .get(&node_id)
+                .and_then(|report| report.member.as_ref())
+            {
+                let request =
+                    Request::Dissolve(member.admission.member_id, member.admission.group_id);
+                let result = (self.client).call_node((node_id, &address), &request, COMMIT_TIMEOUT);
+                (result.await).map_err(|_| Refusal::Unreachable(vec![node_id]))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The group starts with this node as its only voter. The others join as learners.
+    async fn start_group(&self, mut map: ClusterMap, reports: &Reports) -> Result<(), Refusal> {
+        let node = map.find_node(self.node_id).ok_or(Refusal::Unavailable)?;
+        let member_id = MemberId::generate(self.node_id);
+        let members = BTreeMap::from([(member_id, BasicNode::new(&node.address))]);
+        let own_ids = BTreeSet::from([self.node_id]);
+        let mut voters = select_voters(&map, &own_ids, |id| reports.contains_key(&id));
+        voters.insert(self.node_id);
+        let group_id = map.start_group(rand::random(), voters);
+        let admission = Admission {
+            group_id,
+            member_id,
+            log_index: 0,
+            map_version: map.get_version(),
+        };
+        tracing::info!(
+            map_version = map.get_version().0,
+            "starting a control group"
+        );
+        let member = self.admit_member(admission).await?;
+        let raft = member.find_raft().ok_or(Refusal::Unavailable)?;
+        (raft.initialize(members).await).map_err(|_| Refusal::Unavailable)?;
+        let election = raft.wait(Some(COMMIT_TIMEOUT));
+        let election = election.current_leader(member_id, "first election").await;
+        election.map_err(|_| Refusal::Unavailable)?;
+        member
+            .commit_command(Command::Install(Arc::new(map)))
+            .await?;
+        // The next check must find the new voters in the core's map.
+        sleep(TICK_INTERVAL).await;
+        Ok(())
+    }
+
+    /// Deletes a group whose initiator stopped before it had committed the first map.
+    pub(super) async fn abandon_empty_group(&self) {
+        let _guard = self.formation_lock.lock().await;
+        if let Some(leader) = self.find_leader()
+            && leader
+                .commit_command(Command::Change(Vec::new()))
+                .await
+                .is_ok()
+            && leader.find_map().is_none()
+        {
+            // If the file cannot be deleted, the supervisor meets the same error and stops the node.
+            let _ = self.discard_member(leader.get_id(), None).await;
+        }
+    }
+}
+
+static NO_RECOVERY: Recovery = Recovery {
+    lost_ids: BTreeSet::new(),
+    members: Vec::new(),
+};
+
+/// Returns the change that records that a node's disk is gone for good.
+pub fn declare_lost(node_id: NodeId) -> MapChange {
+    MapChange::SetIncarnation {
+        node_id,
+        incarnation: Incarnation::LOST,
+    }
+}
+
+/// Returns the one node that may start a group by itself.
+fn find_initiator(map: &ClusterMap) -> Option<NodeId> {
+    let founders = map.list_nodes().map(|(node_id, _)| node_id);
+    map.list_group_voters().chain(founders).next()
+}
+
+/// Returns the nodes that may vote, or may have acted on a map that no other node has.
+fn list_required_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let node_ids = map
+        .list_holders()
+        .into_iter()
+        .chain(map.list_group_voters());
+    node_ids.filter(|node_id| !map.is_lost(*node_id)).collect()
+}
+
+/// Returns whether the newest group has a quorum if all silent nodes return with their disks.
+fn is_group_viable(map: &ClusterMap, reports: &Reports, lost_ids: &BTreeSet<NodeId>) -> bool {
+    let start_version = map.find_group().map(|group| group.group_id.start_version);
+    let members = reports.values().filter_map(|report| report.member.as_ref());
+    let views = members
+        .filter(|member| Some(member.admission.group_id.start_version) >= start_version)
+        .filter_map(|member| Some((member.admission.group_id, member.view.as_ref()?)));
+    let Some((_, view)) = views.max_by_key(|(group_id, view)| (*group_id, view.log_index)) else {
+        return false;
+    };
+    view.has_quorum(|voter| match reports.get(&voter.node_id) {
+        Some(report) => report.find_member_id() == Some(voter),
+        None => !lost_ids.contains(&voter.node_id),
+    })
+}

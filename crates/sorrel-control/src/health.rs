@@ -1,0 +1,87 @@
+//! The conditions under which a cluster is not healthy, each as a sentence for an operator.
+
+use std::collections::BTreeSet;
+
+use super::client::Reports;
+use super::protocol::Report;
+use super::voters::get_voter_count;
+use super::{ControlRole, GatewayStatus};
+use sorrel_relay::map::ClusterMap;
+use sorrel_relay::message::SpaceLevel;
+
+/// Fewer failed writes in the last seconds can be those that were open when a node stopped.
+const MIN_FAILED_WRITE_COUNT: u64 = 10;
+
+/// Returns why the cluster tolerates fewer failures than it should.
+pub fn list_replication_problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
+    let list_entries = || map.list_shards().map(|(_, entry)| entry);
+    let changing_count = list_entries().filter(|entry| !entry.is_stable()).count();
+    let replica_count: usize = list_entries().map(|entry| entry.replicas.len()).sum();
+    let synced_count: usize = (reports.values())
+        .filter(|report| report.status.map_version == map.get_version())
+        .map(|report| report.status.synced_shard_count)
+        .sum();
+    let mut problems = Vec::new();
+    if changing_count > 0 {
+        problems.push(format!("{changing_count} shards are moving or joining"));
+    }
+    if synced_count != replica_count {
+        problems.push(format!(
+            "{synced_count} of {replica_count} replicas are caught up"
+        ));
+    }
+    problems.extend(find_group_problem(map, reports).map(str::to_owned));
+    problems
+}
+
+/// Returns why the cluster refuses writes.
+pub fn list_refusal_problems(reports: &Reports, gateways: &[GatewayStatus]) -> Vec<String> {
+    let describe_nodes = |text: &str, is_affected: &dyn Fn(&Report) -> bool| {
+        let reports = reports.iter().filter(|(_, report)| is_affected(report));
+        let node_ids: Vec<_> = reports.map(|(node_id, _)| node_id.0).collect();
+        (!node_ids.is_empty()).then(|| format!("node_ids={node_ids:?} {text}"))
+    };
+    let mut problems = Vec::new();
+    problems.extend(describe_nodes(
+        "refuse appends for lack of space",
+        &|report| report.status.shard_count > 0 && report.status.space_level > SpaceLevel::Normal,
+    ));
+    problems.extend(describe_nodes("cannot write to their disks", &|report| {
+        !report.is_writable
+    }));
+    let key_epochs = gateways.iter().map(|gateway| gateway.report.key_epoch);
+    for key_epoch in BTreeSet::from_iter(key_epochs) {
+        let text = format!("lack key_epoch={key_epoch}, which a gateway announces");
+        problems.extend(describe_nodes(&text, &|report| {
+            !report.key_epochs.contains(&key_epoch)
+        }));
+    }
+    problems
+}
+
+/// Returns a problem if over 1% of the recent writes timed out or were shed, for whatever cause.
+pub fn find_failure_problem(reports: &Reports) -> Option<String> {
+    let list_totals = || reports.values().map(|report| report.recent_writes);
+    let failed_count: u64 = list_totals().map(|totals| totals.failed_count).sum();
+    let answered_count: u64 = list_totals().map(|totals| totals.answered_count).sum();
+    let write_count = failed_count + answered_count;
+    (failed_count >= MIN_FAILED_WRITE_COUNT && failed_count > write_count / 100)
+        .then(|| format!("{failed_count} of {write_count} writes failed in the last 5 s"))
+}
+
+/// The leader's voters must be those in the map, be enough, and all vote.
+fn find_group_problem(map: &ClusterMap, reports: &Reports) -> Option<&'static str> {
+    let list_members = || reports.values().filter_map(|report| report.member.as_ref());
+    let leader = list_members().find(|member| member.role == ControlRole::Leader);
+    let Some(view) = leader.and_then(|leader| leader.view.as_ref()) else {
+        return Some("the control group has no leader, so the map cannot change");
+    };
+    let voters = view.list_voters();
+    let voting = list_members().filter(|member| member.role >= ControlRole::Voter);
+    let voting: BTreeSet<_> = voting.map(|member| member.admission.member_id).collect();
+    let is_complete = view.voter_sets.len() == 1
+        && voters.len() >= get_voter_count(map).min(reports.len())
+        && voters.is_subset(&voting)
+        && (voters.iter().map(|voter| voter.node_id)).eq(map.list_group_voters());
+    (!is_complete).then_some("the control group lacks a voter")
+}

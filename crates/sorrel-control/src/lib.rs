@@ -1,0 +1,249 @@
+//! The control plane: orders the changes of the cluster map, and decides which shards move.
+//!
+//! 3 or 5 of the nodes form the *control group*, a Raft group whose state machine is the map. They
+//! hand committed versions to their own replication core, which gossips them. Nothing on the data
+//! path waits for this crate. `docs/control-plane.md` has the rules and their reasons.
+
+mod activity;
+mod client;
+mod core_port;
+mod disk_check;
+mod formation;
+mod health;
+mod key_check;
+mod member;
+mod operator;
+pub mod planner;
+mod proposals;
+mod protocol;
+mod raft;
+mod rebalancer;
+mod service;
+mod status;
+mod status_text;
+mod voters;
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::time::Duration;
+
+use sorrel_net::link::LinkConnector;
+use sorrel_net::secrets::NodeSecrets;
+use sorrel_wire::frame::NodeId;
+use tokio::time::{sleep, timeout};
+
+pub use activity::GATEWAY_REPORT_LIFETIME;
+pub use core_port::{CoreHandle, CorePort, CoreRequest, connect_core};
+pub use operator::{Operator, OperatorError};
+pub use protocol::{ControlRole, Refusal};
+pub use raft::StateFileError;
+pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
+
+use self::activity::Activity;
+use self::client::Client;
+use self::member::Member;
+use self::raft::{Admission, GroupStore, MemberId};
+use self::rebalancer::Hints;
+use sorrel_relay::map::GroupId;
+use sorrel_relay::{ControlConfig, MemberConfig, NodeConfig};
+
+/// The name of the control group's only file in the data directory.
+pub const STATE_FILE_NAME: &str = "control.state";
+
+/// How often the tasks look at local state. They use the network only if it shows work.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The same on a node that is not a member, which only has idle links to close.
+const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Why the control plane stopped its node.
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    /// The state of the control group could not be read or deleted.
+    #[error(transparent)]
+    StateFile(#[from] StateFileError),
+
+    /// The node's credentials are from before a rotation of the relay key.
+    #[error(
+        "this node's newest relay key has key_epoch={key_epoch}, but the cluster has rotated to \
+         key_epoch={required_epoch}; copy its credentials/secrets.toml from the current operator \
+         directory"
+    )]
+    MissingKey {
+        /// The node's newest key.
+        key_epoch: u32,
+        /// The key that gateways announce.
+        required_epoch: u32,
+    },
+}
+
+/// One node's part of the control plane.
+pub struct ControlPlane {
+    node_id: NodeId,
+    config: ControlConfig,
+    registration: Option<MemberConfig>,
+    key_epochs: Vec<u32>,
+    state_file: PathBuf,
+    core: CoreHandle,
+    client: Arc<Client>,
+    member: RwLock<Option<Arc<Member>>>,
+    /// Held while `member` is replaced. The value is the last group that was dissolved here.
+    admission_lock: tokio::sync::Mutex<Option<GroupId>>,
+    /// Held while this node forms a group.
+    formation_lock: tokio::sync::Mutex<()>,
+    hints: Mutex<Hints>,
+    /// Signals that `member` was set.
+    admitted: tokio::sync::Notify,
+    /// Signals that a gateway announces a relay key that is later than all of `key_epochs`.
+    later_key_announced: tokio::sync::Notify,
+    /// Set when a member is discarded after a failed write.
+    has_write_failed: AtomicBool,
+    activity: Mutex<Activity>,
+}
+
+impl ControlPlane {
+    /// Loads this node's state in the control group, if it has any.
+    pub async fn open(
+        config: &NodeConfig,
+        secrets: &NodeSecrets,
+        connector: LinkConnector,
+        core: CoreHandle,
+    ) -> Result<Arc<Self>, ControlError> {
+        let state_file = config.data_directory.join(STATE_FILE_NAME);
+        let member = GroupStore::open(&state_file)?.map(|store| Arc::new(Member::new(store)));
+        Ok(Arc::new(Self {
+            node_id: config.node_id,
+            config: config.control,
+            registration: config.member.clone(),
+            key_epochs: secrets.relay_keys.iter().map(|key| key.key_epoch).collect(),
+            state_file,
+            core,
+            client: Arc::new(Client::new(connector)),
+            member: RwLock::new(member),
+            admission_lock: Default::default(),
+            formation_lock: Default::default(),
+            hints: Default::default(),
+            admitted: Default::default(),
+            later_key_announced: Default::default(),
+            has_write_failed: Default::default(),
+            activity: Default::default(),
+        }))
+    }
+
+    /// Runs the background tasks. It returns only if the node must stop.
+    pub async fn run(self: Arc<Self>) -> ControlError {
+        tokio::select! {
+            error = self.supervise_member() => error.into(),
+            error = self.watch_relay_key() => error,
+            never = self.watch_disk() => match never {},
+            never = self.watch_group() => match never {},
+            never = self.forward_proposals() => match never {},
+            never = self.send_periodic_requests() => match never {},
+            never = self.manage_voters() => match never {},
+            never = self.rebalance_shards() => match never {},
+        }
+    }
+
+    /// Stops Raft, after which the state file no longer changes.
+    pub async fn stop(&self) {
+        if let Some(member) = self.find_member() {
+            member.stop().await;
+        }
+    }
+
+    /// Returns this node's role in the control group.
+    pub fn get_role(&self) -> Option<ControlRole> {
+        self.find_member().map(|member| member.get_role())
+    }
+
+    fn lock_activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock().expect("not poisoned")
+    }
+
+    fn find_member(&self) -> Option<Arc<Member>> {
+        self.member.read().expect("not poisoned").clone()
+    }
+
+    /// Returns the member if it believes that it leads. Only a commit proves that it does.
+    fn find_leader(&self) -> Option<Arc<Member>> {
+        self.find_member().filter(|member| member.is_leader())
+    }
+
+    /// Most nodes are not members, and should not wake up for the tasks of one.
+    async fn wait_for_tick(&self) {
+        let admitted = self.admitted.notified();
+        match self.find_member() {
+            Some(_) => sleep(TICK_INTERVAL).await,
+            None => drop(timeout(IDLE_TICK_INTERVAL, admitted).await),
+        }
+    }
+
+    /// Starts a loaded member once it is verified, and discards one that must not go on.
+    async fn supervise_member(&self) -> StateFileError {
+        loop {
+            if let Some(member) = self.find_member()
+                && let Err(reason) = member.check_state(&self.client, &self.core).await
+            {
+                match self.discard_member(member.get_id(), None).await {
+                    Ok(true) => tracing::warn!(%reason, "left the control group"),
+                    // It failed because another task was replacing it.
+                    Ok(false) => {}
+                    Err(error) => return error,
+                }
+            }
+            self.client.close_idle_links();
+            self.wait_for_tick().await;
+        }
+    }
+
+    /// Replaces this node's member with an empty one, unless it has a later admission.
+    async fn admit_member(&self, admission: Admission) -> Result<Arc<Member>, Refusal> {
+        let dissolved_group = self.admission_lock.lock().await;
+        if !self.is_writable() {
+            return Err(Refusal::NotWritable);
+        }
+        let previous = self.find_member();
+        let is_stale = |member: &Arc<Member>| !admission.is_later_than(&member.get_admission());
+        if *dissolved_group == Some(admission.group_id) || previous.as_ref().is_some_and(is_stale) {
+            return Err(Refusal::WrongMember);
+        }
+        if let Some(previous) = previous {
+            previous.stop().await;
+        }
+        let member = Arc::new(Member::new(GroupStore::new(&self.state_file, admission)));
+        member.start_raft(&self.client, &self.core).await;
+        *self.member.write().expect("not poisoned") = Some(Arc::clone(&member));
+        self.admitted.notify_waiters();
+        Ok(member)
+    }
+
+    /// Deletes the member and returns true if it is `member_id`. This is always safe, because member
+    /// IDs are never reused: to the group it is a member that is down for good.
+    async fn discard_member(
+        &self,
+        member_id: MemberId,
+        group_to_dissolve: Option<GroupId>,
+    ) -> Result<bool, StateFileError> {
+        let mut dissolved_group = self.admission_lock.lock().await;
+        *dissolved_group = group_to_dissolve.or(*dissolved_group);
+        let member = self.find_member();
+        if let Some(member) = member.filter(|member| member.get_id() == member_id) {
+            member.stop().await;
+            if member.get_store().has_write_failed() {
+                self.has_write_failed.store(true, Ordering::SeqCst);
+            }
+            member.get_store().delete_file().await?;
+            *self.member.write().expect("not poisoned") = None;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+}
+
+impl fmt::Debug for ControlPlane {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "ControlPlane(node_id={})", self.node_id.0)
+    }
+}

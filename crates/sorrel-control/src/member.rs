@@ -1,0 +1,256 @@
+//! This node's member of the control group, from its admission until its state is discarded.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{Fatal, RaftError};
+use openraft::{ConfigError, Instant, RaftMetrics};
+use tokio::time::{sleep, timeout};
+
+use super::client::{COMMIT_TIMEOUT, Client, list_targets};
+use super::core_port::CoreHandle;
+use super::protocol::{ControlRole, MemberReport, Outcomes, Refusal};
+use super::raft::{
+    Admission, Command, GroupStore, MemberId, Network, Raft, StateMachine, Types, build_config,
+};
+use sorrel_relay::map::{ClusterMap, MapChange};
+
+/// A leader that no majority has answered for this long is reported as a voter.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+
+const VERIFICATION_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct Member {
+    store: GroupStore,
+    /// Unset after a restart, until the other voters have confirmed that `store` is current.
+    running: OnceLock<Result<(Raft, StateMachine), RaftError<Types, ConfigError>>>,
+    logged_role: Mutex<Option<ControlRole>>,
+}
+
+/// Why a member's state is discarded.
+#[derive(Debug, thiserror::Error)]
+pub enum DiscardReason {
+    #[error("the cluster map no longer lists this member")]
+    Replaced,
+
+    #[error("the state file was rolled back")]
+    RolledBack,
+
+    #[error("Raft cannot start: {0}")]
+    Start(String),
+
+    #[error("Raft has stopped: {0}")]
+    Raft(#[from] Fatal<Types>),
+
+    #[error(transparent)]
+    Write(#[from] std::io::Error),
+}
+
+impl Member {
+    pub fn new(store: GroupStore) -> Self {
+        Self {
+            store,
+            running: OnceLock::new(),
+            logged_role: Mutex::default(),
+        }
+    }
+
+    pub fn get_store(&self) -> &GroupStore {
+        &self.store
+    }
+
+    pub fn get_admission(&self) -> Admission {
+        self.store.get_admission()
+    }
+
+    pub fn get_id(&self) -> MemberId {
+        self.get_admission().member_id
+    }
+
+    pub fn find_raft(&self) -> Option<&Raft> {
+        Some(&self.running.get()?.as_ref().ok()?.0)
+    }
+
+    /// Returns the last map that this member has applied.
+    pub fn find_map(&self) -> Option<Arc<ClusterMap>> {
+        self.running.get()?.as_ref().ok()?.1.find_map()
+    }
+
+    pub fn find_metrics(&self) -> Option<RaftMetrics<Types>> {
+        Some(self.find_raft()?.metrics().borrow_watched().clone())
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.find_raft().is_some_and(Raft::is_leader)
+    }
+
+    pub fn get_role(&self) -> ControlRole {
+        let Some(metrics) = self.find_metrics() else {
+            return ControlRole::Learner;
+        };
+        let voters: Vec<_> = metrics.membership_config.voter_ids().collect();
+        let is_acknowledged = voters == [metrics.id]
+            || (metrics.last_quorum_acked).is_some_and(|time| time.elapsed() < LEADER_TIMEOUT);
+        if metrics.state.is_leader() && is_acknowledged {
+            ControlRole::Leader
+        } else if voters.contains(&metrics.id) {
+            ControlRole::Voter
+        } else {
+            ControlRole::Learner
+        }
+    }
+
+    pub fn build_report(&self) -> MemberReport {
+        MemberReport {
+            admission: self.get_admission(),
+            role: self.get_role(),
+            view: self.store.find_view(),
+            write_counts: self.store.get_write_counts(),
+        }
+    }
+
+    /// Starts to take part in the group. [`Self::check_state`] reports a failure.
+    pub async fn start_raft(&self, client: &Arc<Client>, core: &CoreHandle) {
+        let store = self.store.clone();
+        let machine = StateMachine::new(store.clone(), core.clone());
+        let network = Network {
+            client: Arc::clone(client),
+            store: store.clone(),
+        };
+        let raft = Raft::new(
+            self.get_id(),
+            build_config(),
+            network,
+            store,
+            machine.clone(),
+        )
+        .await;
+        // Only one task starts a given member.
+        let _ = self.running.set(raft.map(|raft| (raft, machine)));
+    }
+
+    pub async fn stop(&self) {
+        // Closing first also covers a Raft instance that starts later: it cannot write.
+        self.store.close().await;
+        if let Some(raft) = self.find_raft() {
+            // An error is a panic of the Raft task, which has then stopped as well.
+            let _ = raft.try_shutdown().await;
+        }
+    }
+
+    /// Commits `command`. After an error it may be committed nevertheless.
+    pub async fn commit_command(&self, command: Command) -> Result<Outcomes, Refusal> {
+        let raft = self.find_raft().ok_or(Refusal::NotLeader)?;
+        match timeout(COMMIT_TIMEOUT, raft.client_write(command)).await {
+            Ok(Ok(response)) => Ok(response.data),
+            _ => Err(Refusal::NotLeader),
+        }
+    }
+
+    /// Commits `changes` on top of every map that `core` has seen.
+    pub async fn commit_changes(
+        &self,
+        core: &CoreHandle,
+        changes: Vec<MapChange>,
+    ) -> Result<Outcomes, Refusal> {
+        if self.get_role() != ControlRole::Leader {
+            return Err(Refusal::NotLeader);
+        }
+        self.catch_up(core).await.ok_or(Refusal::NotLeader)?;
+        self.commit_command(Command::Change(changes)).await
+    }
+
+    /// Returns the leader's map once it is at least as new as the core's.
+    ///
+    /// A new leader may be behind until it has committed an entry. If it is behind even then, more
+    /// disks were rolled back than the group can detect, and the core's map replaces its own.
+    pub async fn catch_up(&self, core: &CoreHandle) -> Option<Arc<ClusterMap>> {
+        let seen_map = core.get_map();
+        let is_current = |map: &Arc<ClusterMap>| map.get_version() >= seen_map.get_version();
+        if let Some(map) = self.find_map().filter(is_current) {
+            return Some(map);
+        }
+        self.commit_command(Command::Change(Vec::new()))
+            .await
+            .ok()?;
+        let is_own_group = seen_map.find_group()?.group_id == self.get_admission().group_id;
+        if is_own_group && !is_current(&self.find_map()?) {
+            tracing::error!("the control group has lost committed changes; restoring the map");
+            let command = Command::Install(Arc::clone(&seen_map));
+            self.commit_command(command).await.ok()?;
+        }
+        self.find_map().filter(is_current)
+    }
+
+    /// Starts Raft if the state can be verified now, and fails if the state must be discarded.
+    pub async fn check_state(
+        &self,
+        client: &Arc<Client>,
+        core: &CoreHandle,
+    ) -> Result<(), DiscardReason> {
+        let map = core.get_map();
+        if self.is_replaced_in(&map) {
+            return Err(DiscardReason::Replaced);
+        }
+        let is_verified = self.running.get().is_none() && self.ask_witnesses(client, &map).await;
+        if self.store.is_rolled_back() {
+            return Err(DiscardReason::RolledBack);
+        }
+        match self.running.get() {
+            None if is_verified => self.start_raft(client, core).await,
+            None => sleep(VERIFICATION_RETRY_DELAY).await,
+            Some(Err(error)) => return Err(DiscardReason::Start(error.to_string())),
+            Some(Ok((raft, _))) => raft.metrics().borrow_watched().running_state.clone()?,
+        }
+        self.log_role();
+        Ok(self.store.save_write_counts().await?)
+    }
+
+    fn is_replaced_in(&self, map: &ClusterMap) -> bool {
+        let admission = self.get_admission();
+        let is_listed = map.find_group().is_some_and(|group| {
+            group.group_id == admission.group_id
+                && group.voters.contains(&admission.member_id.node_id)
+        });
+        map.get_version() >= admission.map_version && !is_listed
+    }
+
+    /// Learns what every reachable voter remembers of this member. Returns whether those voters
+    /// and this member form a quorum, without which it could not be of use anyway.
+    async fn ask_witnesses(&self, client: &Client, map: &ClusterMap) -> bool {
+        let own_id = self.get_id();
+        let view = self.store.find_view();
+        // The log may be too old to name the current voters, and so may the map.
+        let voters = view.iter().flat_map(|view| view.list_voters());
+        let node_ids = voters
+            .map(|voter| voter.node_id)
+            .chain(map.list_group_voters());
+        let mut node_ids: BTreeSet<_> = node_ids.collect();
+        node_ids.remove(&own_id.node_id);
+        let reports = client.collect_reports(list_targets(map, node_ids)).await;
+        let witnesses: Vec<_> = (reports.into_values())
+            .filter_map(|report| report.member)
+            .filter(|witness| witness.admission.group_id == self.get_admission().group_id)
+            .collect();
+        for witness in &witnesses {
+            self.store.merge_write_counts(&witness.write_counts);
+        }
+        let views = witnesses.iter().filter_map(|witness| witness.view.as_ref());
+        let newest_view = views.chain(&view).max_by_key(|view| view.log_index);
+        newest_view.is_some_and(|view| {
+            view.has_quorum(|voter| {
+                voter == own_id
+                    || (witnesses.iter()).any(|other| other.admission.member_id == voter)
+            })
+        })
+    }
+
+    fn log_role(&self) {
+        let role = self.get_role();
+        if self.logged_role.lock().expect("not poisoned").replace(role) != Some(role) {
+            tracing::info!(?role, "role in the control group changed");
+        }
+    }
+}

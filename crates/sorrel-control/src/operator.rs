@@ -1,0 +1,240 @@
+//! The requests that an operator sends to a running cluster.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_net::link::LinkConnector;
+use sorrel_wire::frame::NodeId;
+use tokio::time::{Instant, sleep};
+
+use super::client::{CallError, Client, get_survey_interval, list_member_targets};
+use super::formation::declare_lost;
+use super::protocol::{Outcomes, Recovery, Request, Response};
+use super::{ClusterStatus, Refusal};
+use sorrel_relay::MemberConfig;
+use sorrel_relay::map::{ChangeError, ClusterMap, MapChange, NodeState};
+
+/// Covers several elections.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Covers two surveys of a large cluster with silent nodes.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The surveys of this many attempts do not count toward [`LEADER_TIMEOUT`].
+const MIN_ATTEMPT_COUNT: u32 = 3;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A cluster forms without at most one in this many founders.
+const FOUNDERS_PER_ABSENCE: usize = 4;
+
+/// A client of a cluster's control plane. Every operation may be repeated after a failure.
+pub struct Operator {
+    client: Client,
+    seeds: Vec<MemberConfig>,
+}
+
+/// Why an operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    /// The nodes are down, or the credentials belong to another cluster.
+    #[error("no node answers")]
+    NoAnswer,
+
+    /// A majority of the voters is down.
+    #[error("the control group had no leader for timeout={LEADER_TIMEOUT:?}")]
+    NoLeader,
+
+    /// The cluster map does not allow the change.
+    #[error(transparent)]
+    Rejected(#[from] ChangeError),
+
+    /// A shard needs distinct nodes.
+    #[error("node_count={node_count} would be below replication_factor={replication_factor}")]
+    TooFewNodes {
+        /// The active nodes that would remain.
+        node_count: usize,
+        /// Replicas per shard.
+        replication_factor: usize,
+    },
+
+    /// So many founders are silent that the cause is probably the network.
+    #[error("absent_count={absent_count} of node_count={node_count} founders do not answer")]
+    TooManyAbsent {
+        /// The founders that did not answer.
+        absent_count: usize,
+        /// All founders.
+        node_count: usize,
+    },
+
+    /// A node refused the request.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl Operator {
+    /// `connector` needs operator credentials. Any one of `seeds` leads to the other nodes.
+    pub fn new(connector: LinkConnector, seeds: Vec<MemberConfig>) -> Self {
+        let client = Client::new(connector);
+        Self { client, seeds }
+    }
+
+    /// Asks every node for its status. A replica that does not answer makes the result unhealthy.
+    pub async fn query_status(&self) -> ClusterStatus {
+        let seeds = list_member_targets(&self.seeds);
+        let (reports, map) = self.client.survey_cluster(seeds).await;
+        ClusterStatus::from_reports(&self.seeds, &reports, map)
+    }
+
+    /// Adds `members` in one step, so that no shard moves twice. They need not be running yet.
+    pub async fn add_nodes(&self, members: &[MemberConfig]) -> Result<(), OperatorError> {
+        let changes = members.iter().cloned().map(MapChange::AddNode).collect();
+        let outcomes = self.commit_changes(changes).await?;
+        for (member, outcome) in members.iter().zip(outcomes) {
+            if let Err(error) = outcome {
+                // An earlier attempt may have added it.
+                let map = self.fetch_map().await?;
+                let mut nodes = map.list_nodes();
+                if !nodes.any(|(id, node)| id == member.node_id && node.address == member.address) {
+                    return Err(error.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the state of each of `node_ids`. Removal requires that they hold no shard.
+    pub async fn set_node_states(
+        &self,
+        node_ids: &BTreeSet<NodeId>,
+        state: NodeState,
+    ) -> Result<(), OperatorError> {
+        let map = self.fetch_map().await?;
+        check_nodes_exist(&map, node_ids)?;
+        let node_count = (map.list_nodes())
+            .filter(|(id, node)| node.is_active() && !node_ids.contains(id))
+            .count();
+        let replication_factor = map.get_replication_factor();
+        if state == NodeState::Draining && node_count < replication_factor {
+            return Err(OperatorError::TooFewNodes {
+                node_count,
+                replication_factor,
+            });
+        }
+        let build_change = |&node_id| MapChange::SetNodeState { node_id, state };
+        let outcomes = (self.commit_changes(node_ids.iter().map(build_change).collect())).await?;
+        outcomes.into_iter().try_for_each(|outcome| match outcome {
+            Err(ChangeError::UnknownNode(_)) if state == NodeState::Removed => Ok(()),
+            Err(ChangeError::Obsolete) => Ok(()),
+            outcome => Ok(outcome?),
+        })
+    }
+
+    /// Declares that the disks of `lost_ids` are gone for good, and replaces the control group if
+    /// they were its majority. Their shards continue from the replicas that survive.
+    pub async fn recover_cluster(&self, lost_ids: &BTreeSet<NodeId>) -> Result<(), OperatorError> {
+        let seeds = list_member_targets(&self.seeds);
+        let (reports, map) = self.client.survey_cluster(seeds.clone()).await;
+        let map = map.ok_or(OperatorError::NoAnswer)?;
+        let mut unknown_ids = lost_ids.clone();
+        unknown_ids.retain(|id| self.seeds.iter().all(|seed| seed.node_id != *id));
+        check_nodes_exist(&map, &unknown_ids)?;
+        let mut targets = seeds.iter().filter(|(id, _)| reports.contains_key(id));
+        let (node_id, address) = targets.next().ok_or(OperatorError::NoAnswer)?;
+        let request = Request::Recover(Recovery {
+            lost_ids: lost_ids.clone(),
+            members: self.seeds.clone(),
+        });
+        let response = (self.client).call_node((*node_id, address), &request, RECOVERY_TIMEOUT);
+        response.await.map_err(|error| match error {
+            CallError::Refused(refusal) => refusal.into(),
+            _ => OperatorError::NoAnswer,
+        })?;
+        // A new group has these changes already, so their outcomes do not matter.
+        let changes = lost_ids.iter().copied().map(declare_lost).collect();
+        self.commit_changes(changes).await.map(drop)
+    }
+
+    /// Waits until a new cluster has a control group. After `grace_period` it declares the founders
+    /// that do not answer lost, and returns them. They join when they start.
+    ///
+    /// The nodes cannot do this by themselves: to them, a founder that has not started looks like
+    /// one that is cut off with the only disk that was not erased.
+    pub async fn form_cluster(
+        &self,
+        grace_period: Duration,
+    ) -> Result<BTreeSet<NodeId>, OperatorError> {
+        let started_at = Instant::now();
+        let mut absent_ids = BTreeSet::new();
+        loop {
+            let is_late = started_at.elapsed() >= grace_period;
+            let (reports, map) = self
+                .client
+                .survey_cluster(list_member_targets(&self.seeds))
+                .await;
+            if let Some(map) = map.as_ref().filter(|map| map.find_group().is_some()) {
+                absent_ids.retain(|node_id| map.is_lost(*node_id));
+                return Ok(absent_ids);
+            }
+            absent_ids = self.seeds.iter().map(|seed| seed.node_id).collect();
+            absent_ids.retain(|node_id| !reports.contains_key(node_id));
+            let (absent_count, node_count) = (absent_ids.len(), self.seeds.len());
+            if is_late && absent_count > node_count / FOUNDERS_PER_ABSENCE {
+                return Err(OperatorError::TooManyAbsent {
+                    absent_count,
+                    node_count,
+                });
+            }
+            if is_late {
+                match self.recover_cluster(&absent_ids).await {
+                    // A node has started or stopped since the survey, or the new group is still busy.
+                    Err(
+                        OperatorError::Refused(_)
+                        | OperatorError::NoLeader
+                        | OperatorError::NoAnswer,
+                    ) if started_at.elapsed() < grace_period + RECOVERY_TIMEOUT => {}
+                    result => return result.map(|()| absent_ids),
+                }
+            }
+            sleep(map.map_or(RETRY_DELAY, |map| get_survey_interval(&map))).await;
+        }
+    }
+
+    /// Returns the newest map that any node has.
+    pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>, OperatorError> {
+        let seeds = list_member_targets(&self.seeds);
+        let (_, map) = self.client.survey_cluster(seeds).await;
+        map.ok_or(OperatorError::NoAnswer)
+    }
+
+    async fn commit_changes(&self, changes: Vec<MapChange>) -> Result<Outcomes, OperatorError> {
+        let request = Request::Propose(changes);
+        let mut deadline = Instant::now() + LEADER_TIMEOUT;
+        for attempt_index in 0.. {
+            let started_at = Instant::now();
+            if started_at >= deadline {
+                break;
+            }
+            let map = self.fetch_map().await?;
+            // A survey of a large cluster can take most of the timeout.
+            if attempt_index < MIN_ATTEMPT_COUNT {
+                deadline += started_at.elapsed();
+            }
+            if let Some(Response::Outcomes(outcomes)) =
+                self.client.call_leader(&map, &request).await
+            {
+                return Ok(outcomes);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(OperatorError::NoLeader)
+    }
+}
+
+fn check_nodes_exist(map: &ClusterMap, node_ids: &BTreeSet<NodeId>) -> Result<(), ChangeError> {
+    match node_ids.iter().find(|id| map.find_node(**id).is_none()) {
+        Some(node_id) => Err(ChangeError::UnknownNode(*node_id)),
+        None => Ok(()),
+    }
+}

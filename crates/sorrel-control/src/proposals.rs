@@ -1,0 +1,56 @@
+//! What every node sends to the leader. A node with nothing to report sends nothing.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::protocol::Request;
+use super::{ControlPlane, TICK_INTERVAL};
+use sorrel_relay::map::MapChange;
+
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+impl ControlPlane {
+    /// Sends the core's proposals in batches. A failure is dropped, because the core repeats them.
+    pub(super) async fn forward_proposals(&self) -> Infallible {
+        loop {
+            let mut changes = Vec::new();
+            for change in self.core.receive_proposals().await {
+                if !changes.contains(&change) {
+                    changes.push(change);
+                }
+            }
+            if !changes.is_empty() {
+                self.send_to_leader(Request::Propose(changes)).await;
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Registers this node if the map lacks it, and reports neighbors that are due for replacement.
+    pub(super) async fn send_periodic_requests(&self) -> Infallible {
+        loop {
+            sleep(REQUEST_INTERVAL).await;
+            let Some((status, map)) = self.core.query_status().await else {
+                continue;
+            };
+            self.lock_activity().record_tick(&status.counters);
+            let mut silences = status.silent_peers.iter();
+            if let Some(member) = &self.registration
+                && map.find_node(self.node_id).is_none()
+            {
+                let changes = vec![MapChange::AddNode(member.clone())];
+                self.send_to_leader(Request::Propose(changes)).await;
+            } else if silences.any(|(_, silence)| *silence >= self.config.get_replace_timeout()) {
+                self.send_to_leader(Request::ReportSilence).await;
+            }
+        }
+    }
+
+    async fn send_to_leader(&self, request: Request) {
+        self.client
+            .call_leader(&self.core.get_map(), &request)
+            .await;
+    }
+}

@@ -1,0 +1,115 @@
+//! Runs the planner on the leader. It surveys the nodes only while the map shows work or a node
+//! reports a silent neighbor, so a balanced cluster has no such traffic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sorrel_wire::frame::NodeId;
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+
+use super::ControlPlane;
+use super::client::{get_survey_interval, list_all_targets};
+use super::member::Member;
+use super::planner::{Survey, has_planned_changes, schedule_changes};
+use sorrel_relay::map::{ClusterMap, MapChange, MapVersion};
+
+/// How long a node that cancelled a move for lack of space receives no other.
+const FULL_NODE_DELAY: Duration = Duration::from_secs(600);
+
+/// The pause between surveys doubles up to this while they lead to no change.
+const MAX_SURVEY_DELAY: Duration = Duration::from_secs(4);
+
+/// What other nodes have told the leader.
+#[derive(Default)]
+pub struct Hints {
+    has_silence: bool,
+    cancelled_at: BTreeMap<NodeId, Instant>,
+}
+
+impl Hints {
+    pub fn record_silence(&mut self) {
+        self.has_silence = true;
+    }
+
+    pub fn record_proposals(&mut self, changes: &[MapChange]) {
+        for change in changes {
+            if let MapChange::CancelMove { to, .. } = change {
+                self.cancelled_at.insert(*to, Instant::now());
+            }
+        }
+    }
+
+    fn list_full_nodes(&mut self) -> BTreeSet<NodeId> {
+        (self.cancelled_at).retain(|_, time| time.elapsed() < FULL_NODE_DELAY);
+        self.cancelled_at.keys().copied().collect()
+    }
+}
+
+impl ControlPlane {
+    pub(super) async fn rebalance_shards(&self) -> Infallible {
+        let mut checked_version = MapVersion::NONE;
+        let mut has_work = false;
+        let mut surveyed_at = Instant::now();
+        let mut delay = Duration::ZERO;
+        loop {
+            self.wait_for_tick().await;
+            let Some(leader) = self.find_leader() else {
+                continue;
+            };
+            let Some(map) = leader.find_map() else {
+                continue;
+            };
+            if std::mem::replace(&mut checked_version, map.get_version()) != map.get_version() {
+                delay = get_survey_interval(&map);
+                has_work = run_planner(&map, is_unbalanced).await;
+            }
+            if surveyed_at.elapsed() < delay {
+                continue;
+            }
+            let has_silence =
+                std::mem::take(&mut self.hints.lock().expect("not poisoned").has_silence);
+            if has_work || has_silence {
+                self.start_moves(&leader, &map).await;
+                surveyed_at = Instant::now();
+                delay = (delay * 2).min(MAX_SURVEY_DELAY).max(delay);
+            }
+        }
+    }
+
+    async fn start_moves(&self, leader: &Member, map: &ClusterMap) -> Option<()> {
+        let reports = self.client.collect_reports(list_all_targets(map)).await;
+        let survey = Survey {
+            statuses: (reports.into_iter().map(|(id, report)| (id, report.status))).collect(),
+            full_ids: self.hints.lock().expect("not poisoned").list_full_nodes(),
+        };
+        // The survey may have waited for silent nodes, while moves finished.
+        let map = leader.catch_up(&self.core).await?;
+        let config = self.config;
+        let changes = run_planner(&map, move |map| schedule_changes(map, &survey, &config)).await;
+        if !changes.is_empty() {
+            let change_count = changes.len();
+            leader.commit_changes(&self.core, changes).await.ok()?;
+            tracing::info!(change_count, "started or cancelled shard moves");
+        }
+        Some(())
+    }
+}
+
+fn is_unbalanced(map: &ClusterMap) -> bool {
+    map.list_shards()
+        .any(|(_, entry)| entry.shard_move.is_some())
+        || has_planned_changes(map)
+}
+
+/// Planning takes milliseconds in a large cluster, which the data path must not wait for.
+async fn run_planner<T: Default + Send + 'static>(
+    map: &Arc<ClusterMap>,
+    plan: impl FnOnce(&ClusterMap) -> T + Send + 'static,
+) -> T {
+    let map = Arc::clone(map);
+    // It fails if the runtime is shutting down. A panic has been reported by its hook.
+    spawn_blocking(move || plan(&map)).await.unwrap_or_default()
+}

@@ -1,0 +1,149 @@
+//! Answers the requests on accepted control links.
+
+use sorrel_net::link::{Link, LinkSender};
+use sorrel_net::{RELEASE_VERSION, Role};
+use sorrel_wire::codec;
+use sorrel_wire::discovery::{GatewayQuery, NodeListAnswer, NodeListQuery};
+use tokio::time::timeout;
+
+use super::ControlPlane;
+use super::client::{IDLE_TIMEOUT, SEND_QUEUE_BYTES, list_targets};
+use super::protocol::{Refusal, Report, Request, Response};
+use super::raft::{MemberId, RaftRequest, WriteCounts, handle_raft_request};
+use sorrel_relay::map::{MapChange, MapVersion};
+
+/// Bounds what a node stores for one gateway. It allows over 200 access tokens.
+const MAX_GATEWAY_QUERY_BYTES: usize = 4096;
+
+impl ControlPlane {
+    /// Returns when the link ends, stays idle or carries a malformed request.
+    pub async fn serve_link(&self, link: Link) {
+        let role = link.get_peer_role();
+        let (mut reader, sender) = link.split(SEND_QUEUE_BYTES);
+        // Longer than the client's timeout, so that a request never races with the close.
+        while let Ok(Ok(message)) = timeout(IDLE_TIMEOUT * 2, reader.read_message()).await {
+            if self.answer_message(role, &message, &sender).await.is_none() {
+                break;
+            }
+        }
+    }
+
+    async fn answer_message(&self, role: Role, message: &[u8], sender: &LinkSender) -> Option<()> {
+        if role == Role::Gateway {
+            let message = (message.len() <= MAX_GATEWAY_QUERY_BYTES).then_some(message)?;
+            let GatewayQuery { node_list, report } = codec::decode(message).ok()?;
+            if report.key_epoch > self.get_newest_key_epoch() {
+                self.later_key_announced.notify_one();
+            }
+            self.lock_activity().record_gateway(report);
+            let answer = self.build_node_list(node_list);
+            return sender.send_frame(&answer).await.ok();
+        }
+        let request = codec::decode(message).ok()?;
+        let response = match is_allowed(role, &request) {
+            true => self.handle_request(request).await,
+            false => Err(Refusal::Forbidden),
+        };
+        sender.send_frame(&response).await.ok()
+    }
+
+    fn build_node_list(&self, query: NodeListQuery) -> NodeListAnswer {
+        let (map, topology) = self.core.get_map_and_topology();
+        let node_ids = topology.list_gateway_nodes(query.gateway_index);
+        let nodes = list_targets(&map, node_ids.iter().copied());
+        let is_known = NodeListQuery::from_nodes(query.gateway_index, &nodes) == query;
+        NodeListAnswer {
+            map_version: map.find_group().map(|_| map.get_version().0),
+            nodes: (!is_known).then_some(nodes),
+        }
+    }
+
+    async fn handle_request(&self, request: Request) -> Result<Response, Refusal> {
+        match request {
+            Request::GetReport { known_version } => return self.build_report(known_version).await,
+            Request::Propose(changes) => {
+                let leader = self.find_leader().ok_or(Refusal::NotLeader)?;
+                let hints = &self.hints;
+                (hints.lock().expect("not poisoned")).record_proposals(&changes);
+                let outcomes = leader.commit_changes(&self.core, changes).await?;
+                return Ok(Response::Outcomes(outcomes));
+            }
+            Request::Raft {
+                target,
+                write_counts,
+                request,
+            } => return self.answer_member(target, &write_counts, *request).await,
+            Request::ReportSilence => {
+                self.find_leader().ok_or(Refusal::NotLeader)?;
+                self.hints.lock().expect("not poisoned").record_silence();
+            }
+            Request::Invite(admission) if admission.member_id.node_id == self.node_id => {
+                self.admit_member(admission).await?;
+            }
+            Request::Invite(_) => return Err(Refusal::WrongMember),
+            Request::Dissolve(member_id, group_id) => {
+                let result = self.discard_member(member_id, Some(group_id)).await;
+                result.map_err(|_| Refusal::Unavailable)?;
+            }
+            Request::Recover(recovery) => self.form_group(Some(&recovery)).await?,
+        }
+        Ok(Response::Done)
+    }
+
+    async fn build_report(&self, known_version: MapVersion) -> Result<Response, Refusal> {
+        // The member is read first: if it is gone, the map includes everything that it applied.
+        let member = self.find_member().map(|member| member.build_report());
+        let (status, map) = self.core.query_status().await.ok_or(Refusal::Unavailable)?;
+        let activity = self.lock_activity();
+        Ok(Response::Report(Box::new(Report {
+            version: RELEASE_VERSION.to_owned(),
+            is_writable: self.is_writable(),
+            recent_writes: activity.count_recent_writes(&status.counters),
+            gateways: activity.list_gateways(),
+            status,
+            member,
+            key_epochs: self.key_epochs.clone(),
+            map_received_at: self.core.find_arrival_time(map.get_version()),
+            map: (map.get_version() > known_version).then_some(map),
+        })))
+    }
+
+    async fn answer_member(
+        &self,
+        target: MemberId,
+        write_counts: &WriteCounts,
+        request: RaftRequest,
+    ) -> Result<Response, Refusal> {
+        let member = self
+            .find_member()
+            .filter(|member| member.get_id() == target);
+        let member = member.ok_or(Refusal::WrongMember)?;
+        let store = member.get_store();
+        store.merge_write_counts(write_counts);
+        let raft = member.find_raft().filter(|_| !store.is_rolled_back());
+        let response = handle_raft_request(raft.ok_or(Refusal::Unavailable)?, request).await;
+        let response = Box::new(response.ok_or(Refusal::Unavailable)?);
+        Ok(Response::Raft(store.get_write_counts(), response))
+    }
+}
+
+fn is_allowed(role: Role, request: &Request) -> bool {
+    match (role, request) {
+        (Role::Gateway, _) => false,
+        (Role::Node(node_id), Request::Propose(changes)) => {
+            changes.iter().all(|change| match change {
+                MapChange::AddNode(member) => member.node_id == node_id,
+                MapChange::SetIncarnation { node_id: id, .. }
+                | MapChange::FinishJoin { node_id: id, .. }
+                | MapChange::FinishCopy { to: id, .. }
+                | MapChange::CancelMove { to: id, .. } => *id == node_id,
+                _ => false,
+            })
+        }
+        (Role::Node(_), request) => !matches!(request, Request::Recover(_)),
+        (Role::Operator, request) => matches!(
+            request,
+            Request::GetReport { .. } | Request::Propose(_) | Request::Recover(_)
+        ),
+    }
+}

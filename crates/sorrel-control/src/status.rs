@@ -1,0 +1,316 @@
+//! The status of a cluster, collected from its nodes over control links.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::Serialize;
+use sorrel_wire::discovery::GatewayReport;
+
+use super::ControlRole;
+use super::client::Reports;
+use super::health::{find_failure_problem, list_refusal_problems, list_replication_problems};
+use super::planner::plan_moves;
+use sorrel_relay::map::{ClusterMap, MapVersion, NodeState, PodId, Topology};
+use sorrel_relay::{MemberConfig, NodeStatus};
+
+/// The state of a cluster.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct ClusterStatus {
+    /// The cluster is replicated and accepts writes.
+    pub healthy: bool,
+    /// Why it is not healthy.
+    pub problems: Vec<String>,
+    /// Every shard has all its replicas, caught up, no move is in progress, and the control group
+    /// has a leader and all its voters.
+    pub is_replicated: bool,
+    /// Live cells, summed over all reachable replicas.
+    pub stored_cells: u64,
+    /// Shards with a move or a join in progress.
+    pub changing_shards: usize,
+    /// Moves that are needed for balance or a drain and have not started.
+    pub planned_moves: usize,
+    /// Pods that hold shards.
+    pub pod_count: usize,
+    /// The shards of the fullest node, divided by the mean of the nodes that hold any.
+    pub max_shard_ratio: f64,
+    /// How far the newest reported map has spread, if any node answered.
+    pub map_spread: Option<MapSpread>,
+    /// Every member, in ID order.
+    pub nodes: Vec<MemberStatus>,
+    /// The gateway processes that have reported to a node recently, in ID order.
+    pub gateways: Vec<GatewayStatus>,
+    /// The newest map, if any node answered.
+    #[serde(skip)]
+    pub map: Option<Arc<ClusterMap>>,
+}
+
+/// The distribution of the newest map that a node reported. [`ClusterStatus::map`] is fetched after
+/// the reports, so it can be newer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct MapSpread {
+    /// Its version.
+    pub version: MapVersion,
+    /// The nodes that have it.
+    pub node_count: usize,
+    /// From the first of them to receive it to the last, by their own clocks. It includes the time
+    /// for which a node was down or cut off.
+    pub duration_ms: u64,
+}
+
+/// The state of one gateway process.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct GatewayStatus {
+    /// Its last report.
+    #[serde(flatten)]
+    pub report: GatewayReport,
+    /// The time from that report until the node answered. A running gateway reports each second.
+    pub report_age_ms: u64,
+}
+
+/// The state of one member.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct MemberStatus {
+    /// Its ID, address and zone.
+    #[serde(flatten)]
+    pub member: MemberConfig,
+    /// Whether it should hold shards.
+    pub state: NodeState,
+    /// Its pod, once it has one.
+    pub pod: Option<PodId>,
+    /// An operator has declared its disk lost.
+    pub is_lost: bool,
+    /// Its role in the control group, if it answered and has one.
+    pub control_role: Option<ControlRole>,
+    /// The release that it runs, if it answered.
+    pub version: Option<String>,
+    /// The generations of the relay key that it has loaded, if it answered.
+    pub key_epochs: Vec<u32>,
+    /// `None` if it did not answer.
+    pub status: Option<NodeStatus>,
+}
+
+impl ClusterStatus {
+    pub(super) fn from_reports(
+        seeds: &[MemberConfig],
+        reports: &Reports,
+        map: Option<Arc<ClusterMap>>,
+    ) -> Self {
+        let Some(map) = map else {
+            let build_member = |member| MemberStatus::new(member, NodeState::Active, reports);
+            return Self {
+                healthy: false,
+                problems: vec!["no node answers".to_owned()],
+                is_replicated: false,
+                gateways: Vec::new(),
+                stored_cells: 0,
+                changing_shards: 0,
+                planned_moves: 0,
+                pod_count: 0,
+                max_shard_ratio: 0.0,
+                map_spread: None,
+                nodes: seeds.iter().cloned().map(build_member).collect(),
+                map: None,
+            };
+        };
+        let nodes = map.list_nodes().map(|(node_id, node)| {
+            let member = MemberConfig {
+                node_id,
+                address: node.address.clone(),
+                zone: node.zone.clone(),
+            };
+            MemberStatus {
+                pod: node.pod,
+                is_lost: map.is_lost(node_id),
+                ..MemberStatus::new(member, node.state, reports)
+            }
+        });
+        let nodes: Vec<_> = nodes.collect();
+        let list_statuses = || nodes.iter().filter_map(|node| node.status.as_ref());
+        let list_entries = || map.list_shards().map(|(_, entry)| entry);
+        let changing_shards = list_entries().filter(|entry| !entry.is_stable()).count();
+        let gateways = list_gateways(reports);
+        let mut problems = list_replication_problems(&map, reports);
+        let is_replicated = problems.is_empty();
+        problems.extend(find_failure_problem(reports));
+        problems.extend(list_refusal_problems(reports, &gateways));
+        // A silent node without shards has been replaced, or has not been started yet.
+        let holders = map.list_holders();
+        let absent_ids = (map.list_nodes().map(|(node_id, _)| node_id))
+            .filter(|node_id| !holders.contains(node_id) && !reports.contains_key(node_id));
+        Self {
+            healthy: problems.is_empty(),
+            problems,
+            is_replicated,
+            gateways,
+            stored_cells: list_statuses().map(|status| status.cell_count).sum(),
+            changing_shards,
+            planned_moves: plan_moves(&map, &absent_ids.collect(), &BTreeSet::new()).len(),
+            pod_count: Topology::new(&map).get_pod_count(),
+            max_shard_ratio: compute_max_shard_ratio(&map),
+            map_spread: MapSpread::from_reports(reports),
+            nodes,
+            map: Some(map),
+        }
+    }
+
+    /// Returns whether the cluster is replicated, no move remains and every active node answers.
+    pub fn is_settled(&self) -> bool {
+        let is_absent = |node: &MemberStatus| {
+            node.status.is_none() && node.state == NodeState::Active && !node.is_lost
+        };
+        self.is_replicated && self.planned_moves == 0 && !self.nodes.iter().any(is_absent)
+    }
+
+    /// Returns the leader of the control group.
+    pub fn find_leader(&self) -> Option<&MemberStatus> {
+        let mut nodes = self.nodes.iter();
+        nodes.find(|node| node.control_role == Some(ControlRole::Leader))
+    }
+}
+
+impl MapSpread {
+    fn from_reports(reports: &Reports) -> Option<Self> {
+        let versions = reports.values().map(|report| report.status.map_version);
+        let version = versions.max()?;
+        let list_current = || {
+            reports
+                .values()
+                .filter(|report| report.status.map_version == version)
+        };
+        let list_times = || list_current().filter_map(|report| report.map_received_at);
+        let duration = (list_times().min().zip(list_times().max()))
+            .and_then(|(first, last)| last.duration_since(first).ok());
+        Some(Self {
+            version,
+            node_count: list_current().count(),
+            duration_ms: duration.unwrap_or_default().as_millis() as u64,
+        })
+    }
+}
+
+impl MemberStatus {
+    fn new(member: MemberConfig, state: NodeState, reports: &Reports) -> Self {
+        let report = reports.get(&member.node_id);
+        Self {
+            member,
+            state,
+            pod: None,
+            is_lost: false,
+            control_role: report.and_then(|report| Some(report.member.as_ref()?.role)),
+            version: report.map(|report| report.version.clone()),
+            key_epochs: report.map_or_else(Vec::new, |report| report.key_epochs.clone()),
+            status: report.map(|report| report.status.clone()),
+        }
+    }
+}
+
+fn compute_max_shard_ratio(map: &ClusterMap) -> f64 {
+    let counts = map.count_replicas();
+    let max_count = counts.values().copied().max().unwrap_or(0);
+    (max_count * counts.len()) as f64 / counts.values().sum::<usize>() as f64
+}
+
+/// Returns the newest report of each gateway process. A gateway asks the nodes in turn.
+fn list_gateways(reports: &Reports) -> Vec<GatewayStatus> {
+    let gateways = reports.values().flat_map(|report| &report.gateways);
+    let gateways = gateways.map(|(report, age)| GatewayStatus {
+        report: report.clone(),
+        report_age_ms: age.as_millis() as u64,
+    });
+    let mut gateways: Vec<_> = gateways.collect();
+    let get_key =
+        |gateway: &GatewayStatus| (gateway.report.gateway_id, gateway.report.process_nonce);
+    gateways.sort_by_key(|gateway| (get_key(gateway), gateway.report_age_ms));
+    gateways.dedup_by_key(|gateway| get_key(gateway));
+    gateways
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use sorrel_wire::frame::NodeId;
+
+    use super::*;
+    use crate::protocol::Report;
+    use sorrel_relay::ClusterConfig;
+    use sorrel_relay::map::Incarnation;
+
+    fn build_report(map_version: MapVersion, arrival_time_ms: u64) -> Report {
+        let status = NodeStatus {
+            map_version,
+            incarnation: Incarnation(1),
+            log_position: Default::default(),
+            shard_count: 0,
+            voting_shard_count: 0,
+            synced_shard_count: 0,
+            incoming_shard_count: 0,
+            silent_peers: Vec::new(),
+            space_level: Default::default(),
+            used_percent: 0,
+            cell_count: 0,
+            mailbox_count: 0,
+            tombstone_count: 0,
+            record_count: 0,
+            disk_bytes: 0,
+            available_bytes: 0,
+            subscription_count: 0,
+            forwarded_subscription_count: 0,
+            peer_link_count: 0,
+            counters: Default::default(),
+        };
+        Report {
+            status,
+            member: None,
+            key_epochs: Vec::new(),
+            map_received_at: Some(UNIX_EPOCH + Duration::from_millis(arrival_time_ms)),
+            map: None,
+            version: String::new(),
+            is_writable: true,
+            recent_writes: Default::default(),
+            gateways: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn reports_failed_writes_above_a_count_and_a_share() {
+        for (failed_count, answered_count, expected) in
+            [(9, 0, false), (10, 0, true), (10, 2000, false)]
+        {
+            let mut report = build_report(MapVersion::NONE, 0);
+            report.recent_writes.failed_count = failed_count;
+            report.recent_writes.answered_count = answered_count;
+            let problem = find_failure_problem(&[(NodeId(0), report)].into());
+            assert_eq!(problem.is_some(), expected, "{problem:?}");
+        }
+    }
+
+    #[test]
+    fn measures_spread_of_newest_reported_version_when_fetched_map_is_newer() {
+        let members = (0..3).map(|index| MemberConfig {
+            node_id: NodeId(index),
+            address: format!("node-{index}:1"),
+            zone: String::new(),
+        });
+        let mut map = ClusterMap::from_config(&ClusterConfig::new(members.collect())).unwrap();
+        let old_version = map.get_version();
+        map.start_group(1, BTreeSet::new());
+        let version = map.get_version();
+        map.start_group(2, BTreeSet::new());
+        assert!(old_version < version && version < map.get_version());
+        let reports = Reports::from([
+            (NodeId(0), build_report(version, 1000)),
+            (NodeId(1), build_report(version, 1250)),
+            (NodeId(2), build_report(old_version, 10)),
+        ]);
+
+        let status = ClusterStatus::from_reports(&[], &reports, Some(Arc::new(map)));
+
+        let expected_spread = MapSpread {
+            version,
+            node_count: 2,
+            duration_ms: 250,
+        };
+        assert_eq!(status.map_spread, Some(expected_spread));
+    }
+}

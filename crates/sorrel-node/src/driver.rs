@@ -1,0 +1,272 @@
+//! The loop that feeds a [`Node`] and carries out its actions.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sorrel_net::link::LinkConnector;
+use sorrel_store::{Store, StoreError};
+use sorrel_wire::frame::{NodeId, take_shared_frames};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
+
+use super::inbox::{Event, Inbox, InboxSender};
+use super::link_threads::LinkScheduler;
+use super::peer_links::PeerLinks;
+use sorrel_control::{CorePort, CoreRequest};
+use sorrel_relay::WINDOW_SIZE;
+use sorrel_relay::{
+    Action, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeConfig, NodeStatus,
+};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long a stopping node keeps answering the writes that it has accepted.
+const DRAIN_PERIOD: Duration = Duration::from_millis(200);
+
+/// The link tasks' view of the driver.
+#[derive(Clone)]
+pub struct Handle {
+    pub inbox: InboxSender,
+    /// At most [`STATUS_INTERVAL`] old. `None` once the node is stopping.
+    pub status: watch::Receiver<Option<NodeStatus>>,
+    pub scheduler: LinkScheduler,
+}
+
+pub struct Driver<S> {
+    node: Node<S>,
+    origin: Instant,
+    inbox: Inbox,
+    store_signal: Arc<Notify>,
+    gateways: BTreeMap<GatewayId, GatewayQueue>,
+    peer_links: PeerLinks,
+    control: CorePort,
+    status: watch::Sender<Option<NodeStatus>>,
+    next_status_at: Duration,
+    stop_at: Option<Duration>,
+    /// The inputs that the node gets next.
+    window: Vec<Input>,
+}
+
+struct GatewayQueue {
+    sender: mpsc::UnboundedSender<Vec<GatewayEvent>>,
+    batch: Vec<GatewayEvent>,
+}
+
+impl<S: Store + 'static> Driver<S> {
+    pub fn new(
+        node: Node<S>,
+        config: &NodeConfig,
+        connector: LinkConnector,
+        store_signal: Arc<Notify>,
+        control: CorePort,
+        scheduler: LinkScheduler,
+    ) -> (Self, Handle) {
+        let (inbox, inbox_sender) = Inbox::new();
+        let (status, status_receiver) = watch::channel(Some(node.get_status()));
+        let handle = Handle {
+            inbox: inbox_sender,
+            status: status_receiver,
+            scheduler,
+        };
+        let driver = Self {
+            node,
+            origin: Instant::now(),
+            inbox,
+            store_signal,
+            gateways: BTreeMap::new(),
+            peer_links: PeerLinks::new(
+                config.node_id,
+                connector,
+                handle.clone(),
+                config.peer_writes_per_s,
+            ),
+            control,
+            status,
+            next_status_at: Duration::ZERO,
+            stop_at: None,
+            window: Vec::with_capacity(WINDOW_SIZE),
+        };
+        (driver, handle)
+    }
+
+    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), StoreError> {
+        let mut shutdown = pin!(shutdown);
+        let mut timer = pin!(tokio::time::sleep_until(self.origin));
+        let mut events = Vec::new();
+        loop {
+            let now = self.origin.elapsed();
+            if self.stop_at.is_some_and(|stop_at| now >= stop_at) {
+                tracing::info!("node stopping");
+                return self.node.get_store_mut().write_checkpoint();
+            }
+            self.inbox.fill_batch(&mut self.control, &mut events);
+            for event in events.drain(..) {
+                self.handle_event(now, event)?;
+            }
+            self.node.set_inputs_waiting(!self.inbox.is_empty());
+            self.node.flush(now)?;
+            self.perform_actions();
+            self.send_gateway_events();
+            self.control.publish_map(self.node.get_map());
+            self.publish_status(now);
+
+            let timeout = self.node.poll_timeout();
+            let has_work = timeout <= now;
+            if has_work || !self.inbox.is_empty() {
+                // This thread also polls every socket. A timer would round up to a millisecond.
+                tokio::task::yield_now().await;
+            }
+            if !has_work && timer.deadline() != self.origin + timeout {
+                timer.as_mut().reset(self.origin + timeout);
+            }
+            tokio::select! {
+                biased;
+                () = &mut shutdown, if self.stop_at.is_none() => {
+                    self.stop_at = Some(self.origin.elapsed() + DRAIN_PERIOD);
+                    self.status.send_replace(None);
+                }
+                () = self.inbox.start_batch(&mut self.control, &mut events) => {}
+                () = self.store_signal.notified() => {}
+                () = &mut timer => {}
+                () = std::future::ready(()), if has_work => {}
+            }
+        }
+    }
+
+    fn handle_event(&mut self, now: Duration, event: Event) -> Result<(), StoreError> {
+        match event {
+            Event::GatewayOpened(gateway_id, sender) => {
+                let batch = Vec::new();
+                let queue = GatewayQueue { sender, batch };
+                self.gateways.insert(gateway_id, queue);
+            }
+            Event::GatewayRequests(gateway_id, requests, _permit) => {
+                for request in requests {
+                    // The gateway repeats an unanswered write elsewhere when this link closes.
+                    if self.stop_at.is_none() || matches!(request, GatewayRequest::Ack(..)) {
+                        self.window.push(Input::Gateway(gateway_id, request));
+                    }
+                    if self.window.len() == WINDOW_SIZE {
+                        self.handle_window(now)?;
+                    }
+                }
+                self.handle_window(now)?;
+            }
+            Event::GatewayClosed(gateway_id) => {
+                self.gateways.remove(&gateway_id);
+                (self.node).handle_input(now, Input::GatewayClosed(gateway_id))?;
+            }
+            Event::PeerLink(node_id, event) => {
+                // Actions for the previous state of the link must not apply to the next one.
+                self.perform_actions();
+                if let Some(input) = self.peer_links.handle_event(node_id, event) {
+                    self.node.handle_input(now, input)?;
+                }
+            }
+            Event::PeerMessages(node_id, frames) => {
+                self.handle_peer_frames(now, node_id, frames)?
+            }
+            Event::Control(CoreRequest::InstallMap(map)) => {
+                self.node.handle_input(now, Input::Map(map))?;
+            }
+            Event::Control(CoreRequest::QueryStatus(reply)) => {
+                // The caller may have given up.
+                let _ = reply.send((self.node.get_status(), Arc::clone(self.node.get_map())));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_peer_frames(
+        &mut self,
+        now: Duration,
+        node_id: NodeId,
+        mut frames: Bytes,
+    ) -> Result<(), StoreError> {
+        while !frames.is_empty() {
+            let push_input = |message| self.window.push(Input::Peer(node_id, message));
+            let result = take_shared_frames(&mut frames, WINDOW_SIZE, push_input);
+            self.handle_window(now)?;
+            if let Err(error) = result {
+                tracing::warn!(node_id = node_id.0, %error, "closing a peer link");
+                self.peer_links.disconnect(node_id);
+                return (self.node).handle_input(now, Input::PeerDisconnected(node_id));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_window(&mut self, now: Duration) -> Result<(), StoreError> {
+        self.node.prefetch_inputs(&self.window);
+        for input in self.window.drain(..) {
+            self.node.handle_input(now, input)?;
+        }
+        // Now, while the cells to encode are in the CPU's cache.
+        self.perform_actions();
+        Ok(())
+    }
+
+    fn perform_actions(&mut self) {
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Gateway(gateway_id, event) => {
+                    if let Some(queue) = self.gateways.get_mut(&gateway_id) {
+                        queue.batch.push(event);
+                    }
+                }
+                Action::Send(node_id, message) => self.peer_links.send_message(node_id, &message),
+                Action::Connect(node_id, address) => self.peer_links.connect(node_id, address),
+                Action::Disconnect(node_id) => self.peer_links.disconnect(node_id),
+                Action::Propose(change) => self.control.propose_change(change),
+            }
+        }
+    }
+
+    fn send_gateway_events(&mut self) {
+        for queue in self.gateways.values_mut() {
+            if !queue.batch.is_empty() {
+                // If the link task has ended, its `GatewayClosed` follows.
+                let _ = queue.sender.send(queue.batch.drain(..).collect());
+            }
+        }
+    }
+
+    fn publish_status(&mut self, now: Duration) {
+        if now >= self.next_status_at && self.stop_at.is_none() {
+            self.next_status_at = now + STATUS_INTERVAL;
+            let status = self.node.get_status();
+            if let Some(previous) = self.status.send_replace(Some(status.clone())) {
+                log_changes(&previous, &status);
+            }
+        }
+    }
+}
+
+fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
+    if status.incarnation != previous.incarnation {
+        tracing::warn!("the disk has lost data; rejoining as a new incarnation");
+    }
+    if status.space_level != previous.space_level {
+        tracing::warn!(space_level = ?status.space_level, "space level changed");
+    }
+    let get_counts = |status: &NodeStatus| {
+        let silent_peer_count = status.silent_peers.len();
+        (
+            status.shard_count,
+            status.voting_shard_count,
+            silent_peer_count,
+        )
+    };
+    if get_counts(status) != get_counts(previous) {
+        let (shard_count, voting_shard_count, silent_peer_count) = get_counts(status);
+        tracing::info!(
+            shard_count,
+            voting_shard_count,
+            silent_peer_count,
+            "state changed"
+        );
+    }
+}

@@ -1,0 +1,153 @@
+//! The node process: drives a [`Node`](sorrel_relay::Node) with sockets, a disk and a clock.
+//!
+//! One task owns the node and its store. Each link has a task that does TLS, decoding and channel
+//! cryptography, and hands over everything that it has read as one batch.
+
+mod driver;
+mod error;
+mod gateway_link;
+mod inbox;
+mod link_threads;
+mod metrics;
+mod peer_links;
+mod position_file;
+mod runtime;
+mod startup;
+
+use std::sync::Arc;
+
+use sorrel_net::Role;
+use sorrel_net::link::{LinkAcceptor, LinkConnector, LinkListener};
+use sorrel_net::listener::bind_listener;
+use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
+use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
+use sorrel_store::{Notifier, StoreError};
+use tokio::net::TcpListener;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+pub use error::NodeError;
+pub use startup::check_node_config;
+
+use self::driver::{Driver, Handle};
+use self::link_threads::LinkThreads;
+use self::startup::open_node;
+use sorrel_control::ControlPlane;
+use sorrel_relay::{ChannelCache, GatewayId, NodeConfig};
+
+/// Two hash tables at their highest load, 7/8: 69 MiB in all.
+const CHANNEL_CACHE_CAPACITY: usize = 7 << 17;
+
+/// Several times the links that gateways and peers open at once when a node starts.
+const MAX_HANDSHAKE_COUNT: usize = 4096;
+
+/// Runs a node on its own runtime until SIGINT or SIGTERM.
+pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
+    raise_open_file_limit()?;
+    runtime::build_runtime(config)?
+        .block_on(async { serve_node(config, listen_for_shutdown()?).await })
+}
+
+/// Runs a node until `shutdown` completes, then finishes its writes and empties its log.
+///
+/// The future does the replication work and serves the links, so give it a current-thread runtime
+/// of its own.
+pub async fn serve_node(
+    config: &NodeConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
+    let mut shutdown = std::pin::pin!(shutdown);
+    let credentials = check_node_config(config)?;
+    // Binding first keeps a second process with this configuration away from the data directory.
+    let listener = Arc::new(bind_listener(config.listen_address)?);
+    let mut result = serve_store(config, &credentials, &listener, &mut shutdown).await;
+    if let Err(NodeError::Store(error @ StoreError::Corrupt { .. })) = &result {
+        tracing::error!(%error, "erasing the store to rejoin as a new incarnation");
+        sorrel_store::erase_store(&config.data_directory, &[sorrel_control::STATE_FILE_NAME])?;
+        result = serve_store(config, &credentials, &listener, &mut shutdown).await;
+    }
+    result
+}
+
+async fn serve_store(
+    config: &NodeConfig,
+    credentials: &NodeCredentials,
+    listener: &Arc<TcpListener>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
+    let store_signal = Arc::new(Notify::new());
+    let notifier: Notifier = {
+        let store_signal = Arc::clone(&store_signal);
+        Arc::new(move || store_signal.notify_one())
+    };
+    let node = open_node(config, &credentials.secrets, notifier)?;
+    let connector = LinkConnector::new(&credentials.tls)?;
+    let (core, port) = sorrel_control::connect_core(node.get_map());
+    let control = ControlPlane::open(config, &credentials.secrets, connector.clone(), core).await?;
+    let link_threads = LinkThreads::start(config.worker_threads)?;
+    let scheduler = link_threads.create_scheduler();
+    let (driver, handle) = Driver::new(node, config, connector, store_signal, port, scheduler);
+
+    let relay_keys = credentials.secrets.relay_keys.iter();
+    let relay_keys = relay_keys.map(RelayKeySeed::derive_private_key);
+    let cache = Arc::new(ChannelCache::new(relay_keys, CHANNEL_CACHE_CAPACITY));
+    let acceptor = LinkAcceptor::new(&credentials.tls)?;
+    let metrics_listener = bind_listener(config.metrics_address)?;
+    let mut tasks = JoinSet::new();
+    tasks.spawn(position_file::record_positions(
+        config.credentials_directory.clone(),
+        handle.status.clone(),
+    ));
+    tasks.spawn(metrics::serve_status(
+        metrics_listener,
+        handle.clone(),
+        Arc::clone(&control),
+    ));
+    tasks.spawn(accept_links(
+        Arc::clone(listener),
+        acceptor,
+        cache,
+        handle,
+        Arc::clone(&control),
+    ));
+    tracing::info!(node_id = config.node_id.0, "node started");
+    let mut control_task = JoinSet::new();
+    control_task.spawn(Arc::clone(&control).run());
+    let result = tokio::select! {
+        result = driver.run(shutdown) => result.map_err(NodeError::from),
+        never = link_threads.follow_load() => match never {},
+        Some(result) = control_task.join_next() => {
+            Err(result.expect("the control plane does not panic").into())
+        }
+    };
+    control_task.shutdown().await;
+    tasks.shutdown().await;
+    control.stop().await;
+    result
+}
+
+async fn accept_links(
+    listener: Arc<TcpListener>,
+    acceptor: LinkAcceptor,
+    cache: Arc<ChannelCache>,
+    handle: Handle,
+    control: Arc<ControlPlane>,
+) {
+    let mut listener = LinkListener::new(&listener, acceptor, MAX_HANDSHAKE_COUNT);
+    let mut links = JoinSet::new();
+    for link_number in 0.. {
+        let link = listener.accept_link().await;
+        while links.try_join_next().is_some() {}
+        let (cache, handle, control) = (Arc::clone(&cache), handle.clone(), Arc::clone(&control));
+        links.spawn(async move {
+            match link.get_peer_role() {
+                _ if link.is_control() => control.serve_link(link).await,
+                Role::Gateway => {
+                    gateway_link::serve_link(link, GatewayId(link_number), cache, handle).await;
+                }
+                Role::Node(node_id) => peer_links::serve_accepted_link(link, node_id, handle).await,
+                Role::Operator => {}
+            }
+        });
+    }
+}

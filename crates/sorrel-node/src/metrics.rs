@@ -1,0 +1,115 @@
+//! Prometheus metrics and the health endpoint. Both expose only a [`NodeStatus`].
+
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use super::driver::Handle;
+use sorrel_control::{ControlPlane, ControlRole};
+use sorrel_relay::{Counters, NodeStatus};
+
+#[derive(Debug)]
+struct StatusCollector(watch::Receiver<Option<NodeStatus>>, Arc<ControlPlane>);
+
+/// The node is healthy while it votes in all its shards, so a rolling restart may then go on.
+pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<ControlPlane>) {
+    let mut registry = Registry::with_prefix("sorrel_node");
+    registry.register_collector(Box::new(StatusCollector(handle.status.clone(), control)));
+    let is_healthy = move || {
+        let status = handle.status.borrow();
+        (status.as_ref()).is_some_and(|status| status.voting_shard_count == status.shard_count)
+    };
+    sorrel_net::metrics::serve_metrics(listener, registry, is_healthy).await;
+}
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(status) = self.0.borrow().clone() else {
+            return Ok(());
+        };
+        let control_gauges = list_control_gauges(self.1.get_role());
+        for (name, help, value) in list_gauges(&status).into_iter().chain(control_gauges) {
+            let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+        for (name, help, value) in list_counters(&status.counters) {
+            let counter = ConstCounter::new(value);
+            counter.encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                counter.metric_type(),
+            )?)?;
+        }
+        Ok(())
+    }
+}
+
+type Sample = (&'static str, &'static str, u64);
+
+#[rustfmt::skip]
+fn list_gauges(status: &NodeStatus) -> [Sample; 17] {
+    [
+        ("map_version", "Version of the cluster map", status.map_version.0),
+        ("shards", "Shards of which this node is a replica", status.shard_count as u64),
+        ("voting_shards", "Shards in which it votes", status.voting_shard_count as u64),
+        ("synced_shards", "Shards that are caught up", status.synced_shard_count as u64),
+        ("incoming_shards", "Shards being copied or joined", status.incoming_shard_count as u64),
+        ("silent_peers", "Neighbors without a heartbeat", status.silent_peers.len() as u64),
+        ("space_level", "0 normal, 1 watermark, 2 critical, 3 full", status.space_level as u64),
+        ("used_percent", "Used share of the disk or the capacity; appends are restricted from 80", status.used_percent.into()),
+        ("cells", "Live cells", status.cell_count),
+        ("mailboxes", "Mailboxes with live cells", status.mailbox_count),
+        ("tombstones", "Tombstones that have not expired", status.tombstone_count),
+        ("records", "Slots, and mailboxes with a seal or a token", status.record_count),
+        ("disk_bytes", "Bytes in the store's files", status.disk_bytes),
+        ("available_bytes", "Bytes that the store may still allocate", status.available_bytes),
+        ("subscriptions", "Open subscriptions", status.subscription_count as u64),
+        ("forwarded_subscriptions", "Subscriptions passed on to other pods", status.forwarded_subscription_count as u64),
+        ("peer_links", "Open data links to other nodes", status.peer_link_count as u64),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
+    [
+        ("control_voter", "1 if it votes in the control group", (role >= Some(ControlRole::Voter)).into()),
+        ("control_leader", "1 if it leads the control group", (role == Some(ControlRole::Leader)).into()),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_counters(counters: &Counters) -> [Sample; 23] {
+    [
+        ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
+        ("refused_updates", "Updates refused as coordinator", counters.refused_updates),
+        ("answered_probes", "Probes answered as coordinator", counters.answered_probes),
+        ("sealed_writes", "Writes answered with Sealed as coordinator", counters.sealed_writes),
+        ("answered_slot_requests", "Slot claims and reads answered as coordinator", counters.answered_slot_requests),
+        ("failed_writes", "Writes that timed out or were shed", counters.failed_writes),
+        ("forwarded_writes", "Writes passed on toward another pod", counters.forwarded_writes),
+        ("detoured_writes", "Attempts of those through a third node", counters.detoured_writes),
+        ("peer_messages", "Messages sent to other nodes", counters.peer_messages),
+        ("control_messages", "Heartbeats, maps and pings among them", counters.control_messages),
+        ("control_bytes", "Encoded size of the control messages", counters.control_bytes),
+        ("inserted_cells", "Cells that became live", counters.inserted_cells),
+        ("duplicate_cells", "Appended cells that were not stored again", counters.duplicate_cells),
+        ("removed_cells", "Live cells acked or released", counters.removed_cells),
+        ("pushed_cells", "Cells pushed to subscribers", counters.pushed_cells),
+        ("repaired_cells", "Cells fetched by repair", counters.repaired_cells),
+        ("transferred_cells", "Cells fetched for a move or join", counters.transferred_cells),
+        ("merged_records", "Records changed by repair, a move or a join", counters.merged_records),
+        ("cold_reads", "Operations that waited for a disk read", counters.cold_reads),
+        ("shed_cold_reads", "Operations dropped because too many waited for the disk", counters.shed_cold_reads),
+        ("saturated_ticks", "Periods of 100 ms in which inputs mostly waited", counters.saturated_ticks),
+        ("scrubbed_cells", "Cells verified by the scrub", counters.scrubbed_cells),
+        ("corrupt_cells", "Cells that failed their checksum", counters.corrupt_cells),
+    ]
+}

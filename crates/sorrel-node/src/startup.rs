@@ -1,0 +1,107 @@
+//! From a [`NodeConfig`] to a [`Node`] on its store.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use sorrel_net::Role;
+use sorrel_net::relay_url::HostPort;
+use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
+use sorrel_store::{DigestKey, Notifier, StorageKey, StoreConfig, StoreOptions, TieredStore};
+use sorrel_wire::CELL_BYTES;
+use sorrel_wire::keys::derive_bytes;
+
+use super::{NodeError, position_file};
+use sorrel_relay::map::ClusterMap;
+use sorrel_relay::{Node, NodeConfig, NodeOptions};
+
+/// Checks everything that needs neither a socket nor the store, and returns the credentials.
+pub fn check_node_config(config: &NodeConfig) -> Result<NodeCredentials, NodeError> {
+    let credentials = NodeCredentials::load(&config.credentials_directory)?;
+    let (role, node_id) = (credentials.tls.get_role(), config.node_id);
+    if role != Role::Node(node_id) {
+        return Err(NodeError::WrongCertificate { role, node_id });
+    }
+    if let Ok(data_directory) = config.data_directory.canonicalize()
+        && (config.credentials_directory.canonicalize()?).starts_with(data_directory)
+    {
+        return Err(NodeError::CredentialsInDataDirectory);
+    }
+    for member in config.cluster.nodes.iter().chain(&config.member) {
+        if member.address.parse::<HostPort>().is_err() {
+            let (node_id, address) = (member.node_id, member.address.clone());
+            return Err(NodeError::InvalidAddress { node_id, address });
+        }
+    }
+    ClusterMap::from_config(&config.cluster)?;
+    config.check_values()?;
+    build_options(config, &credentials.secrets)?;
+    Ok(credentials)
+}
+
+/// Opens or creates the store, and starts a node on it.
+pub fn open_node(
+    config: &NodeConfig,
+    secrets: &NodeSecrets,
+    notifier: Notifier,
+) -> Result<Node<TieredStore>, NodeError> {
+    let map = Arc::new(ClusterMap::from_config(&config.cluster)?);
+    let store_config = StoreConfig {
+        layout: map.get_layout(),
+        digest_key: derive_digest_key(secrets),
+    };
+    let mut store_options = StoreOptions::from_memory_bytes(config.store_memory.as_u64());
+    if let Some(interval_us) = config.commit_interval_us {
+        store_options.commit_interval = Duration::from_micros(interval_us.into());
+    }
+    let store = TieredStore::open(
+        &config.data_directory,
+        store_config,
+        StorageKey(secrets.storage_key.0),
+        store_options,
+        notifier,
+    )?;
+    // The options include the birth time of the directory, which the store may have just created.
+    let options = build_options(config, secrets)?;
+    let noted_incarnation = options.noted_position.map(|(incarnation, _)| incarnation);
+    let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
+    if noted_incarnation.is_some_and(|noted| noted != node.get_status().incarnation) {
+        tracing::warn!(
+            "the disk has lost data that log-position records; rejoining as a new incarnation"
+        );
+    }
+    Ok(node)
+}
+
+fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptions, NodeError> {
+    let to_cells = |name, size: bytesize::ByteSize| match size.as_u64() / CELL_BYTES as u64 {
+        0 => Err(NodeError::LimitTooSmall { name }),
+        cell_count => Ok(cell_count),
+    };
+    to_cells("store_memory", config.store_memory)?;
+    Ok(NodeOptions {
+        node_id: config.node_id,
+        directory_id: read_birth_time(&config.data_directory),
+        noted_position: position_file::read_position(&config.credentials_directory)?,
+        digest_key: derive_digest_key(secrets),
+        mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,
+        capacity_cells: (config.capacity.map(|size| to_cells("capacity", size))).transpose()?,
+        repair_cells_per_s: to_cells("repair_rate", config.repair_rate)?,
+        scrub_cells_per_s: to_cells("scrub_rate", config.scrub_rate)?,
+        tombstone_retention: Duration::from_secs(config.tombstone_retention_s.into()),
+    })
+}
+
+fn derive_digest_key(secrets: &NodeSecrets) -> DigestKey {
+    DigestKey(derive_bytes("digest key", &[&secrets.cluster_secret.0]))
+}
+
+/// Returns nanoseconds since 1970, or 0 if the directory is missing or its file system keeps no
+/// birth times. Inode numbers would serve there, but some file systems change them at each mount.
+fn read_birth_time(directory: &Path) -> u64 {
+    let birth_time = directory.metadata().and_then(|metadata| metadata.created());
+    let age = birth_time
+        .ok()
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    age.unwrap_or_default().as_nanos() as u64
+}
