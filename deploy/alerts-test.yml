@@ -139,3 +139,20 @@ tests:
           - {labels: '{alertname="SorrelDiskFull", instance="a"}', value: 1}
           - {labels: '{alertname="SorrelDiskFilling", instance="a"}', value: 1}
           - {labels: '{alertname="SorrelCorruption", instance="a"}', value: 1}
+  - name: merges of node a are behind, and node b merges one large shard
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sorrel-gateway", instance="gateway"}', values: 1x400}
+      - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x400}
+      - {series: 'sorrel_node_max_shard_layers{instance="a"}', values: 40x400}
+      - {series: 'sorrel_node_max_shard_layers{instance="b"}', values: 12x400}
+      - {series: 'sorrel_node_merge_debt_bytes{instance="a"}', values: 2e12x400}
+      - {series: 'sorrel_node_merge_debt_bytes{instance="b"}', values: 5e11x400}
+      - {series: 'sorrel_node_disk_bytes{instance="a"}', values: 6e12x400}
+      - {series: 'sorrel_node_disk_bytes{instance="b"}', values: 6e12x400}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 370m
+        exp_samples:
+          - {labels: '{alertname="SorrelMergesBehind", instance="a"}', value: 1}
+          - {labels: '{alertname="SorrelMergeDebt", instance="a"}', value: 1}

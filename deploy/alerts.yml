@@ -88,6 +88,21 @@ groups:
           severity: ticket
         annotations:
           summary: "Requests wait for the node's CPU over half of the time. Add nodes."
+      - alert: SorrelMergesBehind
+        expr: sorrel_node_max_shard_layers >= 32
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "A shard refuses appends at 48 layers. The disk is too slow for the load: check it, or add nodes."
+      - alert: SorrelMergeDebt
+        # A merge of a large shard takes about an hour.
+        expr: sorrel_node_merge_debt_bytes > 0.25 * sorrel_node_disk_bytes > 1e10
+        for: 6h
+        labels:
+          severity: ticket
+        annotations:
+          summary: "A quarter of the store has waited hours for merges, so garbage is not freed. Check the disk."
       - alert: SorrelGatewayFilling
         expr: sorrel_gateway_connections > 0.7 * sorrel_gateway_connection_limit
         for: 15m

@@ -258,6 +258,7 @@ mod tests {
             forwarded_subscription_count: 0,
             peer_link_count: 0,
             counters: Default::default(),
+            merges: Default::default(),
         };
         Report {
             status,

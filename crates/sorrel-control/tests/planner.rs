@@ -91,6 +91,7 @@ impl Model {
             forwarded_subscription_count: 0,
             peer_link_count: 0,
             counters: Default::default(),
+            merges: Default::default(),
         };
         let node_ids = self.map.list_nodes().map(|(node_id, _)| node_id);
         let node_ids = node_ids.filter(|node_id| !self.silences.contains_key(node_id));

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::driver::Handle;
 use sorrel_control::{ControlPlane, ControlRole};
-use sorrel_relay::{Counters, NodeStatus};
+use sorrel_relay::NodeStatus;
 
 #[derive(Debug)]
 struct StatusCollector(watch::Receiver<Option<NodeStatus>>, Arc<ControlPlane>);
@@ -39,7 +39,7 @@ impl Collector for StatusCollector {
             let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }
-        for (name, help, value) in list_counters(&status.counters) {
+        for (name, help, value) in list_counters(&status) {
             let counter = ConstCounter::new(value);
             counter.encode(encoder.encode_descriptor(
                 name,
@@ -55,7 +55,7 @@ impl Collector for StatusCollector {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &NodeStatus) -> [Sample; 17] {
+fn list_gauges(status: &NodeStatus) -> [Sample; 20] {
     [
         ("map_version", "Version of the cluster map", status.map_version.0),
         ("shards", "Shards of which this node is a replica", status.shard_count as u64),
@@ -71,6 +71,9 @@ fn list_gauges(status: &NodeStatus) -> [Sample; 17] {
         ("records", "Slots, and mailboxes with a seal or a token", status.record_count),
         ("disk_bytes", "Bytes in the store's files", status.disk_bytes),
         ("available_bytes", "Bytes that the store may still allocate", status.available_bytes),
+        ("runs", "Runs in the store, each of which keeps a file open", status.merges.run_count),
+        ("max_shard_layers", "Most layers in one shard; it refuses appends at 48", status.merges.max_layer_count),
+        ("merge_debt_bytes", "Bytes that incomplete merges have yet to read", status.merges.debt_bytes),
         ("subscriptions", "Open subscriptions", status.subscription_count as u64),
         ("forwarded_subscriptions", "Subscriptions passed on to other pods", status.forwarded_subscription_count as u64),
         ("peer_links", "Open data links to other nodes", status.peer_link_count as u64),
@@ -86,7 +89,8 @@ fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
 }
 
 #[rustfmt::skip]
-fn list_counters(counters: &Counters) -> [Sample; 23] {
+fn list_counters(status: &NodeStatus) -> [Sample; 24] {
+    let counters = &status.counters;
     [
         ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
         ("refused_updates", "Updates refused as coordinator", counters.refused_updates),
@@ -109,6 +113,7 @@ fn list_counters(counters: &Counters) -> [Sample; 23] {
         ("cold_reads", "Operations that waited for a disk read", counters.cold_reads),
         ("shed_cold_reads", "Operations dropped because too many waited for the disk", counters.shed_cold_reads),
         ("saturated_ticks", "Periods of 100 ms in which inputs mostly waited", counters.saturated_ticks),
+        ("merged_bytes", "Bytes that merges have written", status.merges.written_bytes),
         ("scrubbed_cells", "Cells verified by the scrub", counters.scrubbed_cells),
         ("corrupt_cells", "Cells that failed their checksum", counters.corrupt_cells),
     ]

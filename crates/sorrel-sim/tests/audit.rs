@@ -196,6 +196,7 @@ fn pairs_mailboxes_by_counts_in_unmerged_runs() {
 #[test]
 fn real_stores_reveal_nothing_without_credentials() {
     let options = AgedOptions {
+        node_shard_count: 64,
         group_count: 100,
         node_count: 2,
         daily_blobs: 20_000,
@@ -223,6 +224,7 @@ fn real_stores_reveal_nothing_without_credentials() {
 fn further_replicas_reveal_little_more_than_one() {
     let [one, three] = [1, 3].map(|node_count| {
         let options = AgedOptions {
+            node_shard_count: 64,
             group_count: 1000,
             node_count,
             daily_blobs: 200,
@@ -244,6 +246,7 @@ fn refuses_a_run_without_stored_cells() {
             .contains("ground truth")
     );
     let options = AgedOptions {
+        node_shard_count: 64,
         group_count: 1,
         node_count: 1,
         daily_blobs: 1,

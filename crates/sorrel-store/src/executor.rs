@@ -17,8 +17,12 @@ pub enum Lane {
     Log,
     /// Flushes of the memory tier and manifest writes.
     Checkpoint,
-    /// Merges of runs.
+    /// Merges that take well under a second.
     Merge,
+    /// Slices of the other merges.
+    LargeMerge,
+    /// The scrub, and the building of filters.
+    Scan,
     /// Prefetches of [`crate::PrefetchClass::Request`], several at a time.
     RequestRead,
     /// Prefetches of [`crate::PrefetchClass::Backlog`], several at a time.
@@ -27,10 +31,12 @@ pub enum Lane {
 
 impl Lane {
     /// Every lane.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 7] = [
         Self::Log,
         Self::Checkpoint,
         Self::Merge,
+        Self::LargeMerge,
+        Self::Scan,
         Self::RequestRead,
         Self::BacklogRead,
     ];
@@ -39,7 +45,7 @@ impl Lane {
     /// flight is ahead of the log's next write in the disk's queue, so they get fewer threads.
     pub fn get_thread_count(self) -> usize {
         match self {
-            Self::Log | Self::Checkpoint | Self::Merge => 1,
+            Self::Log | Self::Checkpoint | Self::Merge | Self::LargeMerge | Self::Scan => 1,
             Self::RequestRead => 8,
             Self::BacklogRead => 4,
         }
@@ -50,6 +56,8 @@ impl Lane {
             Self::Log => "store-log",
             Self::Checkpoint => "store-flush",
             Self::Merge => "store-merge",
+            Self::LargeMerge => "store-merge-big",
+            Self::Scan => "store-scan",
             Self::RequestRead => "store-request",
             Self::BacklogRead => "store-backlog",
         }

@@ -22,7 +22,10 @@ pub use prefetch::{Prefetch, PrefetchClass, PrefetchId, ReadMode};
 pub use record::{MAX_RECORD_BYTES, Record};
 pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};
 pub use store::{
-    CellKey, CellPage, EntryState, LogPosition, Notifier, ScrubReport, Store, StoreConfig, Usage,
+    CellKey, CellPage, EntryState, LogPosition, MergeStatus, Notifier, ScrubReport, Store,
+    StoreConfig, Usage,
 };
-pub use tiered::{Environment, StorageKey, StoreOptions, TieredStore, erase_store, inspect};
+pub use tiered::{
+    Environment, MAX_LAYER_COUNT, StorageKey, StoreOptions, TieredStore, erase_store, inspect,
+};
 pub use update::{Applied, Update};

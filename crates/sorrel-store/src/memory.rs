@@ -483,6 +483,7 @@ impl Store for MemoryStore {
             record_count: self.current.records.len() as u64,
             disk_bytes,
             available_bytes: self.capacity_bytes.saturating_sub(disk_bytes),
+            ..Usage::default()
         }
     }
 

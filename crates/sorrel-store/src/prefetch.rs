@@ -24,9 +24,13 @@ pub enum ReadMode {
     CachedOnly,
 }
 
-/// The file ranges that an operation needs next.
+/// What an operation needs to read next.
 #[derive(Default)]
-pub struct Prefetch(Vec<(Arc<dyn File>, Range<u64>)>);
+pub struct Prefetch {
+    ranges: Vec<(Arc<dyn File>, Range<u64>)>,
+    /// Each makes reads that depend on the previous one's result, after `ranges` are loaded.
+    searches: Vec<Box<dyn Fn() + Send + Sync>>,
+}
 
 /// Names a prefetch that [`crate::Store::start_prefetch`] has started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,29 +47,34 @@ pub enum PrefetchClass {
 
 impl Prefetch {
     pub(crate) fn add_range(&mut self, file: &Arc<dyn File>, range: Range<u64>) {
-        self.0.push((file.clone(), range));
+        self.ranges.push((file.clone(), range));
+    }
+
+    pub(crate) fn add_search(&mut self, run_search: impl Fn() + Send + Sync + 'static) {
+        self.searches.push(Box::new(run_search));
     }
 
     /// Blocks until the ranges are in the page cache. A failed read is ignored here: the operation
     /// misses again, and reports the error once its caller falls back to [`ReadMode::Blocking`].
     pub(crate) fn load_ranges(&self) {
         // The ranges are in different files, so they can be in flight together.
-        for (file, range) in &self.0 {
+        for (file, range) in &self.ranges {
             file.start_readahead(range.clone());
         }
         let mut buffer = Vec::new();
-        for (file, range) in &self.0 {
+        for (file, range) in &self.ranges {
             for offset in range.clone().step_by(READ_BYTES as usize) {
                 buffer.resize(READ_BYTES.min(range.end - offset) as usize, 0);
                 file.read_exact_at(&mut buffer, offset).ok();
             }
         }
+        self.searches.iter().for_each(|run_search| run_search());
     }
 }
 
 /// Omits the offsets, which are derived from a mailbox ID.
 impl fmt::Debug for Prefetch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Prefetch(range_count={})", self.0.len())
+        write!(formatter, "Prefetch(range_count={})", self.ranges.len())
     }
 }

@@ -129,7 +129,7 @@ impl MailboxRange {
         )
     }
 
-    const fn from_integers(first: u128, last: u128) -> Self {
+    pub(crate) const fn from_integers(first: u128, last: u128) -> Self {
         Self {
             first: MailboxId(first.to_be_bytes()),
             last: MailboxId(last.to_be_bytes()),

@@ -251,4 +251,19 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Bytes that the file system can still allocate, less the reserve for the log and merges.
     pub available_bytes: u64,
+    /// Whether merges keep up.
+    pub merges: MergeStatus,
+}
+
+/// The work that merges have done and have left.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MergeStatus {
+    /// Most layers in one shard. A shard refuses appends at [`crate::MAX_LAYER_COUNT`].
+    pub max_layer_count: u64,
+    /// Runs, each of which keeps a file open.
+    pub run_count: u64,
+    /// Bytes that incomplete merges have yet to read.
+    pub debt_bytes: u64,
+    /// Bytes that merges have written since the store was opened.
+    pub written_bytes: u64,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sorrel_store::{DigestKey, LogPosition};
+use sorrel_store::{DigestKey, LogPosition, MergeStatus};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
 use sorrel_wire::{MailboxId, WriteKey};
@@ -161,6 +161,9 @@ pub struct NodeStatus {
     pub peer_link_count: usize,
     /// Totals since the process started.
     pub counters: Counters,
+    /// For this node's metrics only.
+    #[serde(skip)]
+    pub merges: MergeStatus,
 }
 
 /// Totals since the process started.

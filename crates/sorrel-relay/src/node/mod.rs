@@ -181,6 +181,7 @@ impl<S: Store + 'static> Node<S> {
             forwarded_subscription_count: self.components.forwarder.count_subscriptions(),
             peer_link_count: context.peers.count_open_links(),
             counters: context.counters,
+            merges: usage.merges,
         }
     }
 

@@ -71,6 +71,7 @@ impl Default for ClusterOptions {
                 log_bytes: 512 << 10,
                 checkpoint_interval: Duration::from_secs(4),
                 merge_interval: Duration::from_secs(10),
+                slice_bytes: 128 << 10,
                 ..StoreOptions::default()
             },
             message_filter: None,

@@ -116,6 +116,15 @@ impl SimulatedFileSystem {
         lock_mutex(&self.0).blocking_read_count
     }
 
+    /// Returns the bytes that reads have put in the page cache.
+    pub fn count_cached_bytes(&self) -> usize {
+        let disk = lock_mutex(&self.0);
+        let inodes = disk.entries.values();
+        inodes
+            .map(|inode| lock_mutex(inode).cached_blocks.len() * BLOCK_BYTES)
+            .sum()
+    }
+
     /// Returns the total length of all files.
     pub fn get_used_bytes(&self) -> u64 {
         lock_mutex(&self.0).get_used_bytes()

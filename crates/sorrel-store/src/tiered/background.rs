@@ -7,18 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
-
 use super::TieredStore;
 use super::checkpoint::Phase;
 use super::context::Context;
+use super::layer::Layer;
 use super::memtable::{Body, Memtable};
-
-use super::policy::{MAX_SLOTS_PER_MAILBOX, Pressure};
-use super::run::format::{MAX_RUN_ENTRIES, RunId};
-use super::run::merge::Merge;
-use super::run::{DirectorySlot, Run};
-use super::space::{DiskSpace, count_live_bytes};
+use super::merges::MergedSlice;
+use super::run::Run;
+use super::space::DiskSpace;
 use super::summaries::SummaryTable;
 use crate::executor::Lane;
 use crate::fs::is_disk_full;
@@ -31,8 +27,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) enum Event {
     /// Sent for each shard before its flush, so that only one shard at a time has two tables.
     Summarized(ShardId, SummaryTable),
-    /// The new run of each shard.
-    Flushed(Result<Vec<Option<Run>>, StoreError>),
+    /// The new runs, in shard order.
+    Flushed(Result<Vec<Run>, StoreError>),
     MemtablesCleared {
         memtables: Vec<Memtable>,
         bodies: Vec<Body>,
@@ -44,16 +40,14 @@ pub(super) enum Event {
     },
     Trimmed(Result<(), StoreError>),
     Prefetched(PrefetchId),
-    Merged {
-        inputs: Vec<Arc<Run>>,
-        result: Result<Option<Box<Run>>, StoreError>,
-    },
+    Merged(Box<MergedSlice>),
     Scrubbed {
-        run: Arc<Run>,
+        deletion_count: u64,
         result: Result<ScrubReport, StoreError>,
     },
     FilterBuilt {
-        run: Arc<Run>,
+        shard: ShardId,
+        deletion_count: u64,
         result: Result<(), StoreError>,
     },
 }
@@ -102,8 +96,10 @@ impl TieredStore {
         }
         self.advance_checkpoint();
         // Merges wait for this call to commit, so that several share one manifest.
+        self.manifest.is_stale |= self.scrub.is_save_due(self.now);
         self.commit_manifest();
-        self.start_merge_job();
+        self.start_merge_jobs();
+        self.start_filter_job();
         self.log.seal_idle_tail();
         self.log.request_sync(&*self.executor);
         Ok(())
@@ -111,14 +107,23 @@ impl TieredStore {
 
     pub(super) fn measure_space(&mut self) -> Result<(), StoreError> {
         let memory_bytes = self.state.active_bytes + self.frozen_bytes;
-        self.space = DiskSpace::measure_disk(&self.context, &self.state, &self.log, memory_bytes)?;
+        self.space = DiskSpace::measure_disk(
+            &self.context,
+            &self.state,
+            &self.log,
+            memory_bytes,
+            self.options.slice_bytes,
+        )?;
         Ok(())
     }
 
     fn process_events(&mut self) -> Result<(), StoreError> {
         self.log_progress = self.log.poll_progress()?;
         while let Ok(event) = self.events.try_recv() {
-            let may_need_merge = !matches!(event, Event::Prefetched(_) | Event::Summarized(..));
+            let may_need_merge = matches!(
+                event,
+                Event::Flushed(_) | Event::Merged(_) | Event::ManifestWritten { .. }
+            );
             match self.apply_event(event) {
                 Err(StoreError::Io(error)) if is_disk_full(&error) => {
                     self.retry_time = Some(self.now + RETRY_DELAY);
@@ -126,7 +131,7 @@ impl TieredStore {
                 result => result?,
             }
             if may_need_merge {
-                self.start_merge_job();
+                self.start_merge_jobs();
             }
         }
         if !matches!(self.phase, Phase::Idle) {
@@ -162,7 +167,7 @@ impl TieredStore {
                 mut obsolete_runs,
             } => {
                 self.manifest.is_writing = false;
-                self.manifest.is_stale |= result.is_err();
+                self.manifest.is_stale |= result.is_err() || !obsolete_runs.is_empty();
                 self.manifest.obsolete_runs.append(&mut obsolete_runs);
                 self.manifest.file_index = result?;
             }
@@ -171,122 +176,64 @@ impl TieredStore {
                 result?;
             }
             Event::Prefetched(id) => self.finished_prefetches.push_back(id),
-            Event::Merged { inputs, result } => {
-                self.is_merge_lane_busy = false;
-                if let Some(output) = self.confine_corruption(&inputs[0], result)? {
-                    let cold = &mut self.state.shards[usize::from(inputs[0].shard.0)].cold;
-                    cold.install_merge(
-                        &inputs,
-                        output.map(|run| *run),
-                        &mut self.manifest.obsolete_runs,
-                    );
-                    self.manifest.is_stale = true;
-                }
+            Event::Merged(slice) => self.finish_slice(*slice)?,
+            Event::FilterBuilt {
+                shard,
+                deletion_count,
+                result,
+            } => {
+                self.is_building_filter = false;
+                let layers = &mut self.state.shards[usize::from(shard.0)].cold.layers;
+                layers.iter_mut().for_each(Layer::refresh_totals);
+                self.confine_corruption(deletion_count, result)?;
+                self.start_filter_job();
             }
-            Event::FilterBuilt { run, result } => {
-                self.is_merge_lane_busy = false;
-                self.state.shards[usize::from(run.shard.0)]
-                    .cold
-                    .refresh_filters();
-                self.confine_corruption(&run, result)?;
-            }
-            Event::Scrubbed { run, result } => self.finish_scrub_job(&run, result)?,
+            Event::Scrubbed {
+                deletion_count,
+                result,
+            } => self.finish_scrub_job(deletion_count, result)?,
         }
         Ok(())
     }
 
-    /// Confines corruption to the shard of `input`, which the scrub then reports.
+    /// Confines corruption to its shard, which the scrub then reports. `deletion_count` is the
+    /// shard's at the start of the job.
     pub(super) fn confine_corruption<T>(
         &mut self,
-        input: &Arc<Run>,
+        deletion_count: u64,
         result: Result<T, StoreError>,
     ) -> Result<Option<T>, StoreError> {
         match result {
             Err(StoreError::CorruptShard { shard }) => {
                 let cold = &mut self.state.shards[usize::from(shard.0)].cold;
-                cold.is_corrupt |= cold.find_run(input).is_some();
+                cold.is_corrupt |= cold.deletion_count == deletion_count;
                 Ok(None)
             }
             result => result.map(Some),
         }
     }
 
-    fn start_merge_job(&mut self) {
-        if self.is_merge_lane_busy || self.retry_time.is_some() {
+    /// Starts building the filter of the smallest run that has none, if the budget has room for it.
+    fn start_filter_job(&mut self) {
+        if self.is_building_filter {
             return;
         }
-        let pressure = self.measure_pressure();
-        for _ in 0..self.state.shards.len() {
-            self.merge_cursor = (self.merge_cursor + 1) % self.state.shards.len();
-            let shard = &self.state.shards[self.merge_cursor];
-            if shard.get_visible_runs().is_empty() || shard.cold.is_corrupt {
-                continue;
-            }
-            let budget = &self.context.filter_budget;
-            let needs_filter = |run: &&Arc<Run>| {
-                run.filter.get().is_none() && budget.has_room_for(run.descriptor.entry_count)
-            };
-            if let Some(run) = shard.cold.runs.iter().rev().find(needs_filter).cloned() {
-                self.spawn_job(Lane::Merge, |context| {
-                    let result = run.build_filter(context);
-                    Event::FilterBuilt { run, result }
-                });
-            } else if let Some(merge) = self.plan_merge(self.merge_cursor, pressure) {
-                self.spawn_job(Lane::Merge, |context| {
-                    let result = merge.write_run(context).map(|run| run.map(Box::new));
-                    Event::Merged {
-                        inputs: merge.inputs,
-                        result,
-                    }
-                });
-            } else {
-                continue;
-            }
-            self.is_merge_lane_busy = true;
-            return;
-        }
-    }
-
-    fn measure_pressure(&self) -> Pressure {
-        let mut allowed_count = self.options.directory_bytes / size_of::<DirectorySlot>();
-        let mut slot_count = 0;
-        for shard in &self.state.shards {
-            allowed_count += MAX_SLOTS_PER_MAILBOX * shard.totals.mailbox_count as usize;
-            slot_count += shard
+        let candidate = (self.state.shards.iter())
+            .filter(|shard| !shard.is_deletion_pending() && !shard.cold.is_corrupt)
+            .flat_map(|shard| shard.cold.iterate_runs())
+            .filter(|run| run.filter.get().is_none())
+            .min_by_key(|run| run.descriptor.entry_count)
+            .filter(|run| (self.context.filter_budget).has_room_for(run.descriptor.entry_count));
+        if let Some(run) = candidate.cloned() {
+            let deletion_count = self.state.shards[usize::from(run.shard.0)]
                 .cold
-                .runs
-                .iter()
-                .map(|run| run.get_slot_count())
-                .sum::<usize>();
+                .deletion_count;
+            self.is_building_filter = true;
+            self.spawn_job(Lane::Scan, move |context| Event::FilterBuilt {
+                shard: run.shard,
+                deletion_count,
+                result: run.build_filter(context),
+            });
         }
-        Pressure {
-            space: self.space.get_pressure(),
-            has_excess_slots: slot_count > allowed_count,
-        }
-    }
-
-    fn plan_merge(&mut self, shard_index: usize, pressure: Pressure) -> Option<Merge> {
-        let cold = &mut self.state.shards[shard_index].cold;
-        let plan = cold.plan_merge(self.now, pressure)?;
-        let inputs = cold.runs[plan.start..].to_vec();
-        let entry_count: u64 = inputs
-            .iter()
-            .map(|run| u64::from(run.descriptor.entry_count))
-            .sum();
-        let input_bytes: u64 = inputs
-            .iter()
-            .map(|run| run.descriptor.get_disk_bytes())
-            .sum();
-        let output_bytes = input_bytes.min(
-            count_live_bytes(cold.cell_count, cold.generations.tombstone_counts)
-                + cold.record_totals.byte_count,
-        );
-        (output_bytes <= self.space.free_bytes && entry_count <= MAX_RUN_ENTRIES).then(|| Merge {
-            inputs,
-            includes_oldest: plan.start == 0,
-            level: plan.level,
-            generations: cold.generations,
-            output_id: RunId(self.rng.random()),
-        })
     }
 }

@@ -1,5 +1,6 @@
 //! Checkpoints: move the memory tier into runs, commit a manifest, and free a log file.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
@@ -11,19 +12,25 @@ use rand::{RngExt, SeedableRng};
 use super::TieredStore;
 use super::background::Event;
 use super::context::Context;
+use super::layer::Layer;
 use super::log::LogEpoch;
 use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::marker::Generations;
 use super::memtable::{Body, Memtable};
+use super::policy::SpacePressure;
 use super::run::Run;
-use super::run::writer::flush_memtable;
+use super::run::flush::Flush;
 use super::shard::{Frozen, Shard};
 use super::summaries::list_changed_rows;
-use crate::executor::Lane;
+use crate::executor::{Lane, lock_mutex};
 use crate::{LogPosition, MailboxRange, StoreError};
 
 /// The checkpoint interval is divided by this while a checkpoint would free needed space.
 const URGENT_INTERVAL_DIVISOR: u32 = 20;
+
+/// Files of about this size are removed after one manifest, so that deleting a large shard delays no
+/// flush for long.
+const MAX_REMOVAL_BYTES: u64 = 4 << 30;
 
 /// The steps of a checkpoint. A crash in any of them recovers from the manifest on disk and the
 /// two epochs that it names.
@@ -122,36 +129,44 @@ impl TieredStore {
             .iter()
             .filter_map(|shard| shard.frozen.clone())
             .collect();
-        let mut rng = ChaCha20Rng::from_rng(&mut self.rng);
+        let rng = ChaCha20Rng::from_rng(&mut self.rng);
         let event_sender = self.event_sender.clone();
+        // A shared file frees no space until all of its runs are merged.
+        let can_share_file = self.space.get_pressure() == SpacePressure::None;
         self.spawn_job(Lane::Checkpoint, move |context| {
-            Event::Flushed(flush_shards(
-                context,
-                frozen_shards,
-                &event_sender,
-                &mut rng,
-            ))
+            let flush = Flush::new(context, rng, can_share_file);
+            Event::Flushed(flush_shards(context, frozen_shards, &event_sender, flush))
         });
     }
 
     pub(super) fn finish_flush(
         &mut self,
-        result: Result<Vec<Option<Run>>, StoreError>,
+        result: Result<Vec<Run>, StoreError>,
     ) -> Result<(), StoreError> {
         let Phase::Flushing(checkpoint) = std::mem::replace(&mut self.phase, Phase::Committing)
         else {
             unreachable!("a flush runs only in Phase::Flushing");
         };
-        let runs = match result {
-            Ok(runs) => runs,
+        let mut runs = match result {
+            Ok(runs) => runs.into_iter().peekable(),
             Err(error) => {
                 self.phase = Phase::Frozen(checkpoint);
                 return Err(error);
             }
         };
-        let shards = self.state.shards.iter_mut().zip(runs);
+        let shards = self
+            .state
+            .config
+            .layout
+            .list_shards()
+            .zip(&mut self.state.shards);
         let memtables: Vec<_> = shards
-            .map(|(shard, run)| shard.install_flush(run, &mut self.manifest.obsolete_runs))
+            .map(|(id, shard)| {
+                shard.install_flush(
+                    runs.next_if(|run| run.shard == id),
+                    &mut self.manifest.obsolete_runs,
+                )
+            })
             .collect();
         // This takes milliseconds, which the owner's thread cannot spare.
         let unused_bodies = std::mem::take(&mut self.state.spare_bodies);
@@ -174,19 +189,24 @@ impl TieredStore {
             .layout
             .list_shards()
             .zip(&self.state.shards);
+        let describe_layer = |layer: &Layer| {
+            let descriptors = layer.get_runs().iter().map(|run| run.descriptor);
+            (layer.header, descriptors.collect())
+        };
         let records = shards.map(|(id, shard)| ShardRecord {
             shard: id,
             generations: shard.cold.generations,
             record_totals: shard.cold.record_totals.clone(),
-            runs: shard.cold.runs.iter().map(|run| run.descriptor).collect(),
+            layers: shard.cold.layers.iter().map(describe_layer).collect(),
         });
         let manifest = Manifest {
             is_outdated: false,
             config: self.state.config,
             checkpoint: self.checkpoint.clone(),
+            scrub_cursor: self.scrub.save_cursor(self.now),
             shards: records
                 .filter(|record| {
-                    !record.runs.is_empty() || record.generations != Generations::INITIAL
+                    !record.layers.is_empty() || record.generations != Generations::INITIAL
                 })
                 .collect(),
         };
@@ -198,7 +218,11 @@ impl TieredStore {
             let result = manifest
                 .write_file(&*context.file_system, &context.storage_key, nonce)
                 .map_err(StoreError::from);
-            let result = result.and_then(|()| remove_runs(context, obsolete_runs.drain(..)));
+            // The last run of a shared file to become obsolete removes it.
+            let mut file_ids: BTreeSet<_> =
+                manifest.iterate_runs().map(|run| run.file_id).collect();
+            obsolete_runs.retain(|run| file_ids.insert(run.descriptor.file_id));
+            let result = result.and_then(|()| remove_files(context, &mut obsolete_runs));
             let file_index = manifest.checkpoint.epochs[0].file_index;
             Event::ManifestWritten {
                 result: result.map(|()| file_index),
@@ -237,28 +261,22 @@ pub(super) struct ManifestStatus {
     pub obsolete_runs: Vec<Arc<Run>>,
 }
 
-/// Writes one run per shard. On failure it leaves no file.
+/// Writes one run per shard that has changes. On failure it leaves no file.
 fn flush_shards(
     context: &Context,
     frozen_shards: Vec<Frozen>,
     event_sender: &Sender<Event>,
-    rng: &mut ChaCha20Rng,
-) -> Result<Vec<Option<Run>>, StoreError> {
-    let mut runs = Vec::new();
+    mut flush: Flush<'_>,
+) -> Result<Vec<Run>, StoreError> {
+    let _flush_guard = lock_mutex(&context.flush_lock);
     for (shard, frozen) in context.config.layout.list_shards().zip(frozen_shards) {
         let changed_rows = list_changed_rows(&frozen.memtable, MailboxRange::ALL);
         let summaries = frozen.previous_summaries.apply_rows(changed_rows);
         // The send fails only if the store is gone.
         event_sender.send(Event::Summarized(shard, summaries)).ok();
-        match flush_memtable(context, shard, &frozen.memtable, frozen.generations, rng) {
-            Ok(run) => runs.push(run),
-            Err(error) => {
-                let runs = runs.into_iter().flatten().map(Arc::new);
-                return remove_runs(context, runs).and(Err(error));
-            }
-        }
+        flush.add_memtable(shard, &frozen.memtable, frozen.generations)?;
     }
-    Ok(runs)
+    flush.finish_flush()
 }
 
 /// Keeps at most half again as many body buffers as `memtables` used, so memory follows the load.
@@ -275,14 +293,16 @@ fn clear_memtables(memtables: Vec<Arc<Memtable>>, mut unused_bodies: Vec<Body>) 
     Event::MemtablesCleared { memtables, bodies }
 }
 
-fn remove_runs(context: &Context, runs: impl Iterator<Item = Arc<Run>>) -> Result<(), StoreError> {
-    for run in runs {
-        context
-            .file_system
-            .remove_file(&run.descriptor.id.to_file_name())?;
-        context
-            .run_file_bytes
-            .fetch_sub(run.descriptor.get_disk_bytes(), Ordering::Relaxed);
+/// Removes from the end of `runs`, which each have another file, up to [`MAX_REMOVAL_BYTES`].
+fn remove_files(context: &Context, runs: &mut Vec<Arc<Run>>) -> Result<(), StoreError> {
+    let mut removed_bytes = 0;
+    while removed_bytes < MAX_REMOVAL_BYTES
+        && let Some(run) = runs.pop()
+    {
+        let file_bytes = run.descriptor.get_file_bytes();
+        (context.file_system).remove_file(&run.descriptor.get_file_name())?;
+        (context.run_file_bytes).fetch_sub(file_bytes, Ordering::Relaxed);
+        removed_bytes += file_bytes;
     }
     Ok(())
 }

@@ -35,23 +35,6 @@ pub(super) fn seal_envelope(
     key.seal(nonce, associated_data, &mut envelope[NONCE_BYTES..]);
 }
 
-/// Does what [`seal_envelope`] does, for a `plaintext` that is not in `envelope` yet.
-pub(super) fn seal_into_envelope(
-    key: &AeadKey,
-    nonce: Nonce,
-    associated_data: &[u8],
-    plaintext: &[u8],
-    envelope: &mut [u8],
-) {
-    envelope[..NONCE_BYTES].copy_from_slice(&nonce);
-    key.seal_into(
-        nonce,
-        associated_data,
-        plaintext,
-        &mut envelope[NONCE_BYTES..],
-    );
-}
-
 /// Decrypts the output of [`seal_envelope`] in place. `None` means that it is damaged.
 pub(super) fn open_envelope<'a>(
     key: &AeadKey,

@@ -1,12 +1,14 @@
 //! What the store and its background tasks share.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use super::StorageKey;
 use super::key_hasher::KeyHasher;
 use super::run::filter::FilterBudget;
 use crate::StoreConfig;
+use crate::executor::lock_mutex;
 use crate::fs::FileSystem;
 
 pub(super) struct Context {
@@ -19,4 +21,22 @@ pub(super) struct Context {
     pub run_file_bytes: AtomicU64,
     /// Set when the store is dropped, to abort a long flush or merge.
     pub is_closing: AtomicBool,
+    /// Held during a flush.
+    pub flush_lock: Mutex<()>,
+}
+
+impl Context {
+    pub fn check_open(&self) -> io::Result<()> {
+        match self.is_closing.load(Ordering::Relaxed) {
+            true => Err(io::Error::other("store is closing")),
+            false => Ok(()),
+        }
+    }
+
+    /// Blocks during a flush, which needs the disk more: a late flush refuses appends within seconds.
+    /// Merges and scans call it before each read.
+    pub fn yield_to_flush(&self) -> io::Result<()> {
+        drop(lock_mutex(&self.flush_lock));
+        self.check_open()
+    }
 }

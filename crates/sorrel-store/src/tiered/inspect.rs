@@ -8,7 +8,7 @@ use super::log::record::{Record, UpdateRecord, decode_record};
 use super::manifest::Manifest;
 
 pub use super::log_follower::LogFollower;
-pub use super::policy::{MergePlan, MergeSchedule, Pressure, RunSize};
+pub use super::policy::{LayerSize, MergePlan, MergeSchedule, Pressure};
 use super::recovery::{open_log_file, replay_epoch};
 use super::run::Run;
 
@@ -32,11 +32,12 @@ pub struct StoredEntry<'a> {
 /// The file that holds an entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Source<'a> {
-    /// A run. The runs of a shard are visited oldest first.
+    /// A run. The runs of a shard are visited oldest first. During a merge, some entries are in both
+    /// an input and the output.
     Run {
         /// The run's shard.
         shard: ShardId,
-        /// The run's name in the data directory.
+        /// The name of its file, which may hold runs of other shards too.
         file_name: &'a str,
     },
     /// The log, which is visited last, in arrival order.
@@ -63,26 +64,19 @@ pub fn visit_entries(
         return Ok(());
     };
     visit_runs(file_system, storage_key, &manifest, |source, run| {
-        let body_key = storage_key.derive_body_key(run.shard);
-        visit_run(
-            run,
-            file_system,
-            &body_key,
-            MailboxRange::ALL,
-            |key, entry| {
-                let value = match entry {
-                    VerifiedEntry::Cell(body) => StoredValue::Cell(body),
-                    VerifiedEntry::Marker => StoredValue::Marker,
-                    VerifiedEntry::CorruptCell => return,
-                };
-                visit_entry(StoredEntry {
-                    source,
-                    mailbox_id: key.mailbox_id,
-                    cell_id: key.cell_id,
-                    value,
-                });
-            },
-        )
+        visit_run(run, file_system, MailboxRange::ALL, |key, entry| {
+            let value = match entry {
+                VerifiedEntry::Cell(body) => StoredValue::Cell(body),
+                VerifiedEntry::Marker => StoredValue::Marker,
+                VerifiedEntry::CorruptCell => return,
+            };
+            visit_entry(StoredEntry {
+                source,
+                mailbox_id: key.mailbox_id,
+                cell_id: key.cell_id,
+                value,
+            });
+        })
     })?;
     visit_log(file_system, storage_key, &manifest, |update| {
         let cells = update
@@ -149,11 +143,11 @@ fn visit_runs(
     mut read_run: impl FnMut(Source<'_>, &Run) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     for record in &manifest.shards {
-        for descriptor in &record.runs {
+        for descriptor in record.iterate_runs() {
             let (run, _) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
             let source = Source::Run {
                 shard: record.shard,
-                file_name: &descriptor.id.to_file_name(),
+                file_name: &descriptor.get_file_name(),
             };
             read_run(source, &run)?;
         }

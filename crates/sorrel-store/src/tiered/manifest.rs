@@ -10,6 +10,7 @@ use sorrel_wire::aead::{NONCE_BYTES, Nonce, TAG_BYTES};
 
 use super::StorageKey;
 use super::cipher::{open_envelope, seal_envelope};
+use super::layer::LayerHeader;
 use super::log::LogEpoch;
 use super::marker::Generations;
 use super::records::RecordTotals;
@@ -31,6 +32,8 @@ pub(super) struct Manifest {
     pub is_outdated: bool,
     pub config: StoreConfig,
     pub checkpoint: Checkpoint,
+    /// The lowest mailbox ID that the scrub's pass has not verified.
+    pub scrub_cursor: u128,
     /// The shards that are not in their initial state.
     pub shards: Vec<ShardRecord>,
 }
@@ -51,10 +54,20 @@ pub(super) struct ShardRecord {
     pub generations: Generations,
     pub record_totals: RecordTotals,
     /// Oldest first.
-    pub runs: Vec<RunDescriptor>,
+    pub layers: Vec<(LayerHeader, Vec<RunDescriptor>)>,
+}
+
+impl ShardRecord {
+    pub fn iterate_runs(&self) -> impl Iterator<Item = &RunDescriptor> {
+        self.layers.iter().flat_map(|(_, runs)| runs)
+    }
 }
 
 impl Manifest {
+    pub fn iterate_runs(&self) -> impl Iterator<Item = &RunDescriptor> {
+        self.shards.iter().flat_map(ShardRecord::iterate_runs)
+    }
+
     /// Reads the manifest, if the directory has one.
     pub fn read_file(
         file_system: &dyn FileSystem,

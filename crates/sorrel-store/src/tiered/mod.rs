@@ -1,21 +1,24 @@
 //! The production store: an encrypted write-ahead log, a memory tier and sorted runs.
 //!
 //! An update goes to the log and to its shard's memtable. A checkpoint writes what survives in the
-//! memtables as runs and discards the log. Merges keep each shard to a few runs.
+//! memtables as runs and discards the log. Merges keep each shard to a few layers of runs.
 
 mod background;
 mod checkpoint;
 mod cipher;
+mod cold;
 mod context;
 mod directory;
 mod flat_table;
 pub mod inspect;
 mod key_hasher;
+mod layer;
 mod log;
 mod log_follower;
 mod manifest;
 mod marker;
 mod memtable;
+mod merges;
 mod open;
 mod options;
 mod policy;
@@ -47,8 +50,10 @@ pub use self::directory::erase_store;
 use self::log::record::{Control, encode_control, encode_update};
 use self::log::{Log, LogProgress};
 use self::manifest::Checkpoint;
+use self::merges::Merges;
 pub use self::open::Environment;
 pub use self::options::StoreOptions;
+pub use self::policy::MAX_LAYER_COUNT;
 use self::records::RecordChange;
 use self::run::page_cache::PageCache;
 use self::scrub::Scrub;
@@ -100,18 +105,19 @@ pub struct TieredStore {
     now: Duration,
     /// The argument of the last [`Store::run_maintenance`].
     last_maintenance: Option<Duration>,
-    is_merge_lane_busy: bool,
-    merge_cursor: usize,
+    merges: Merges,
+    is_building_filter: bool,
     /// Set while jobs pause because one found the disk full.
     retry_time: Option<Duration>,
     failure: Option<String>,
 }
 
 impl TieredStore {
-    /// Returns whether a checkpoint or a merge is in progress.
+    /// Returns whether a checkpoint, a merge or the building of a filter is in progress.
     pub fn has_background_work(&self) -> bool {
         !matches!(self.phase, Phase::Idle)
-            || self.is_merge_lane_busy
+            || self.merges.is_running()
+            || self.is_building_filter
             || self.manifest.is_stale
             || self.manifest.is_writing
     }
@@ -164,8 +170,7 @@ impl TieredStore {
             || is_full(memory_bytes as u64, self.options.memory_tier_bytes as u64)
             || is_full(self.count_epoch_bytes() / 2, self.options.log_bytes)
             || (append_count > 0
-                && self.state.get_shard(mailbox_id).get_visible_runs().len()
-                    >= policy::MAX_RUN_COUNT)
+                && self.state.get_shard(mailbox_id).get_visible_layers().len() >= MAX_LAYER_COUNT)
         {
             return Err(StoreError::Busy);
         }
@@ -216,6 +221,10 @@ impl Store for TieredStore {
         self.plan
             .compute(&update, view.get_cell_count(), |cell_id| {
                 view.get_state(cell_id)
+            })
+            .map_err(|error| {
+                let appended_ids = update.append.iter().map(|cell| cell.id);
+                view.describe_lookup_miss(error, appended_ids.chain(update.remove.iter().copied()))
             })?;
         if !self.plan.is_empty() || record_change.is_some() {
             let record_bytes = record_change
@@ -426,6 +435,7 @@ impl Store for TieredStore {
         let mut usage = Usage {
             disk_bytes: self.space.used_bytes,
             available_bytes: self.space.get_available_bytes(),
+            merges: self.measure_merges(),
             ..Usage::default()
         };
         for shard in &self.state.shards {
@@ -440,7 +450,7 @@ impl Store for TieredStore {
     fn write_checkpoint(&mut self) -> Result<(), StoreError> {
         self.wait_for_checkpoint()?;
         // The first round empties one log file, and a second round the other.
-        while self.has_checkpoint_work() {
+        while self.has_checkpoint_work() || self.scrub.has_unsaved_progress() {
             self.start_checkpoint();
             self.wait_for_checkpoint()?;
         }

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::channel;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use rand::SeedableRng;
@@ -14,6 +14,7 @@ use super::checkpoint::{ManifestStatus, Phase};
 use super::context::Context;
 use super::key_hasher::KeyHasher;
 use super::log::{Log, LogTail};
+use super::merges::Merges;
 use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch, rewrite_last_frame};
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
@@ -78,9 +79,18 @@ impl TieredStore {
             filter_budget: FilterBudget::new(options.filter_bytes),
             run_file_bytes: AtomicU64::new(0),
             is_closing: AtomicBool::new(false),
+            flush_lock: Mutex::default(),
         });
         let manifest = load_manifest(&context, &mut rng)?;
         let mut state = load_state(&context, &manifest, &options)?;
+        let mut merges = Merges::default();
+        for layer in state
+            .shards
+            .iter_mut()
+            .flat_map(|shard| &mut shard.cold.layers)
+        {
+            layer.merge_id = merges.allocate_id();
+        }
         let checkpoint = manifest.checkpoint;
 
         let open_file =
@@ -107,7 +117,7 @@ impl TieredStore {
             last_prefetch_id: PrefetchId(0),
             finished_prefetches: VecDeque::new(),
             plan: UpdatePlan::default(),
-            scrub: Scrub::default(),
+            scrub: Scrub::new(manifest.scrub_cursor, start_time),
             space: DiskSpace::default(),
             log_progress: log.poll_progress()?,
             log,
@@ -126,8 +136,8 @@ impl TieredStore {
             event_sender,
             now: start_time,
             last_maintenance: None,
-            is_merge_lane_busy: false,
-            merge_cursor: 0,
+            merges,
+            is_building_filter: false,
             retry_time: None,
             failure: None,
         };

@@ -11,7 +11,7 @@ pub struct StoreOptions {
     /// Size of the memory tier. A checkpoint starts at half of it; at the limit, appends fail with
     /// [`crate::StoreError::Busy`]. Removals may use an eighth more.
     pub memory_tier_bytes: usize,
-    /// Memory for Bloom filters, at 2 bytes per cold cell or tombstone. Beyond it the largest runs
+    /// Memory for Bloom filters, at 2 bytes per cold cell or tombstone. Beyond it some large runs
     /// have none, and an append reads their index instead.
     pub filter_bytes: usize,
     /// Memory for the runs' mailbox directories, on top of 80 bytes per stored mailbox. Beyond it
@@ -25,6 +25,8 @@ pub struct StoreOptions {
     /// Time between the level-1 merges of one shard, and the unit of the merge schedule. It should be
     /// the same on all nodes.
     pub merge_interval: Duration,
+    /// Input bytes of one step of a merge, and so about the size of the largest run.
+    pub slice_bytes: u64,
     /// Least time between the starts of two group commits. An idle log commits at once.
     pub commit_interval: Duration,
 }
@@ -51,9 +53,9 @@ impl Default for StoreOptions {
             filter_bytes: 192 << 20,
             directory_bytes: 64 << 20,
             log_bytes: 512 << 20,
-
             checkpoint_interval: Duration::from_secs(10),
-            merge_interval: Duration::from_secs(180),
+            merge_interval: Duration::from_secs(170),
+            slice_bytes: 1 << 30,
             commit_interval: Duration::from_millis(4),
         }
     }

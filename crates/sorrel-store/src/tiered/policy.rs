@@ -1,8 +1,8 @@
-//! Decides which runs of a shard to merge.
+//! Decides which layers of a shard to merge.
 //!
-//! Each boundary between two runs tells someone with the storage key how many of a mailbox's cells
+//! Each boundary between two layers tells someone with the storage key how many of a mailbox's cells
 //! arrived after some time, and mailboxes of one group receive the same cells. So a shard has few
-//! runs, and merges follow a schedule in wall-clock time that differs between shards, so that group
+//! layers, and merges follow a schedule in wall-clock time that differs between shards, so that group
 //! mates share no boundary, but is the same on all replicas of a shard, so that three disks reveal
 //! no more than one. A wrong clock only loses that last property. A checkpoint is a boundary
 //! that all shards share, so each flush is merged away at once.
@@ -15,40 +15,45 @@ use crate::{ShardId, StoreConfig, StoreOptions};
 
 /// A merge into level `n + 1` happens once for this many merges into level `n`, from level 1 on. It
 /// is odd, so that the phases of a power of two of shards are distinct at every level.
-const LEVEL_RATIO: u32 = 27;
+const LEVEL_RATIO: u32 = 17;
 
 /// Level 0 is merged after every flush. With the default interval, the others are merged every
-/// 3 minutes, 81 minutes and 36 hours.
-const MAX_LEVEL: u8 = 3;
+/// 170 s, 48 minutes, 14 hours and 9.7 days.
+const MAX_LEVEL: u8 = 4;
 
-/// A scheduled merge reads at most this much per second of its level's period; larger runs wait for
-/// a higher level. This bounds the cost of the schedule under a burst or a bulk copy.
-const MAX_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
+/// The scheduled merges of one level read at most this much per second on a node; larger layers wait
+/// for a higher level. This bounds the cost of the schedule under a burst or a bulk copy.
+const MAX_BYTES_PER_SECOND: f64 = 64.0 * 1024.0 * 1024.0;
+
+/// That limit is divided by the node's shard count, clamped to these.
+const MIN_SHARD_COUNT: u32 = 16;
+const MAX_SHARD_COUNT: u32 = 64;
 
 /// A flush is merged at once only if that limit has room for this many like it. At a higher rate the
 /// shard would have many boundaries anyway, and rewriting would take the disk from the log.
-const MIN_FLUSHES_PER_RUN: u64 = 8;
+const MIN_FLUSHES_PER_LAYER: u64 = 16;
 
-/// All runs are merged once garbage exceeds the rest by this divisor. With 5% of overhead per cell, and
-/// 2% more if each has a mailbox of its own, disk use settles below 1.3 times the live cells.
-const GARBAGE_DIVISOR: u64 = 6;
+/// All layers are merged once garbage exceeds this share of the rest. With 4% of overhead per cell, and
+/// 2% more if each has a mailbox of its own, disk use settles below 1.3 times the live cells. The share
+/// differs between shards, which otherwise would reach it together and then have a common boundary.
+const GARBAGE_SHARES: std::ops::Range<f64> = 0.15..0.19;
 
 /// The same when the disk is nearly full.
-const LOW_SPACE_GARBAGE_DIVISOR: u64 = 100;
+const LOW_SPACE_GARBAGE_SHARE: f64 = 0.01;
 
-/// With this many runs a shard merges its newest ones without waiting for the schedule. The count
-/// differs between shards, because all of them gain a run at the same checkpoint.
-const URGENT_RUN_COUNTS: std::ops::Range<usize> = 9..16;
+/// With this many layers a shard merges its newest ones without waiting for the schedule. The count
+/// differs between shards, because all of them gain a layer at the same checkpoint.
+const URGENT_LAYER_COUNTS: std::ops::Range<usize> = 9..16;
 
-/// Such a merge includes a run only if the newer ones are this many times its size.
+/// Such a merge includes a layer only if the newer ones are this many times its size.
 const URGENT_SIZE_RATIO: u64 = 2;
 
-/// Memory holds a directory slot per mailbox and run. While the slots exceed this many per stored
-/// mailbox, plus an allowance, no shard keeps more runs than this.
+/// Memory holds a directory slot per mailbox and layer. While the slots exceed this many per stored
+/// mailbox, plus an allowance, no shard keeps more layers than this.
 pub(super) const MAX_SLOTS_PER_MAILBOX: usize = 4;
 
-/// With this many runs a shard refuses appends until merges catch up.
-pub(super) const MAX_RUN_COUNT: usize = 48;
+/// With this many layers a shard refuses appends until merges catch up.
+pub const MAX_LAYER_COUNT: usize = 48;
 
 /// When one shard merges.
 #[derive(Debug, Clone)]
@@ -56,7 +61,8 @@ pub struct MergeSchedule {
     checkpoint_interval: Duration,
     interval: Duration,
     phase: Duration,
-    urgent_run_count: usize,
+    urgent_layer_count: usize,
+    garbage_share: f64,
     last_tick: Option<u64>,
 }
 
@@ -65,8 +71,10 @@ pub struct MergeSchedule {
 pub struct Pressure {
     /// Disk space.
     pub space: SpacePressure,
-    /// The runs' directories take more memory than the stored mailboxes justify.
+    /// The layers' directories take more memory than the stored mailboxes justify.
     pub has_excess_slots: bool,
+    /// Shards with layers, which share the disk's bandwidth.
+    pub shard_count: u32,
 }
 
 /// How soon garbage has to go.
@@ -81,16 +89,18 @@ pub enum SpacePressure {
     High,
 }
 
-/// What the policy knows about a run.
+/// What the policy knows about a layer.
 #[derive(Debug, Clone, Copy)]
-pub struct RunSize {
-    /// Size of the file.
+pub struct LayerSize {
+    /// Size of the runs.
     pub disk_bytes: u64,
     /// 0 for a flush, or the level of the merge that wrote it.
     pub level: u8,
+    /// It keeps the file of a whole checkpoint from being removed.
+    pub is_in_shared_file: bool,
 }
 
-/// A decision to merge the run at `start` with all newer ones.
+/// A decision to merge the layer at `start` with all newer ones.
 #[derive(Debug, Clone, Copy)]
 pub struct MergePlan {
     /// Index of the oldest input.
@@ -104,38 +114,43 @@ impl MergeSchedule {
     /// pairs of shards would merge almost together, and expose the groups that span them.
     pub fn new(config: &StoreConfig, options: &StoreOptions, shard: ShardId) -> Self {
         let random_value = u32::from_le_bytes(derive_bytes("merge phase", &[&config.digest_key.0]));
-        let fraction = f64::from(random_value) / f64::from(u32::MAX)
-            + f64::from(shard.0) / config.layout.get_shard_count() as f64;
+        let shard_fraction = f64::from(shard.0) / config.layout.get_shard_count() as f64;
+        let fraction = f64::from(random_value) / f64::from(u32::MAX) + shard_fraction;
         Self {
             checkpoint_interval: options.checkpoint_interval,
             interval: options.merge_interval,
             phase: (options.merge_interval * count_ticks(MAX_LEVEL)).mul_f64(fraction),
-            urgent_run_count: URGENT_RUN_COUNTS.start
-                + usize::from(shard.0) % URGENT_RUN_COUNTS.len(),
+            urgent_layer_count: URGENT_LAYER_COUNTS.start
+                + usize::from(shard.0) % URGENT_LAYER_COUNTS.len(),
+            garbage_share: GARBAGE_SHARES.start
+                + shard_fraction * (GARBAGE_SHARES.end - GARBAGE_SHARES.start),
             last_tick: None,
         }
     }
 
-    /// Returns the merge that the shard needs at `unix_time`. `runs` are oldest first, and
+    /// Returns the merge that the shard needs at `unix_time`. `layers` are oldest first, and
     /// `garbage_bytes` is what a merge of all of them would free.
     pub fn plan_merge(
         &mut self,
         unix_time: Duration,
-        runs: &[RunSize],
+        layers: &[LayerSize],
         garbage_bytes: u64,
         pressure: Pressure,
     ) -> Option<MergePlan> {
         let level = self.poll_due_level(unix_time);
-        let garbage_divisor = match pressure.space {
-            SpacePressure::None => (level > 0).then_some(GARBAGE_DIVISOR),
-            SpacePressure::Moderate => Some(GARBAGE_DIVISOR),
-            SpacePressure::High => Some(LOW_SPACE_GARBAGE_DIVISOR),
+        let garbage_share = match pressure.space {
+            SpacePressure::None => (level > 0).then_some(self.garbage_share),
+            SpacePressure::Moderate => Some(self.garbage_share),
+            SpacePressure::High => Some(LOW_SPACE_GARBAGE_SHARE),
         };
-        let start = garbage_divisor
-            .and_then(|divisor| select_garbage_start(runs, garbage_bytes, divisor))
-            .or_else(|| self.select_scheduled_start(runs, level))
-            .or_else(|| self.select_urgent_start(runs, pressure))?;
-        Some(create_plan(runs, start, level))
+        let start = garbage_share
+            .and_then(|share| select_garbage_start(layers, garbage_bytes, share))
+            .or_else(|| self.select_scheduled_start(layers, level, pressure))
+            .or_else(|| self.select_urgent_start(layers, pressure));
+        let shared_start = (layers.iter().position(|layer| layer.is_in_shared_file))
+            .filter(|_| garbage_share.is_some());
+        let start = start.into_iter().chain(shared_start).min()?;
+        Some(create_plan(layers, start, level))
     }
 
     /// Returns the highest level whose merge has become due since the last call. Level 0 always is.
@@ -149,31 +164,37 @@ impl MergeSchedule {
         (1..=MAX_LEVEL).rfind(is_due).unwrap_or(0)
     }
 
-    fn select_scheduled_start(&self, runs: &[RunSize], level: u8) -> Option<usize> {
+    fn select_scheduled_start(
+        &self,
+        layers: &[LayerSize],
+        level: u8,
+        pressure: Pressure,
+    ) -> Option<usize> {
         let period = match level {
             0 => self.checkpoint_interval,
             _ => self.interval * count_ticks(level),
         };
-        let max_bytes = (MAX_BYTES_PER_SECOND * period.as_secs_f64()) as u64;
-        let newest = runs.last()?;
-        if level == 0 && newest.disk_bytes > max_bytes / MIN_FLUSHES_PER_RUN {
+        let max_bytes = (MAX_BYTES_PER_SECOND * period.as_secs_f64()) as u64
+            / u64::from(pressure.shard_count.clamp(MIN_SHARD_COUNT, MAX_SHARD_COUNT));
+        let newest = layers.last()?;
+        if level == 0 && newest.disk_bytes > max_bytes / MIN_FLUSHES_PER_LAYER {
             return None;
         }
-        // A run that is alone in its level is promoted too, or later flushes would keep joining it.
+        // A layer that is alone in its level is promoted too, or later flushes would keep joining it.
         let is_promoted = newest.level < level && newest.disk_bytes <= max_bytes;
-        select_start(runs, |run, newer_bytes| {
-            run.level <= level && run.disk_bytes + newer_bytes <= max_bytes
+        select_start(layers, |layer, newer_bytes| {
+            layer.level <= level && layer.disk_bytes + newer_bytes <= max_bytes
         })
-        .or(is_promoted.then_some(runs.len() - 1))
+        .or(is_promoted.then_some(layers.len() - 1))
     }
 
-    fn select_urgent_start(&self, runs: &[RunSize], pressure: Pressure) -> Option<usize> {
-        let is_forced = pressure.has_excess_slots && runs.len() > MAX_SLOTS_PER_MAILBOX;
-        if !is_forced && runs.len() < self.urgent_run_count {
+    fn select_urgent_start(&self, layers: &[LayerSize], pressure: Pressure) -> Option<usize> {
+        let is_forced = pressure.has_excess_slots && layers.len() > MAX_SLOTS_PER_MAILBOX;
+        if !is_forced && layers.len() < self.urgent_layer_count {
             return None;
         }
-        let start = select_start(runs, |run, newer_bytes| {
-            URGENT_SIZE_RATIO * run.disk_bytes <= newer_bytes
+        let start = select_start(layers, |layer, newer_bytes| {
+            URGENT_SIZE_RATIO * layer.disk_bytes <= newer_bytes
         });
         start
             .into_iter()
@@ -187,29 +208,30 @@ fn count_ticks(level: u8) -> u32 {
     LEVEL_RATIO.pow(u32::from(level) - 1)
 }
 
-fn create_plan(runs: &[RunSize], start: usize, due_level: u8) -> MergePlan {
+fn create_plan(layers: &[LayerSize], start: usize, due_level: u8) -> MergePlan {
     MergePlan {
         start,
-        level: runs[start..]
+        level: layers[start..]
             .iter()
-            .map(|run| run.level)
+            .map(|layer| layer.level)
             .fold(due_level, u8::max),
     }
 }
 
-/// Returns the oldest run for which `is_input` holds, given the bytes in all newer runs.
-fn select_start(runs: &[RunSize], is_input: impl Fn(&RunSize, u64) -> bool) -> Option<usize> {
+/// Returns the oldest layer for which `is_input` holds, given the bytes in all newer layers.
+fn select_start(layers: &[LayerSize], is_input: impl Fn(&LayerSize, u64) -> bool) -> Option<usize> {
     let mut start = None;
-    let mut newer_bytes = runs.last()?.disk_bytes;
-    for (index, run) in runs.iter().enumerate().rev().skip(1) {
-        if is_input(run, newer_bytes) {
+    let mut newer_bytes = layers.last()?.disk_bytes;
+    for (index, layer) in layers.iter().enumerate().rev().skip(1) {
+        if is_input(layer, newer_bytes) {
             start = Some(index);
         }
-        newer_bytes += run.disk_bytes;
+        newer_bytes += layer.disk_bytes;
     }
     start
 }
 
-fn select_garbage_start(runs: &[RunSize], garbage_bytes: u64, divisor: u64) -> Option<usize> {
-    (garbage_bytes * (divisor + 1) > runs.iter().map(|run| run.disk_bytes).sum()).then_some(0)
+fn select_garbage_start(layers: &[LayerSize], garbage_bytes: u64, share: f64) -> Option<usize> {
+    let total_bytes: u64 = layers.iter().map(|layer| layer.disk_bytes).sum();
+    (garbage_bytes as f64 > share * total_bytes.saturating_sub(garbage_bytes) as f64).then_some(0)
 }

@@ -2,12 +2,14 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::MailboxId;
 
 use super::TieredStore;
+use super::layer::select_runs;
 use super::run::Run;
 use super::run::records::{MAX_INLINE_BYTES, PageEntry, RECORD_OVERHEAD_BYTES, read_newest_entry};
 use super::shard::Shard;
@@ -106,7 +108,8 @@ impl TieredStore {
             return Ok(Some(record.clone()));
         }
         let hashes = self.state.hasher.hash_record(mailbox_id);
-        let runs = shard.get_visible_runs().iter().rev().map(|run| &**run);
+        let layers = shard.get_visible_layers().iter().rev();
+        let runs = layers.filter_map(|layer| layer.find_run(mailbox_id));
         let candidates = runs.filter(|run| run.records.may_have_record(hashes));
         let record = find_in_runs(candidates, mailbox_id, read_mode)?
             .map(|(run, entry)| run.read_record(entry, read_mode))
@@ -122,8 +125,10 @@ impl TieredStore {
             return Ok(record.is_sealed);
         }
         let hashes = LazyCell::new(|| self.state.hasher.hash_record(mailbox_id));
-        let runs = shard.get_visible_runs().iter().rev().map(|run| &**run);
-        let candidates = runs.filter(|run| run.records.may_have_seal(|| *hashes));
+        let candidates = (shard.get_visible_layers().iter().rev())
+            .filter(|layer| layer.totals.has_seals)
+            .filter_map(|layer| layer.find_run(mailbox_id))
+            .filter(|run| run.records.may_have_seal(*hashes));
         let found = find_in_runs(candidates, mailbox_id, self.page_cache.read_mode)?;
         Ok(found.is_some_and(|(_, entry)| entry.is_sealed))
     }
@@ -135,24 +140,17 @@ impl TieredStore {
         range: MailboxRange,
         limit: usize,
     ) -> Result<Vec<(MailboxId, Digest)>, StoreError> {
-        let runs = shard.get_visible_runs();
-        let mut scanners: Vec<_> = (runs.iter().rev())
-            .map(|run| run.scan_records(range, self.page_cache.read_mode))
-            .collect();
+        let (layers, mut remainder) = (shard.get_visible_layers(), range);
         let mut digests = BTreeMap::new();
-        while digests.len() < limit {
-            match read_newest_entry(&mut scanners) {
-                Ok(Some((_, entry))) => digests.insert(entry.mailbox_id, entry.digest),
-                Ok(None) => break,
-                Err(StoreError::NotCached(_)) => {
-                    let mut prefetch = Prefetch::default();
-                    for run in runs {
-                        run.add_record_pages(range, limit, &mut prefetch);
-                    }
-                    return Err(StoreError::NotCached(prefetch));
-                }
-                Err(error) => return Err(error),
-            };
+        // Each round ends with the first run that ends, so it reads one run per layer.
+        while digests.len() < limit
+            && let Some(last) = (layers.iter())
+                .filter_map(|layer| Some(layer.select_runs(remainder).next()?.1.last))
+                .min()
+        {
+            let runs: Vec<_> = select_runs(layers, MailboxRange { last, ..remainder }).collect();
+            read_digests(&runs, limit, self.page_cache.read_mode, &mut digests)?;
+            remainder = remainder.skip_through(Some(last));
         }
         let digest_key = &self.state.config.digest_key;
         for memtable in shard
@@ -192,13 +190,41 @@ pub(super) fn count_record_bytes(record: &Record) -> u64 {
     RECORD_OVERHEAD_BYTES + record.value.len() as u64
 }
 
+/// Adds the records of `runs`, which are newest first, until `digests` has `limit`.
+fn read_digests(
+    runs: &[(&Arc<Run>, MailboxRange)],
+    limit: usize,
+    read_mode: ReadMode,
+    digests: &mut BTreeMap<MailboxId, Digest>,
+) -> Result<(), StoreError> {
+    let scanners = runs
+        .iter()
+        .map(|(run, range)| run.scan_records(*range, read_mode));
+    let mut scanners: Vec<_> = scanners.collect();
+    while digests.len() < limit {
+        match read_newest_entry(&mut scanners) {
+            Ok(Some((_, entry))) => digests.insert(entry.mailbox_id, entry.digest),
+            Ok(None) => break,
+            Err(StoreError::NotCached(_)) => {
+                let mut prefetch = Prefetch::default();
+                for (run, range) in runs {
+                    run.add_record_pages(*range, limit, &mut prefetch);
+                }
+                return Err(StoreError::NotCached(prefetch));
+            }
+            Err(error) => return Err(error),
+        };
+    }
+    Ok(())
+}
+
 fn find_in_memtables<'a>(shard: &'a Shard, mailbox_id: &MailboxId) -> Option<&'a Record> {
     (shard.active.records.get(mailbox_id))
         .or_else(|| shard.get_visible_frozen()?.records.get(mailbox_id))
 }
 
 fn find_in_runs<'a>(
-    runs: impl Iterator<Item = &'a Run>,
+    runs: impl Iterator<Item = &'a Arc<Run>>,
     mailbox_id: &MailboxId,
     read_mode: ReadMode,
 ) -> Result<Option<(&'a Run, PageEntry)>, StoreError> {

@@ -1,7 +1,7 @@
 //! Opens a data directory. Reads the manifest, each run's directory and the log, but no run's index
 //! or bodies, so the time depends on mailboxes and not on cells.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,6 +12,7 @@ use rand::rngs::ChaCha20Rng;
 use super::StorageKey;
 use super::context::Context;
 use super::directory::is_data_file;
+use super::layer::Layer;
 use super::log::frame::FrameReader;
 use super::log::record::{Record, decode_record};
 use super::log::{self, LogEpoch, LogTail};
@@ -63,6 +64,7 @@ pub(super) fn load_manifest(
             metadata: Default::default(),
             epochs: [0, 1].map(|file_index| LogEpoch::generate(file_index, rng)),
         },
+        scrub_cursor: 0,
         shards: Vec::new(),
     };
     manifest.write_file(file_system, &context.storage_key, rng.random())?;
@@ -77,7 +79,7 @@ pub(super) fn load_state(
 ) -> Result<State, StoreError> {
     let mut state = State::new(context, options);
     state.metadata = manifest.checkpoint.metadata.clone();
-    for descriptor in manifest.shards.iter().flat_map(|record| &record.runs) {
+    for descriptor in manifest.iterate_runs() {
         Run::start_directory_readahead(&*context.file_system, descriptor);
     }
     for record in &manifest.shards {
@@ -92,10 +94,12 @@ pub(super) fn load_state(
     // After a process crash the manifest's rename may not be durable, and the runs that the
     // previous manifest names must outlive it.
     context.file_system.sync_directory()?;
-    let runs = manifest.shards.iter().flat_map(|record| &record.runs);
-    let used_names: BTreeSet<_> = runs.map(|run| run.id.to_file_name()).collect();
+    let file_bytes: BTreeMap<_, _> = (manifest.iterate_runs())
+        .map(|run| (run.get_file_name(), run.get_file_bytes()))
+        .collect();
+    (context.run_file_bytes).store(file_bytes.values().sum(), Ordering::Relaxed);
     for name in context.file_system.list_files()? {
-        if RunId::is_file_name(&name) && !used_names.contains(&name) {
+        if RunId::is_file_name(&name) && !file_bytes.contains_key(&name) {
             context.file_system.remove_file(&name)?;
         }
     }
@@ -109,21 +113,20 @@ fn load_shard(
 ) -> Result<(), StoreError> {
     let shard = &mut state.shards[usize::from(record.shard.0)];
     let mut rows = Vec::new();
-    for descriptor in &record.runs {
-        let (run, directory) = Run::open(
-            &*context.file_system,
-            &context.storage_key,
-            record.shard,
-            *descriptor,
-        )?;
-        let newer_rows = directory
-            .iter()
-            .map(|mailbox| (u128::from_be_bytes(mailbox.mailbox_id.0), mailbox.summary));
-        rows = overlay_rows(rows.into_iter(), newer_rows.collect()).collect();
-        context
-            .run_file_bytes
-            .fetch_add(descriptor.get_disk_bytes(), Ordering::Relaxed);
-        shard.cold.runs.push(Arc::new(run));
+    for (header, descriptors) in &record.layers {
+        let (mut runs, mut newer_rows) = (Vec::new(), Vec::new());
+        for descriptor in descriptors {
+            let (file_system, storage_key) = (&*context.file_system, &context.storage_key);
+            let (run, directory) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
+            newer_rows.extend(
+                (directory.iter())
+                    .filter(|mailbox| mailbox.mailbox_id >= header.first_id)
+                    .map(|mailbox| (u128::from_be_bytes(mailbox.mailbox_id.0), mailbox.summary)),
+            );
+            runs.push(Arc::new(run));
+        }
+        rows = overlay_rows(rows.into_iter(), newer_rows).collect();
+        shard.cold.layers.push(Layer::new(*header, runs));
     }
     shard.cold.summaries = SummaryTable::from_rows(&rows);
     for (key, summary) in rows {
@@ -131,7 +134,6 @@ fn load_shard(
             .totals
             .replace_summary(key, Summary::default(), summary);
     }
-    shard.cold.refresh_filters();
     shard.record_totals = record.record_totals.clone();
     shard.cold.record_totals = record.record_totals.clone();
     shard.generations = record.generations;

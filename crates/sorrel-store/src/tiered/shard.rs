@@ -1,21 +1,18 @@
-//! One shard across all tiers: the active memtable, the one being flushed, and the runs.
+//! One shard across all tiers: the active memtable, the one being flushed, and the layers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use sorrel_wire::aead::AeadKey;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
+use super::cold::ColdTier;
 use super::context::Context;
 use super::key_hasher::KeyHasher;
+use super::layer::{Layer, LayerHeader};
 use super::marker::Generations;
 use super::memtable::{Body, Memtable, prefetch_body};
-use super::policy::{MergePlan, MergeSchedule, Pressure, RunSize};
+use super::policy::MergeSchedule;
 use super::records::RecordTotals;
 use super::run::Run;
-use super::run::filter::FilterBlocks;
-use super::run::format::{BODY_BYTES, ENTRY_BYTES};
-use super::space::count_live_bytes;
 use super::summaries::{ShardTotals, SummaryRow, SummaryTable, list_changed_rows, overlay_rows};
 use crate::{MailboxRange, ShardId, ShardLayout, StoreOptions, Summary, Update};
 
@@ -31,7 +28,6 @@ pub(super) struct Shard {
     /// An emptied memtable, which becomes active at the next checkpoint.
     pub spare: Memtable,
     pub cold: ColdTier,
-    pub body_key: AeadKey,
 }
 
 /// A shard at the position of the checkpoint in progress.
@@ -45,24 +41,6 @@ pub(super) struct Frozen {
     pub previous_summaries: SummaryTable,
 }
 
-/// A shard at the position of the last checkpoint, which is what the manifest records.
-pub(super) struct ColdTier {
-    /// Oldest first.
-    pub runs: Vec<Arc<Run>>,
-    /// The filter of each run. Reaching them through `runs` would cost an append two dependent
-    /// cache misses per run.
-    pub filters: Vec<Option<FilterBlocks>>,
-    /// During a flush, these may include the frozen memtable's changes already.
-    pub summaries: SummaryTable,
-    pub generations: Generations,
-    /// Live cells. The other bodies in `runs` are garbage.
-    pub cell_count: u64,
-    pub record_totals: RecordTotals,
-    /// A background task found a damaged index, so the runs cannot be merged.
-    pub is_corrupt: bool,
-    pub schedule: MergeSchedule,
-}
-
 impl Shard {
     pub fn new(context: &Context, id: ShardId, options: &StoreOptions) -> Self {
         Self {
@@ -72,17 +50,10 @@ impl Shard {
             active: Memtable::default(),
             frozen: None,
             spare: Memtable::default(),
-            cold: ColdTier {
-                runs: Vec::new(),
-                filters: Vec::new(),
-                summaries: SummaryTable::default(),
-                generations: Generations::INITIAL,
-                cell_count: 0,
-                record_totals: RecordTotals::new(context.config.layout),
-                is_corrupt: false,
-                schedule: MergeSchedule::new(&context.config, options, id),
-            },
-            body_key: context.storage_key.derive_body_key(id),
+            cold: ColdTier::new(
+                context.config.layout,
+                MergeSchedule::new(&context.config, options, id),
+            ),
         }
     }
 
@@ -153,7 +124,12 @@ impl Shard {
         }
         for cell in update.append {
             let hash = prefetch_entry(&cell.id);
-            for filter in self.cold.filters.iter().flatten() {
+            for filter in self
+                .cold
+                .layers
+                .iter()
+                .flat_map(|layer| &layer.totals.only_filter)
+            {
                 filter.prefetch_block(hash);
             }
         }
@@ -205,12 +181,12 @@ impl Shard {
             .map(|frozen| &*frozen.memtable)
     }
 
-    /// Returns the runs, unless a deletion hides them.
-    pub fn get_visible_runs(&self) -> &[Arc<Run>] {
+    /// Returns the layers, unless a deletion hides them.
+    pub fn get_visible_layers(&self) -> &[Layer] {
         if self.is_deletion_pending() {
             &[]
         } else {
-            &self.cold.runs
+            &self.cold.layers
         }
     }
 
@@ -255,85 +231,14 @@ impl Shard {
             .take()
             .expect("a checkpoint freezes every shard");
         if frozen.memtable.is_after_deletion {
-            obsolete_runs.append(&mut self.cold.runs);
-            self.cold.is_corrupt = false;
+            self.cold.delete_layers(obsolete_runs);
         }
-        self.cold.runs.extend(run.map(Arc::new));
-        self.cold.refresh_filters();
+        let create_layer = |run| Layer::new(LayerHeader::from_level(0), vec![Arc::new(run)]);
+        self.cold.layers.extend(run.map(create_layer));
         self.cold.generations = frozen.generations;
         self.cold.cell_count = frozen.cell_count;
         self.cold.record_totals = frozen.record_totals;
         frozen.memtable
-    }
-}
-
-impl ColdTier {
-    /// Must follow every change of `runs` or of their filters.
-    pub fn refresh_filters(&mut self) {
-        let filters = self.runs.iter().map(|run| run.filter.get());
-        self.filters = filters.map(|filter| Some(filter?.blocks.clone())).collect();
-    }
-
-    /// Returns the merge that the shard needs now.
-    pub fn plan_merge(&mut self, unix_time: Duration, pressure: Pressure) -> Option<MergePlan> {
-        let to_size = |run: &Arc<Run>| RunSize {
-            disk_bytes: run.descriptor.get_disk_bytes(),
-            level: run.descriptor.level,
-        };
-        let runs: Vec<_> = self.runs.iter().map(to_size).collect();
-        let garbage_bytes = self.count_garbage_bytes();
-        self.schedule
-            .plan_merge(unix_time, &runs, garbage_bytes, pressure)
-    }
-
-    /// Returns the bytes of removed cells, expired markers and replaced records.
-    fn count_garbage_bytes(&self) -> u64 {
-        let descriptors = self.runs.iter().map(|run| &run.descriptor);
-        let stored_bytes: u64 = descriptors
-            .map(|run| {
-                u64::from(run.cell_count) * BODY_BYTES as u64
-                    + u64::from(run.entry_count) * ENTRY_BYTES as u64
-            })
-            .sum();
-        let record_bytes: u64 = self
-            .runs
-            .iter()
-            .map(|run| run.descriptor.record_bytes)
-            .sum();
-        stored_bytes - count_live_bytes(self.cell_count, self.generations.tombstone_counts)
-            + record_bytes.saturating_sub(self.record_totals.byte_count)
-    }
-
-    pub fn get_disk_bytes(&self) -> u64 {
-        self.runs
-            .iter()
-            .map(|run| run.descriptor.get_disk_bytes())
-            .sum()
-    }
-
-    /// Returns the index of `run`, unless the shard was deleted since.
-    pub fn find_run(&self, run: &Arc<Run>) -> Option<usize> {
-        self.runs
-            .iter()
-            .position(|candidate| Arc::ptr_eq(candidate, run))
-    }
-
-    /// Replaces `inputs` with `output`, and moves the runs that are no longer used to
-    /// `obsolete_runs`.
-    pub fn install_merge(
-        &mut self,
-        inputs: &[Arc<Run>],
-        output: Option<Run>,
-        obsolete_runs: &mut Vec<Arc<Run>>,
-    ) {
-        let output = output.map(Arc::new);
-        match self.find_run(&inputs[0]) {
-            Some(start) => {
-                obsolete_runs.extend(self.runs.splice(start..start + inputs.len(), output))
-            }
-            None => obsolete_runs.extend(output),
-        }
-        self.refresh_filters();
     }
 }
 

@@ -1,6 +1,7 @@
 //! Disk space accounting. Freeing space takes a flush and a merge, which need space themselves, so
 //! appends stop while that much is still free.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering;
 
@@ -24,7 +25,7 @@ pub(super) struct DiskSpace {
     pub used_bytes: u64,
     pub log_bytes: u64,
     pub free_bytes: u64,
-    /// Space to flush the memory tier and to rewrite the largest shard.
+    /// Space to flush the memory tier and to merge the layers of any shard.
     working_bytes: u64,
     margin_bytes: u64,
 }
@@ -36,6 +37,7 @@ impl DiskSpace {
         state: &State,
         log: &Log,
         memory_bytes: usize,
+        slice_bytes: u64,
     ) -> io::Result<Self> {
         let log_bytes = log.files[0].get_length()? + log.files[1].get_length()?;
         let run_bytes: u64 = state
@@ -45,19 +47,31 @@ impl DiskSpace {
             .sum();
         let used_bytes = log_bytes + run_bytes;
         let free_bytes = context.file_system.get_available_bytes()?;
-        let count_shard_bytes = |shard: &Shard| {
-            count_live_bytes(
+        let count_merge_bytes = |shard: &Shard| {
+            // Each input keeps one run that is merged in part, and two slices await a manifest.
+            let layers = shard.cold.layers.iter();
+            let partial_bytes: u64 = layers.map(|layer| layer.totals.largest_run_bytes).sum();
+            let live_bytes = count_live_bytes(
                 shard.totals.summary.cell_count,
                 shard.generations.tombstone_counts,
-            ) + shard.record_totals.byte_count
+            ) + shard.record_totals.byte_count;
+            live_bytes.min(partial_bytes + 2 * slice_bytes)
         };
-        let largest_shard_bytes = state
+        let merge_bytes = state
             .shards
             .iter()
-            .map(count_shard_bytes)
+            .map(count_merge_bytes)
             .max()
             .unwrap_or(0);
-        let reserved_bytes = (memory_bytes + log.get_pending_bytes()) as u64 + largest_shard_bytes;
+        // A shared file is removed only after merges have copied all of its runs.
+        let layers = state.shards.iter().flat_map(|shard| &shard.cold.layers);
+        let shared_files: BTreeMap<_, _> = layers
+            .filter_map(|layer| Some(&layer.get_runs().first()?.descriptor))
+            .filter_map(|run| Some((run.file_id, run.shared_file_bytes?)))
+            .collect();
+        let reserved_bytes = (memory_bytes + log.get_pending_bytes()) as u64
+            + merge_bytes
+            + shared_files.values().sum::<u64>();
         // A flush or merge in progress already occupies part of what is reserved for it.
         let transient_bytes = context
             .run_file_bytes

@@ -2,11 +2,12 @@
 
 use serde::Deserialize;
 
+use super::layer::LayerHeader;
 use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::marker::Generations;
 use super::records::RecordTotals;
 use super::run::format::{RunDescriptor, RunId};
-use crate::{ShardId, StoreConfig};
+use crate::{MailboxRange, ShardId, StoreConfig};
 
 #[derive(Deserialize)]
 struct ShardV1 {
@@ -32,12 +33,15 @@ pub(super) fn decode_manifest(plaintext: &[u8]) -> Option<Manifest> {
         shard: shard.shard,
         generations: shard.generations,
         record_totals: RecordTotals::new(config.layout),
-        runs: shard.runs.iter().map(convert_run).collect(),
+        layers: (shard.runs.iter())
+            .map(|run| (LayerHeader::from_level(run.level), vec![convert_run(run)]))
+            .collect(),
     };
     Some(Manifest {
         is_outdated: true,
         config,
         checkpoint,
+        scrub_cursor: 0,
         shards: shards.into_iter().map(convert_shard).collect(),
     })
 }
@@ -45,12 +49,15 @@ pub(super) fn decode_manifest(plaintext: &[u8]) -> Option<Manifest> {
 fn convert_run(run: &RunV1) -> RunDescriptor {
     RunDescriptor {
         id: run.id,
+        file_id: run.id,
+        shared_file_bytes: None,
+        last_id: MailboxRange::ALL.last,
+        index_offset: 0,
         entry_count: run.entry_count,
         cell_count: run.cell_count,
         body_offset: run.body_offset,
         record_bytes: 0,
         directory_bytes: run.directory_bytes,
-        level: run.level,
         version: 1,
     }
 }

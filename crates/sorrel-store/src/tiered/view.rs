@@ -3,20 +3,19 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use sorrel_wire::aead::NONCE_BYTES;
-use sorrel_wire::{CELL_BYTES, Cell, CellBody, CellId, MailboxId};
+use sorrel_wire::aead::TAG_BYTES;
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
-use super::cipher::open_envelope;
 use super::key_hasher::KeyHasher;
+use super::layer::Layer;
 use super::marker::Marker;
 use super::memtable::{Memtable, to_cell_id, to_sort_key};
 use super::run::Run;
 use super::run::filter::FilterProbe;
-use super::run::format::{BODY_BYTES, Entry, create_body_context, decode_entry};
-use super::run::page_cache::PageCache;
+use super::run::format::{Entry, decode_entry};
+use super::run::page_cache::{PageCache, add_searches};
 use super::shard::Shard;
 use super::state::State;
 use crate::{CellKey, CellPage, EntryState, Prefetch, StoreError};
@@ -31,12 +30,12 @@ pub(super) struct MailboxView<'a> {
     page_cache: &'a mut PageCache,
     /// Newest first.
     memtables: [Option<&'a Memtable>; 2],
-    runs: &'a [Arc<Run>],
+    layers: &'a [Layer],
 }
 
 enum Location<'a> {
     Memory(&'a [u8; CELL_BYTES]),
-    Run { run_index: usize, body_index: u32 },
+    Run { layer_index: usize, body_index: u32 },
     Removed(Marker),
     Absent,
 }
@@ -44,7 +43,7 @@ enum Location<'a> {
 /// A body to read from a run, and the index of its cell in the request.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct BodyRead {
-    run_index: usize,
+    layer_index: usize,
     body_index: u32,
     request_index: usize,
 }
@@ -65,7 +64,7 @@ impl<'a> MailboxView<'a> {
             hasher,
             page_cache,
             memtables,
-            runs: shard.get_visible_runs(),
+            layers: shard.get_visible_layers(),
         }
     }
 
@@ -131,10 +130,10 @@ impl<'a> MailboxView<'a> {
                     bodies[request_index] = Bytes::copy_from_slice(body).try_into().ok()
                 }
                 Location::Run {
-                    run_index,
+                    layer_index,
                     body_index,
                 } => reads.push(BodyRead {
-                    run_index,
+                    layer_index,
                     body_index,
                     request_index,
                 }),
@@ -143,13 +142,14 @@ impl<'a> MailboxView<'a> {
         }
         reads.sort_unstable();
         let is_adjacent = |left: &BodyRead, right: &BodyRead| {
-            left.run_index == right.run_index
+            left.layer_index == right.layer_index
                 && (1..=MAX_GAP_BODIES + 1).contains(&(right.body_index - left.body_index))
         };
         for span in reads.chunk_by(is_adjacent) {
             let (run, indexes) = self.locate_span(span);
             let mut next_index = indexes.start;
-            let mut buffer = BytesMut::zeroed(indexes.len() * BODY_BYTES);
+            let body_bytes = run.descriptor.get_body_bytes();
+            let mut buffer = BytesMut::zeroed(indexes.len() * body_bytes);
             let offset = run.descriptor.get_body_offset(next_index);
             let mut result = run.read_bytes(&mut buffer, offset, self.page_cache.read_mode);
             if let Err(StoreError::NotCached(prefetch)) = &mut result {
@@ -162,11 +162,16 @@ impl<'a> MailboxView<'a> {
             }
             result?;
             for read in span {
-                let gap_bytes = (read.body_index - next_index) as usize * BODY_BYTES;
-                let envelope = buffer.split_to(gap_bytes + BODY_BYTES).split_off(gap_bytes);
+                let gap_bytes = (read.body_index - next_index) as usize * body_bytes;
+                let mut envelope = buffer.split_to(gap_bytes + body_bytes).split_off(gap_bytes);
                 next_index = read.body_index + 1;
                 let cell_id = &cell_ids[read.request_index];
-                bodies[read.request_index] = self.open_body(cell_id, envelope);
+                let is_intact =
+                    (run.open_body(&self.mailbox_id, cell_id, read.body_index, &mut envelope))
+                        .is_some();
+                let body_end = body_bytes - TAG_BYTES;
+                let body = envelope.freeze().slice(body_end - CELL_BYTES..body_end);
+                bodies[read.request_index] = body.try_into().ok().filter(|_| is_intact);
                 if bodies[read.request_index].is_none() {
                     page.corrupt_cell_ids.push(*cell_id);
                 }
@@ -184,12 +189,42 @@ impl<'a> MailboxView<'a> {
     fn locate_span(&self, span: &[BodyRead]) -> (&'a Run, Range<u32>) {
         let (first, last) = (&span[0], &span[span.len() - 1]);
         (
-            &self.runs[first.run_index],
+            self.layers[first.layer_index]
+                .find_run(&self.mailbox_id)
+                .expect("the run holds the cell"),
             first.body_index..last.body_index + 1,
         )
     }
 
-    /// Answers a miss with the mailbox's whole index, about a page per run for most mailboxes, so that
+    /// Answers a miss with only the pages that the lookups of `cell_ids` need.
+    #[cold]
+    pub fn describe_lookup_miss(
+        &self,
+        error: StoreError,
+        cell_ids: impl Iterator<Item = CellId> + Clone,
+    ) -> StoreError {
+        let StoreError::NotCached(_) = error else {
+            return error;
+        };
+        let mut prefetch = Prefetch::default();
+        for layer in self.layers {
+            let is_candidate = |cell_id: &CellId| {
+                let hash = self.hasher.hash_cell(&self.mailbox_id, cell_id);
+                (layer.probe_cell(&self.mailbox_id, FilterProbe::from_hash(hash))).is_some()
+            };
+            let candidates = cell_ids.clone().filter(is_candidate);
+            let keys: Vec<_> = candidates.map(|cell_id| to_sort_key(&cell_id)).collect();
+            if let Some(run) = layer
+                .find_run(&self.mailbox_id)
+                .filter(|_| !keys.is_empty())
+            {
+                add_searches(run, &self.mailbox_id, keys, &mut prefetch);
+            }
+        }
+        StoreError::NotCached(prefetch)
+    }
+
+    /// Answers a miss with the mailbox's whole index, about a page per layer for most mailboxes, so that
     /// an operation on many cells is repeated once and not once per page.
     #[cold]
     fn describe_index_miss(&self, error: StoreError) -> StoreError {
@@ -197,24 +232,14 @@ impl<'a> MailboxView<'a> {
             return error;
         };
         let mut prefetch = Prefetch::default();
-        for run in self.runs {
+        for run in self
+            .layers
+            .iter()
+            .filter_map(|layer| layer.find_run(&self.mailbox_id))
+        {
             run.add_index_range(&self.mailbox_id, &mut prefetch);
         }
         StoreError::NotCached(prefetch)
-    }
-
-    fn open_body(&self, cell_id: &CellId, mut envelope: BytesMut) -> Option<CellBody> {
-        let body_context = create_body_context(&self.mailbox_id, cell_id);
-        open_envelope(
-            &self.shard.body_key,
-            body_context.as_flattened(),
-            &mut envelope,
-        )?;
-        envelope
-            .freeze()
-            .slice(NONCE_BYTES..NONCE_BYTES + CELL_BYTES)
-            .try_into()
-            .ok()
     }
 
     fn locate_cell(&mut self, cell_id: &CellId) -> Result<Location<'a>, StoreError> {
@@ -232,11 +257,8 @@ impl<'a> MailboxView<'a> {
             }
         }
         let probe = FilterProbe::from_hash(hash);
-        let filters = &self.shard.cold.filters[..self.runs.len()];
-        for (run_index, (run, filter)) in self.runs.iter().zip(filters).enumerate().rev() {
-            if filter
-                .as_ref()
-                .is_none_or(|filter| filter.may_contain(probe))
+        for (layer_index, layer) in self.layers.iter().enumerate().rev() {
+            if let Some(run) = layer.probe_cell(&self.mailbox_id, probe)
                 && let Some(entries) = run.find_mailbox(&self.mailbox_id)
                 && let Some(entry) = self
                     .page_cache
@@ -245,7 +267,7 @@ impl<'a> MailboxView<'a> {
             {
                 return Ok(match entry {
                     Entry::Cell { body_index } => Location::Run {
-                        run_index,
+                        layer_index,
                         body_index,
                     },
                     Entry::Marker(marker) => Location::Removed(marker),
@@ -261,7 +283,7 @@ impl<'a> MailboxView<'a> {
         first_key: u128,
     ) -> Result<Vec<(Option<u128>, Candidates<'a>)>, StoreError> {
         let mut tiers = Vec::new();
-        let mut runs = self.runs;
+        let mut layers = self.layers;
         for (age, memtable) in self.memtables.into_iter().flatten().enumerate() {
             if let Some(changes) = memtable.find_mailbox(self.hasher, &self.mailbox_id) {
                 let keys = memtable
@@ -270,12 +292,15 @@ impl<'a> MailboxView<'a> {
                 tiers.push((None, Candidates::Memory(keys.map(Reverse).collect())));
                 // The common case for an online device: its runs hold only tombstones and garbage.
                 if age == 0 && u64::from(changes.cell_count) == changes.summary.cell_count {
-                    runs = &[];
+                    layers = &[];
                     break;
                 }
             }
         }
-        for run in runs {
+        for run in layers
+            .iter()
+            .filter_map(|layer| layer.find_run(&self.mailbox_id))
+        {
             if let Some(entries) = run
                 .find_mailbox(&self.mailbox_id)
                 .filter(|entries| entries.has_cells)

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sorrel_fixtures::{Fixtures, assert_refusal, write_files};
 use sorrel_store::executor::Executor;
@@ -27,11 +28,11 @@ fn build_update(mailbox_index: u32, append: Range<u32>, remove: Range<u32>) -> O
 }
 
 /// Returns the mutations of the stored directory: two checkpoints, and a log with each kind of record.
-fn list_operations() -> [Vec<Operation>; 3] {
+fn list_operations(version: u32) -> [Vec<Operation>; 3] {
     let get_shard = |index| create_config().layout.get_shard(&create_mailbox_id(index));
     let deleted_index = (0..).find(|index| (0..2).all(|kept| get_shard(kept) != get_shard(*index)));
     let deleted_index = deleted_index.unwrap();
-    [
+    let mut operations = [
         vec![
             // The tombstones extend the index to a second page.
             build_update(0, 0..6, 20..140),
@@ -57,7 +58,17 @@ fn list_operations() -> [Vec<Operation>; 3] {
             Operation::SetMetadata(2, None),
             Operation::SetMetadata(3, Some(b"in the log".into())),
         ],
-    ]
+    ];
+    if version >= 2 {
+        for (round, operations) in (0..).zip(&mut operations) {
+            let build_record = |index| {
+                let record = create_record(index % 3 == round, round as u8, 100 * index as usize);
+                Operation::from_record(index, record)
+            };
+            operations.extend((0..12 - 4 * round).map(build_record));
+        }
+    }
+    operations
 }
 
 fn apply_operations(operations: &[Operation], store: &mut dyn Store) {
@@ -66,14 +77,19 @@ fn apply_operations(operations: &[Operation], store: &mut dyn Store) {
     }
 }
 
-fn copy_stored_directory() -> TempDir {
-    Fixtures::new("store", 1).copy_directory("data", |directory| {
-        let mut node = Node::create(StoreOptions::default());
-        let [checkpoints @ .., logged] = list_operations();
+fn copy_stored_directory(version: u32) -> TempDir {
+    Fixtures::new("store", version).copy_directory("data", |directory| {
+        // With these slices, the directory holds incomplete merges.
+        let mut node = Node::create(StoreOptions {
+            slice_bytes: 256,
+            ..StoreOptions::default()
+        });
+        let [checkpoints @ .., logged] = list_operations(version);
         for operations in checkpoints {
             apply_operations(&operations, &mut node.store);
             node.store.write_checkpoint().unwrap();
         }
+        assert!(node.store.get_usage().merges.debt_bytes > 0);
         apply_operations(&logged, &mut node.store);
         node.store.request_sync();
         node.executor.wait_for_tasks();
@@ -92,9 +108,27 @@ fn open_store(directory: &Path) -> Result<TieredStore, StoreError> {
 
 #[test]
 fn opens_version_1_directory() {
-    let directory = copy_stored_directory();
+    assert_directory_opens(1);
+}
+
+#[test]
+fn opens_version_2_directory() {
+    assert_directory_opens(2);
+}
+
+/// An earlier release must refuse the directory before its log holds a newer record.
+#[test]
+fn upgrades_the_manifest_when_it_opens_version_1() {
+    let directory = copy_stored_directory(1);
+    drop(open_store(directory.path()).unwrap());
+    let manifest = fs::read(directory.path().join("manifest")).unwrap();
+    assert_eq!(manifest[b"sorrel-store".len()], 2);
+}
+
+fn assert_directory_opens(version: u32) {
+    let directory = copy_stored_directory(version);
     let mut expected = MemoryStore::new(create_config());
-    apply_operations(&list_operations().concat(), &mut expected);
+    apply_operations(&list_operations(version).concat(), &mut expected);
 
     // Each round expires one generation of the stored tombstones, and writes next to the old runs.
     for _ in 0..3 {
@@ -106,11 +140,21 @@ fn opens_version_1_directory() {
         apply_operations(&rotations, &mut expected);
         store.write_checkpoint().unwrap();
     }
+
+    // A week later, merges have rewritten every stored run.
+    let mut store = open_store(directory.path()).unwrap();
+    let mut now = Duration::ZERO;
+    while now.is_zero() || store.get_usage().merges.max_layer_count > 1 {
+        store.run_maintenance(now).unwrap();
+        now += Duration::from_hours(7 * 24);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_same_contents(&mut store, &mut expected);
 }
 
 #[test]
 fn refuses_directory_of_unknown_version() {
-    let directory = copy_stored_directory();
+    let directory = copy_stored_directory(1);
     let path = directory.path().join("manifest");
     let mut bytes = fs::read(&path).unwrap();
     let (contents, checksum) = bytes.split_last_chunk_mut().unwrap();
@@ -133,6 +177,12 @@ fn computes_stored_shards_digests_and_ranges() {
     });
     let summary = (create_config().digest_key).summarize_cell(&mailbox_id, &create_cell(0).id);
     let ranges: Vec<_> = MailboxRange::ALL.split(2).collect();
+    let record = create_record(true, 1, 17);
+    let record_summary = (create_config().digest_key).summarize_record(&mailbox_id, &record);
+    Fixtures::new("store", 2).assert_vectors(
+        "derivations.txt",
+        &[("record_summary", &codec::encode(&record_summary))],
+    );
     Fixtures::new("store", 1).assert_vectors(
         "derivations.txt",
         &[

@@ -7,6 +7,7 @@ mod corruption;
 mod crashes;
 mod fixtures;
 mod layout;
+mod merges;
 mod node;
 mod records;
 mod simulation;

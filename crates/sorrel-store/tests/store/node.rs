@@ -73,6 +73,18 @@ impl Node {
         }
     }
 
+    /// Advances time by one second, in which `stalled_lane` does nothing.
+    pub fn run_second_without(&mut self, stalled_lane: Lane) {
+        self.now += Duration::from_secs(1);
+        for _ in 0..32 {
+            self.store.run_maintenance(self.now).unwrap();
+            let lanes = Lane::ALL.into_iter().filter(|lane| *lane != stalled_lane);
+            if lanes.filter(|lane| self.executor.run_task(*lane)).count() == 0 {
+                return;
+            }
+        }
+    }
+
     pub fn append_cells(
         &mut self,
         mailbox_index: u32,

@@ -27,6 +27,7 @@ impl Simulation {
         let filter_bytes = [0, 1 << 10, 1 << 20][rng.random_range(0..3)];
         let options = StoreOptions {
             filter_bytes,
+            slice_bytes: [4 << 10, 64 << 10, 1 << 20][rng.random_range(0..3)],
             ..create_small_options()
         };
         Self {

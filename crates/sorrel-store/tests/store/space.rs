@@ -47,7 +47,7 @@ fn full_store_refuses_appends_and_frees_space_unaided() {
 fn merge_in_progress_does_not_reduce_available_space() {
     // For this interval the flushes are too large to be merged at once.
     let mut node = Node::create(StoreOptions {
-        checkpoint_interval: Duration::from_secs(1),
+        checkpoint_interval: Duration::from_millis(100),
         ..StoreOptions::default()
     });
     node.disk.set_capacity(Some(4 << 20));

@@ -37,6 +37,10 @@ pub struct AgedOptions {
     /// Number of nodes, each with a replica of every mailbox.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub node_count: u32,
+    /// For `audit-model`: the shards that each node holds, and that share its merge bandwidth. Fewer
+    /// than 64 stand for a larger cluster.
+    #[arg(long, default_value_t = SHARD_COUNT, value_parser = clap::value_parser!(u32).range(1..))]
+    pub node_shard_count: u32,
     /// Mean blobs per group and day. Groups vary log-normally.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
     pub daily_blobs: u32,

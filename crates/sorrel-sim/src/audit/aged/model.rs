@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::RngExt;
 use rayon::prelude::*;
-use sorrel_store::inspect::{MergeSchedule, Pressure, RunSize};
+use sorrel_store::inspect::{LayerSize, MergeSchedule, Pressure};
 use sorrel_store::{ShardId, StoreOptions};
 use sorrel_wire::CELL_BYTES;
 
@@ -118,6 +118,10 @@ fn simulate_node(
         .collect();
     let flush_bytes = (shard_bytes_per_second * interval) as u64;
     let live_bytes = (shard_bytes_per_second * options.release_after.as_secs_f64()) as u64;
+    let pressure = Pressure {
+        shard_count: options.node_shard_count,
+        ..Pressure::default()
+    };
     let simulate_runs = |shard_index| {
         let shard = ShardId(shard_index as u16);
         let schedule = MergeSchedule::new(
@@ -125,7 +129,13 @@ fn simulate_node(
             &StoreOptions::default(),
             shard,
         );
-        simulate_shard(schedule, &checkpoint_times, flush_bytes, live_bytes)
+        simulate_shard(
+            schedule,
+            &checkpoint_times,
+            flush_bytes,
+            live_bytes,
+            pressure,
+        )
     };
     NodeFiles {
         run_times: (0..SHARD_COUNT).map(simulate_runs).collect(),
@@ -139,23 +149,26 @@ fn simulate_shard(
     checkpoint_times: &[f64],
     flush_bytes: u64,
     live_bytes: u64,
+    pressure: Pressure,
 ) -> Vec<f64> {
-    let (mut runs, mut times): (Vec<RunSize>, _) = (Vec::new(), Vec::new());
+    let (mut runs, mut times): (Vec<LayerSize>, _) = (Vec::new(), Vec::new());
 
     for &time in checkpoint_times {
-        runs.push(RunSize {
+        runs.push(LayerSize {
             disk_bytes: flush_bytes,
             level: 0,
+            is_in_shared_file: true,
         });
         times.push(time);
         let total_bytes: u64 = runs.iter().map(|run| run.disk_bytes).sum();
         let garbage_bytes = total_bytes.saturating_sub(live_bytes);
         let now = Duration::from_secs_f64(time);
-        if let Some(plan) = schedule.plan_merge(now, &runs, garbage_bytes, Pressure::default()) {
+        if let Some(plan) = schedule.plan_merge(now, &runs, garbage_bytes, pressure) {
             let input_bytes: u64 = runs.drain(plan.start..).map(|run| run.disk_bytes).sum();
-            runs.push(RunSize {
+            runs.push(LayerSize {
                 disk_bytes: input_bytes.min(live_bytes),
                 level: plan.level,
+                is_in_shared_file: false,
             });
             times.drain(plan.start..times.len() - 1);
         }

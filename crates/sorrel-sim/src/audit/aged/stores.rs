@@ -208,9 +208,9 @@ impl VirtualNode {
     fn run_background_work(&mut self, now: Duration) -> Result<()> {
         self.store.run_maintenance(now)?;
         while self.store.has_background_work() {
-            if !(self.executor.run_task(Lane::Log)
-                || self.executor.run_task(Lane::Checkpoint)
-                || self.executor.run_task(Lane::Merge))
+            if !Lane::ALL
+                .into_iter()
+                .any(|lane| self.executor.run_task(lane))
             {
                 self.store.run_maintenance(now)?;
             }

@@ -1,4 +1,4 @@
-//! The layout of a run file: index pages, cell bodies, records, and the directory.
+//! The layout of a run: index pages, cell bodies, records, and the directory.
 //!
 //! Every part is encrypted and authenticated, and ordered by (mailbox ID, cell ID) alone.
 
@@ -14,27 +14,33 @@ const FILE_SUFFIX: &str = ".run";
 pub const ENTRY_BYTES: usize = 20;
 pub const PAGE_ENTRIES: u32 = 100;
 pub const PAGE_BYTES: usize = PAGE_ENTRIES as usize * ENTRY_BYTES + TAG_BYTES;
-/// A body is sealed once, under its shard's key and a random nonce, so merges only copy it.
-pub const BODY_BYTES: usize = CELL_BYTES + ENVELOPE_BYTES;
+/// A body is sealed under its run's key, with its index as the nonce.
+pub const BODY_BYTES: usize = CELL_BYTES + TAG_BYTES;
+/// In version 1 it has its shard's key, and a random nonce in front.
+const VERSION_1_BODY_BYTES: usize = CELL_BYTES + ENVELOPE_BYTES;
 /// Bodies are written and scanned with direct I/O in pieces of at least this size. That saves a
 /// copy and a fresh page-cache page per four cells, and leaves the page cache to the indexes.
 pub const MIN_DIRECT_BYTES: usize = 64 << 10;
-/// Entry and body indexes have 31 bits.
-pub const MAX_RUN_ENTRIES: u64 = (1 << 31) - 1;
 /// Stands for the directory in [`create_nonce`].
 pub const DIRECTORY_PAGE_INDEX: u32 = u32::MAX;
 
 const MARKER_FLAG: u32 = 1 << 31;
 const SHADOWING_FLAG: u32 = 1 << 30;
 
-/// Names a run file and selects its key. Random, so file names have no order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Names a file, or selects a run's key. Random, so it has no order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(pub u128);
 
 /// What the manifest records about a run.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct RunDescriptor {
     pub id: RunId,
+    pub file_id: RunId,
+    /// Bytes of all runs in the file, if there are several.
+    pub shared_file_bytes: Option<u64>,
+    /// The highest ID of a mailbox or record in the run, or a bound of it.
+    pub last_id: MailboxId,
+    pub index_offset: u64,
     pub entry_count: u32,
     pub cell_count: u32,
     /// Where the bodies start. A merge knows only an upper bound of the index size when it starts,
@@ -42,8 +48,6 @@ pub struct RunDescriptor {
     pub body_offset: u64,
     pub record_bytes: u64,
     pub directory_bytes: u64,
-    /// The level of the merge that wrote the run.
-    pub level: u8,
     /// The store format that wrote the run. Version 1 has no records.
     pub version: u32,
 }
@@ -65,6 +69,17 @@ pub enum Entry {
     Marker(Marker),
 }
 
+/// The parts of a run, and what numbers their ciphertexts.
+#[derive(Clone, Copy)]
+pub enum Section {
+    /// The page index.
+    Index = 0,
+    /// The offset in the section.
+    Records = 1,
+    /// The body index.
+    Bodies = 2,
+}
+
 /// A cell ID, big-endian, and an [`Entry`].
 pub type EncodedEntry = [u8; ENTRY_BYTES];
 
@@ -80,8 +95,28 @@ impl RunId {
 }
 
 impl RunDescriptor {
+    pub fn get_file_name(&self) -> String {
+        self.file_id.to_file_name()
+    }
+
+    /// Returns the allocated size of the file.
+    pub fn get_file_bytes(&self) -> u64 {
+        self.shared_file_bytes.unwrap_or(self.get_disk_bytes())
+    }
+
+    pub fn get_page_offset(&self, page_index: u32) -> u64 {
+        self.index_offset + u64::from(page_index) * PAGE_BYTES as u64
+    }
+
+    pub fn get_body_bytes(&self) -> usize {
+        match self.version {
+            1 => VERSION_1_BODY_BYTES,
+            _ => BODY_BYTES,
+        }
+    }
+
     pub fn get_body_offset(&self, body_index: u32) -> u64 {
-        self.body_offset + u64::from(body_index) * BODY_BYTES as u64
+        self.body_offset + u64::from(body_index) * self.get_body_bytes() as u64
     }
 
     pub fn get_record_offset(&self) -> u64 {
@@ -92,10 +127,10 @@ impl RunDescriptor {
         self.get_record_offset() + self.record_bytes
     }
 
-    /// Returns the allocated size of the file.
+    /// Returns the allocated size of the run.
     pub fn get_disk_bytes(&self) -> u64 {
         count_index_bytes(self.entry_count)
-            + u64::from(self.cell_count) * BODY_BYTES as u64
+            + u64::from(self.cell_count) * self.get_body_bytes() as u64
             + self.record_bytes
             + self.directory_bytes
     }
@@ -105,18 +140,11 @@ pub fn count_index_bytes(entry_count: u32) -> u64 {
     u64::from(entry_count.div_ceil(PAGE_ENTRIES)) * PAGE_BYTES as u64
 }
 
-/// Each run has its own key and is written once, so a page index is a unique nonce.
-pub fn create_nonce(page_index: u32) -> Nonce {
+/// Each run has its own key and is written once, so a section and an index in it are a unique nonce.
+pub fn create_nonce(section: Section, index: impl Into<u64>) -> Nonce {
     let mut nonce = Nonce::default();
-    nonce[..4].copy_from_slice(&page_index.to_le_bytes());
-    nonce
-}
-
-/// Returns the nonce of the ciphertext at `offset` in the record section.
-pub fn create_record_nonce(offset: u64) -> Nonce {
-    let mut nonce = Nonce::default();
-    nonce[..8].copy_from_slice(&offset.to_le_bytes());
-    nonce[8] = 1;
+    nonce[..8].copy_from_slice(&index.into().to_le_bytes());
+    nonce[8] = section as u8;
     nonce
 }
 

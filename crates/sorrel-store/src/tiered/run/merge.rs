@@ -1,4 +1,4 @@
-//! Merges consecutive runs into one, which erases the order in which they were written.
+//! Merges one slice of consecutive layers into one run, which erases the order in which they were written.
 
 use std::iter::Peekable;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use sorrel_wire::MailboxId;
 
 use super::Run;
 use super::format::{DirectoryRecord, Entry, RunId};
+use super::output::Output;
 use super::records::read_newest_entry;
 use super::scanner::RunScanner;
 use super::writer::RunWriter;
@@ -15,18 +16,26 @@ use crate::tiered::context::Context;
 use crate::tiered::marker::Generations;
 use crate::{MailboxRange, ReadMode, StoreError};
 
+/// Bytes between syncs. A commit of the log flushes the disk's whole write cache, so it waits for up
+/// to this much of each run that is being written: 14 ms at 150 MB/s.
+const SYNC_BYTES: u64 = 2 << 20;
+
+/// Entries between two checks for a flush or a stop: about one read of bodies.
+const YIELD_ENTRIES: u32 = 256;
+
 pub(in crate::tiered) struct Merge {
-    /// Consecutive runs of one shard, oldest first.
+    /// The runs of consecutive layers of one shard that overlap `range`, newest layer first.
     pub inputs: Vec<Arc<Run>>,
-    /// The first input is the shard's oldest run, so no marker needs to shadow anything afterwards.
+    pub range: MailboxRange,
+    /// The inputs include the shard's oldest layer, so no marker needs to shadow anything afterwards.
     pub includes_oldest: bool,
     /// The generations of the last checkpoint. A later rotation may yet be lost in a crash.
     pub generations: Generations,
     pub output_id: RunId,
-    pub level: u8,
 }
 
 struct Source<'a> {
+    context: &'a Context,
     scanner: RunScanner<'a>,
     records: Peekable<vec::IntoIter<DirectoryRecord>>,
     /// The next entry of the current mailbox, and the number after it.
@@ -37,30 +46,60 @@ struct Source<'a> {
 impl Merge {
     /// Writes and syncs the merged run, unless it would be empty.
     pub fn write_run(&self, context: &Context) -> Result<Option<Run>, StoreError> {
+        let Some(shard) = self.inputs.first().map(|run| run.shard) else {
+            return Ok(None);
+        };
+        let entry_count = self
+            .inputs
+            .iter()
+            .map(|run| run.count_entries(self.range))
+            .sum();
+        let mut output = Output::create(context, self.output_id, SYNC_BYTES)?;
+        let mut writer = RunWriter::new(
+            &mut output,
+            shard,
+            self.output_id,
+            entry_count,
+            self.generations,
+        )?;
+        self.merge_mailboxes(context, &mut writer)?;
+        let mut scanners: Vec<_> = (self.inputs.iter())
+            .map(|run| run.scan_records(self.range, ReadMode::Blocking))
+            .collect();
+        while let Some((run, entry)) = read_newest_entry(&mut scanners)? {
+            context.yield_to_flush()?;
+            writer.add_record(
+                entry.mailbox_id,
+                &run.read_record(entry, ReadMode::Blocking)?,
+            )?;
+        }
+        let run = writer.finish_run()?;
+        if run.is_some() {
+            output.sync_file()?;
+            output.keep_file();
+        }
+        Ok(run)
+    }
+
+    fn merge_mailboxes(
+        &self,
+        context: &Context,
+        writer: &mut RunWriter<'_, '_>,
+    ) -> Result<(), StoreError> {
         let mut sources = Vec::new();
-        for run in self.inputs.iter().rev() {
-            let records = run.read_directory()?.into_iter().peekable();
+        for run in &self.inputs {
+            let mut records = run.read_directory()?;
+            records.retain(|record| self.range.contains(&record.mailbox_id));
+            let mut scanner = RunScanner::new(run, &*context.file_system);
+            scanner.seek_mailbox(&self.range.first);
             sources.push(Source {
-                scanner: RunScanner::new(run, &*context.file_system),
-                records,
+                context,
+                scanner,
+                records: records.into_iter().peekable(),
                 head: None,
                 remaining_count: 0,
             });
         }
-        let max_entry_count = self
-            .inputs
-            .iter()
-            .map(|run| run.descriptor.entry_count)
-            .sum();
-        let shard = self.inputs[0].shard;
-        let mut writer = RunWriter::create(
-            context,
-            shard,
-            self.output_id,
-            self.level,
-            max_entry_count,
-            self.generations,
-        )?;
         // `min_by_key` returns the first minimum, which is the newest record and summary.
         while let Some(newest) = sources
             .iter_mut()
@@ -78,19 +117,10 @@ impl Merge {
                     participants.push(source);
                 }
             }
-            self.merge_mailbox(&newest.mailbox_id, &mut participants, &mut writer)?;
+            self.merge_mailbox(&newest.mailbox_id, &mut participants, writer)?;
             writer.finish_mailbox(newest.mailbox_id, newest.summary);
         }
-        let mut scanners: Vec<_> = (self.inputs.iter().rev())
-            .map(|run| run.scan_records(MailboxRange::ALL, ReadMode::Blocking))
-            .collect();
-        while let Some((run, entry)) = read_newest_entry(&mut scanners)? {
-            writer.add_record(
-                entry.mailbox_id,
-                &run.read_record(entry, ReadMode::Blocking)?,
-            )?;
-        }
-        writer.finish_run()
+        Ok(())
     }
 
     /// Writes the newest entry for each key. `sources` are ordered newest first.
@@ -98,7 +128,7 @@ impl Merge {
         &self,
         mailbox_id: &MailboxId,
         sources: &mut [&mut Source<'_>],
-        writer: &mut RunWriter<'_>,
+        writer: &mut RunWriter<'_, '_>,
     ) -> Result<(), StoreError> {
         while let Some((newest_index, (key, entry))) = sources
             .iter()
@@ -114,10 +144,13 @@ impl Merge {
                 }
             }
             match entry {
-                // A damaged body is copied as it is, and is reported when it is read.
                 Entry::Cell { body_index } => {
-                    let sealed_body = sources[newest_index].scanner.read_sealed_body(body_index)?;
-                    writer.add_cell(mailbox_id, key, |body| body.copy_from_slice(sealed_body))?;
+                    let scanner = &mut sources[newest_index].scanner;
+                    writer.add_cell(
+                        mailbox_id,
+                        key,
+                        scanner.read_body(mailbox_id, key, body_index)?,
+                    )?;
                 }
                 Entry::Marker(mut marker) => {
                     marker.is_shadowing = is_shadowing && !self.includes_oldest;
@@ -134,6 +167,9 @@ impl Source<'_> {
         self.head = None;
         if self.remaining_count > 0 {
             self.remaining_count -= 1;
+            if self.remaining_count.is_multiple_of(YIELD_ENTRIES) {
+                self.context.yield_to_flush()?;
+            }
             self.head = Some(self.scanner.read_entry()?);
         }
         Ok(())

@@ -1,29 +1,31 @@
-//! The cold tier: immutable, encrypted files that each hold part of one shard, sorted by key.
+//! The cold tier: immutable, encrypted runs that each hold part of one shard, sorted by key.
 
 pub(super) mod filter;
+pub(super) mod flush;
 pub(super) mod format;
 pub(super) mod merge;
 mod output;
 pub(super) mod page_cache;
 pub(super) mod records;
 pub(super) mod scanner;
-pub(super) mod writer;
+mod writer;
 
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use sorrel_wire::MailboxId;
 use sorrel_wire::aead::AeadKey;
+use sorrel_wire::{CellId, MailboxId};
 
 use self::filter::Filter;
 use self::format::{
-    DIRECTORY_PAGE_INDEX, DirectoryRecord, PAGE_BYTES, PAGE_ENTRIES, RunDescriptor, RunId,
-    count_index_bytes, create_nonce,
+    DIRECTORY_PAGE_INDEX, DirectoryRecord, PAGE_BYTES, PAGE_ENTRIES, RunDescriptor, RunId, Section,
+    create_body_context, create_nonce,
 };
 use self::records::RecordDirectory;
 use self::scanner::RunScanner;
 use super::StorageKey;
+use super::cipher::open_envelope;
 use super::context::Context;
 use super::memtable::to_cell_id;
 use crate::fs::{Access, File, FileSystem, read_or_zero_at};
@@ -38,6 +40,8 @@ pub(super) struct Run {
     pub records: RecordDirectory,
     file: Arc<dyn File>,
     key: AeadKey,
+    /// Set if the bodies have their shard's key, as in version 1.
+    shard_body_key: Option<Box<AeadKey>>,
     directory: Box<[DirectorySlot]>,
 }
 
@@ -58,7 +62,7 @@ impl StorageKey {
         self.derive_key("store run", &id.0.to_le_bytes())
     }
 
-    pub(super) fn derive_body_key(&self, shard: ShardId) -> AeadKey {
+    fn derive_body_key(&self, shard: ShardId) -> AeadKey {
         self.derive_key("store body", &shard.0.to_le_bytes())
     }
 }
@@ -71,7 +75,7 @@ impl Run {
         shard: ShardId,
         descriptor: RunDescriptor,
     ) -> Result<(Self, Vec<DirectoryRecord>), StoreError> {
-        let file = match file_system.open_file(&descriptor.id.to_file_name(), Access::Read) {
+        let file = match file_system.open_file(&descriptor.get_file_name(), Access::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(StoreError::CorruptShard { shard });
             }
@@ -84,6 +88,8 @@ impl Run {
             records: RecordDirectory::default(),
             file,
             key: storage_key.derive_run_key(descriptor.id),
+            shard_body_key: (descriptor.version == 1)
+                .then(|| Box::new(storage_key.derive_body_key(shard))),
             directory: Box::default(),
         };
         // Damage at this point erases the whole store, so a read error must not count as damage.
@@ -99,7 +105,7 @@ impl Run {
 
     /// Lets the disk read the directories of many runs at once. [`Self::open`] reports any error.
     pub fn start_directory_readahead(file_system: &dyn FileSystem, descriptor: &RunDescriptor) {
-        if let Ok(file) = file_system.open_file(&descriptor.id.to_file_name(), Access::Read) {
+        if let Ok(file) = file_system.open_file(&descriptor.get_file_name(), Access::Read) {
             let offset = descriptor.get_directory_offset();
             file.start_readahead(offset..offset + descriptor.directory_bytes);
         }
@@ -138,14 +144,24 @@ impl Run {
         })
     }
 
-    /// Returns the mailbox at which those from `first` on reach `entry_count` entries, if they do.
-    pub fn find_slice_end(&self, first: &MailboxId, entry_count: u32) -> Option<MailboxId> {
-        let mut total_count = 0;
-        self.iterate_mailboxes(first)
-            .find_map(|(mailbox_id, entries)| {
-                total_count += entries.indexes.len();
-                (total_count >= entry_count as usize).then_some(mailbox_id)
-            })
+    /// Returns the size of the part in `range`, as if all entries had the same size.
+    pub fn estimate_bytes(&self, range: MailboxRange) -> u64 {
+        let descriptor = &self.descriptor;
+        let total_bytes =
+            descriptor.get_disk_bytes() - descriptor.record_bytes - descriptor.directory_bytes;
+        let entry_bytes = total_bytes / u64::from(descriptor.entry_count.max(1));
+        entry_bytes * u64::from(self.count_entries(range)) + self.records.estimate_bytes(range)
+    }
+
+    /// `range` must not be empty.
+    pub fn count_entries(&self, range: MailboxRange) -> u32 {
+        let get_end_index = |slot_count: usize| {
+            let last_slot = self.directory[..slot_count].last();
+            last_slot.map_or(0, |slot| slot.packed_end >> 1)
+        };
+        let start = (self.directory).partition_point(|slot| slot.mailbox_id < range.first);
+        let end = (self.directory).partition_point(|slot| slot.mailbox_id <= range.last);
+        get_end_index(end) - get_end_index(start)
     }
 
     /// Builds the filter from the index, if the budget allows.
@@ -158,6 +174,7 @@ impl Run {
         };
         let mut scanner = RunScanner::new(self, &*context.file_system);
         for (mailbox_id, entries) in self.iterate_mailboxes(&MailboxRange::ALL.first) {
+            context.yield_to_flush()?;
             for _ in entries.indexes {
                 let cell_id = to_cell_id(scanner.read_entry()?.0);
                 filter.insert_hash(context.hasher.hash_cell(&mailbox_id, &cell_id));
@@ -181,9 +198,11 @@ impl Run {
         &self,
         buffer: &mut [u8],
     ) -> Result<(Vec<DirectoryRecord>, RecordDirectory), StoreError> {
-        let plaintext = self
-            .key
-            .open(create_nonce(DIRECTORY_PAGE_INDEX), &[], buffer);
+        let plaintext = self.key.open(
+            create_nonce(Section::Index, DIRECTORY_PAGE_INDEX),
+            &[],
+            buffer,
+        );
         plaintext
             .ok()
             .and_then(|plaintext| match self.descriptor.version {
@@ -199,8 +218,36 @@ impl Run {
     /// Adds the index pages of a mailbox to `prefetch`.
     pub fn add_index_range(&self, mailbox_id: &MailboxId, prefetch: &mut Prefetch) {
         if let Some(MailboxEntries { indexes, .. }) = self.find_mailbox(mailbox_id) {
-            let start = u64::from(indexes.start / PAGE_ENTRIES) * PAGE_BYTES as u64;
-            prefetch.add_range(&self.file, start..count_index_bytes(indexes.end));
+            self.add_entry_range(indexes, prefetch);
+        }
+    }
+
+    fn add_entry_range(&self, indexes: Range<u32>, prefetch: &mut Prefetch) {
+        let start = self
+            .descriptor
+            .get_page_offset(indexes.start / PAGE_ENTRIES);
+        let end = self
+            .descriptor
+            .get_page_offset(indexes.end.div_ceil(PAGE_ENTRIES));
+        prefetch.add_range(&self.file, start..end);
+    }
+
+    /// Decrypts the body at `body_index` in place. `None` means that it is damaged.
+    pub fn open_body<'a>(
+        &self,
+        mailbox_id: &MailboxId,
+        cell_id: &CellId,
+        body_index: u32,
+        sealed_body: &'a mut [u8],
+    ) -> Option<&'a mut [u8]> {
+        let body_context = create_body_context(mailbox_id, cell_id);
+        let nonce = create_nonce(Section::Bodies, body_index);
+        match &self.shard_body_key {
+            Some(key) => open_envelope(key, body_context.as_flattened(), sealed_body),
+            None => self
+                .key
+                .open(nonce, body_context.as_flattened(), sealed_body)
+                .ok(),
         }
     }
 
@@ -248,12 +295,12 @@ impl Run {
     ) -> Result<(), StoreError> {
         self.read_bytes(
             buffer,
-            u64::from(first_page_index) * PAGE_BYTES as u64,
+            self.descriptor.get_page_offset(first_page_index),
             mode,
         )?;
         for (page, page_index) in buffer.chunks_exact_mut(PAGE_BYTES).zip(first_page_index..) {
             self.key
-                .open(create_nonce(page_index), &[], page)
+                .open(create_nonce(Section::Index, page_index), &[], page)
                 .map_err(|_| self.create_corruption_error())?;
         }
         Ok(())

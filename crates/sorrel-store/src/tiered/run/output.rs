@@ -1,4 +1,4 @@
-//! The file of a run that is being written.
+//! A file of runs that is being written.
 //!
 //! The index and the directory go through the page cache, because every duplicate check and removal
 //! may need them. Bodies mostly do not; see [`MIN_DIRECT_BYTES`]. No block is written both ways.
@@ -14,16 +14,12 @@ use crate::tiered::context::Context;
 /// Bytes per write. With one more body they fit half a MiB, and so the L2 cache.
 pub const WRITE_BYTES: usize = (512 << 10) - BLOCK_BYTES;
 
-/// Bytes between syncs. A commit of the log flushes the disk's whole write cache, so it waits for up
-/// to this much of each run that is being written: 14 ms at 150 MB/s.
-const SYNC_BYTES: u64 = 2 << 20;
-
-/// Dropping it before [`Self::finish_file`] removes the file.
+/// Holds one run after another. Dropping it without [`Self::keep_file`] removes the file.
 pub struct Output<'a> {
-    context: &'a Context,
-    name: String,
-    file: Arc<dyn File>,
-    /// Set if the bodies may fill a direct write. They then start at a block boundary.
+    pub context: &'a Context,
+    pub file_id: RunId,
+    pub file: Arc<dyn File>,
+    /// Opened for the first run whose bodies may fill a direct write.
     direct_file: Option<Arc<dyn File>>,
     is_complete: bool,
     /// Where the next index page goes.
@@ -34,42 +30,50 @@ pub struct Output<'a> {
     buffered_bytes: usize,
     written_bytes: u64,
     synced_bytes: u64,
+    max_unsynced_bytes: u64,
 }
 
 impl<'a> Output<'a> {
     pub fn create(
         context: &'a Context,
-        id: RunId,
-        max_entry_count: u32,
+        file_id: RunId,
+        max_unsynced_bytes: u64,
     ) -> Result<Self, StoreError> {
-        let name = id.to_file_name();
-        let mut output = Self {
+        Ok(Self {
             context,
-            file: context.file_system.create_file(&name)?,
-            name,
+            file_id,
+            file: context.file_system.create_file(&file_id.to_file_name())?,
             direct_file: None,
             is_complete: false,
             index_offset: 0,
-            body_offset: count_index_bytes(max_entry_count),
+            body_offset: 0,
             bodies: AlignedBuffer::default(),
             buffered_bytes: 0,
             written_bytes: 0,
             synced_bytes: 0,
-        };
+            max_unsynced_bytes,
+        })
+    }
+
+    /// Starts a run after the previous one's tail, and returns the offset of its index.
+    pub fn start_run(&mut self, max_entry_count: u32) -> Result<u64, StoreError> {
+        self.index_offset = self.body_offset;
+        self.body_offset += count_index_bytes(max_entry_count);
         let max_body_bytes = max_entry_count as usize * BODY_BYTES;
         if max_body_bytes >= MIN_DIRECT_BYTES {
-            output.body_offset = output.body_offset.next_multiple_of(BLOCK_BYTES as u64);
-            output.direct_file = Some(
-                context
-                    .file_system
-                    .open_file(&output.name, Access::Direct)?,
-            );
+            self.body_offset = self.body_offset.next_multiple_of(BLOCK_BYTES as u64);
+            if self.direct_file.is_none() {
+                let name = self.file_id.to_file_name();
+                self.direct_file = Some(self.context.file_system.open_file(&name, Access::Direct)?);
+            }
         }
         // Growing the buffer later would discard its contents.
-        output
-            .bodies
-            .get_slice(max_body_bytes.min(WRITE_BYTES + BODY_BYTES));
-        Ok(output)
+        (self.bodies).get_slice(max_body_bytes.min(WRITE_BYTES + BODY_BYTES));
+        Ok(self.index_offset)
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     /// Returns where the next body goes.
@@ -114,11 +118,19 @@ impl<'a> Output<'a> {
         self.pace_writes()
     }
 
-    /// Syncs the file.
-    pub fn finish_file(mut self) -> Result<Arc<dyn File>, StoreError> {
-        sync_or_fail(self.file.sync_data())?;
+    /// Frees the memory of the last run.
+    pub fn release_buffer(&mut self) {
+        self.bodies = AlignedBuffer::default();
+    }
+
+    pub fn sync_file(&mut self) -> Result<(), StoreError> {
+        self.synced_bytes = self.written_bytes;
+        Ok(sync_or_fail(self.file.sync_data())?)
+    }
+
+    /// Must follow [`Self::sync_file`].
+    pub fn keep_file(mut self) {
         self.is_complete = true;
-        Ok(self.file.clone())
     }
 
     fn write_whole_blocks(&mut self) -> Result<(), StoreError> {
@@ -139,12 +151,9 @@ impl<'a> Output<'a> {
     }
 
     fn pace_writes(&mut self) -> Result<(), StoreError> {
-        if self.context.is_closing.load(Ordering::Relaxed) {
-            return Err(std::io::Error::other("store is closing").into());
-        }
-        if self.written_bytes >= self.synced_bytes + SYNC_BYTES {
-            self.synced_bytes = self.written_bytes;
-            sync_or_fail(self.file.sync_data())?;
+        self.context.check_open()?;
+        if self.written_bytes >= self.synced_bytes + self.max_unsynced_bytes {
+            self.sync_file()?;
         }
         Ok(())
     }
@@ -154,7 +163,10 @@ impl Drop for Output<'_> {
     fn drop(&mut self) {
         if !self.is_complete {
             // If this fails, the next start removes the file, because no manifest names it.
-            self.context.file_system.remove_file(&self.name).ok();
+            self.context
+                .file_system
+                .remove_file(&self.file_id.to_file_name())
+                .ok();
             (self.context.run_file_bytes).fetch_sub(self.written_bytes, Ordering::Relaxed);
         }
     }

@@ -1,10 +1,13 @@
 //! Point lookups in a run's index, through a small cache of decrypted pages.
 
 use std::ops::Range;
+use std::sync::Arc;
+
+use sorrel_wire::MailboxId;
 
 use super::Run;
 use super::format::{EncodedEntry, Entry, PAGE_BYTES, PAGE_ENTRIES, RunId, decode_entry};
-use crate::{ReadMode, StoreError};
+use crate::{Prefetch, ReadMode, StoreError};
 
 /// Enough for the drains in progress, which list, read and remove the same cells: 8 MiB.
 const SLOT_COUNT: usize = 4096;
@@ -12,6 +15,9 @@ const SLOT_COUNT: usize = 4096;
 /// Pages probed by interpolation before a search falls back to bisection. Honest cell IDs are
 /// uniform, but writers choose them.
 const INTERPOLATION_PROBE_COUNT: u32 = 3;
+
+/// A search reads about this many pages. A mailbox with fewer per key is read whole.
+const PAGES_PER_SEARCH: usize = 3;
 
 /// A direct-mapped cache.
 pub(in crate::tiered) struct PageCache {
@@ -25,11 +31,48 @@ struct Slot {
     bytes: Vec<u8>,
 }
 
+/// Adds to `prefetch` the pages that [`PageCache::find_entry`] reads for `keys`, which unlike the
+/// mailbox's whole index do not grow with it.
+pub(in crate::tiered) fn add_searches(
+    run: &Arc<Run>,
+    mailbox_id: &MailboxId,
+    keys: Vec<u128>,
+    prefetch: &mut Prefetch,
+) {
+    let Some(indexes) = run.find_mailbox(mailbox_id).map(|entries| entries.indexes) else {
+        return;
+    };
+    if indexes.len() <= keys.len() * PAGES_PER_SEARCH * PAGE_ENTRIES as usize {
+        return run.add_entry_range(indexes, prefetch);
+    }
+    // The first probes of all searches can be in flight together.
+    for key in &keys {
+        let index = indexes.start + ((indexes.len() as u64 * to_coordinate(*key)) >> 32) as u32;
+        run.add_entry_range(index..index + 1, prefetch);
+    }
+    let run = run.clone();
+    prefetch.add_search(move || {
+        let mut cache = PageCache::from_slot_count(PAGES_PER_SEARCH);
+        for key in &keys {
+            // The operation reports an error when it is repeated.
+            cache.find_entry(&run, indexes.clone(), *key).ok();
+        }
+    });
+}
+
+fn to_coordinate(key: u128) -> u64 {
+    (key >> 96) as u64
+}
+
 impl PageCache {
     pub fn new() -> Self {
+        Self::from_slot_count(SLOT_COUNT)
+    }
+
+    fn from_slot_count(slot_count: usize) -> Self {
         Self {
             read_mode: ReadMode::default(),
-            slots: vec![Slot::default(); SLOT_COUNT],
+            slots: vec![Slot::default(); slot_count],
         }
     }
 
@@ -55,7 +98,6 @@ impl PageCache {
         mut indexes: Range<u32>,
         key: u128,
     ) -> Result<u32, StoreError> {
-        let to_coordinate = |key: u128| (key >> 96) as u64;
         let (mut low, mut high) = (0, to_coordinate(u128::MAX));
         let mut probe_count = 0;
         while !indexes.is_empty() {
@@ -90,8 +132,8 @@ impl PageCache {
     ) -> Result<&[EncodedEntry], StoreError> {
         let page_index = indexes.start / PAGE_ENTRIES;
         let run_id = run.descriptor.id;
-        let slot =
-            &mut self.slots[(run_id.0 as usize).wrapping_add(page_index as usize) % SLOT_COUNT];
+        let slot_index = (run_id.0 as usize).wrapping_add(page_index as usize) % self.slots.len();
+        let slot = &mut self.slots[slot_index];
         if slot.page != Some((run_id, page_index)) {
             slot.page = None;
             slot.bytes.resize(PAGE_BYTES, 0);

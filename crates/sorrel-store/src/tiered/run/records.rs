@@ -12,7 +12,7 @@ use sorrel_wire::aead::{AeadKey, TAG_BYTES};
 
 use super::Run;
 use super::filter::{FilterBlocks, FilterProbe};
-use super::format::create_record_nonce;
+use super::format::{Section, create_nonce};
 use crate::tiered::key_hasher::RecordHashes;
 use crate::{Digest, MailboxRange, Prefetch, ReadMode, Record, StoreError};
 
@@ -30,7 +30,7 @@ pub const RECORD_OVERHEAD_BYTES: u64 = 64;
 pub(in crate::tiered) struct RecordDirectory {
     fences: Vec<Fence>,
     filter: FilterBlocks,
-    has_seals: bool,
+    pub has_seals: bool,
 }
 
 /// The location of a page.
@@ -125,7 +125,7 @@ impl RecordEncoder {
         let (start, offset) = (self.output.len(), self.byte_count);
         let byte_count = plaintext.len() + TAG_BYTES;
         self.output.resize(start + byte_count, 0);
-        let nonce = create_record_nonce(offset);
+        let nonce = create_nonce(Section::Records, offset);
         key.seal_into(nonce, &[], plaintext, &mut self.output[start..]);
         self.byte_count += byte_count as u64;
         Extent {
@@ -141,22 +141,23 @@ impl RecordDirectory {
     }
 
     #[inline]
-    pub fn may_have_seal(&self, get_hashes: impl FnOnce() -> RecordHashes) -> bool {
-        self.has_seals && (self.filter).may_contain(FilterProbe::from_hash(get_hashes().seal))
+    pub fn may_have_seal(&self, hashes: RecordHashes) -> bool {
+        self.has_seals && (self.filter).may_contain(FilterProbe::from_hash(hashes.seal))
     }
 
-    /// Returns an ID at which the records from `first` on have reached `byte_count`, if they do.
-    pub fn find_slice_end(&self, first: &MailboxId, byte_count: u64) -> Option<MailboxId> {
-        let start = self.fences.partition_point(|fence| fence.last_id < *first);
-        let start_offset = start
-            .checked_sub(1)
-            .map_or(0, |index| self.fences[index].extent.offset);
-        let is_below = |fence: &Fence| fence.extent.offset < start_offset + byte_count;
-        Some(
-            self.fences
-                .get(self.fences.partition_point(is_below).max(start))?
-                .last_id,
-        )
+    /// Returns the bytes of the pages that end in `range`, and of their values.
+    pub fn estimate_bytes(&self, range: MailboxRange) -> u64 {
+        let get_end_offset = |fence_count: usize| {
+            let extent = self.fences[..fence_count].last().map(|fence| fence.extent);
+            extent.map_or(0, |extent| extent.offset + u64::from(extent.byte_count))
+        };
+        let start = self
+            .fences
+            .partition_point(|fence| fence.last_id < range.first);
+        let end = self
+            .fences
+            .partition_point(|fence| fence.last_id <= range.last);
+        get_end_offset(end) - get_end_offset(start)
     }
 
     /// Returns the pages that may hold an ID in `range`.
@@ -225,7 +226,11 @@ impl Run {
         }
         result?;
         (self.key)
-            .open(create_record_nonce(extent.offset), &[], &mut buffer)
+            .open(
+                create_nonce(Section::Records, extent.offset),
+                &[],
+                &mut buffer,
+            )
             .map_err(|_| self.create_corruption_error())?;
         buffer.truncate(buffer.len() - TAG_BYTES);
         Ok(buffer)

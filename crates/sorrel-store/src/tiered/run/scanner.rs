@@ -3,15 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use sorrel_wire::aead::AeadKey;
+use sorrel_wire::MailboxId;
 
 use super::Run;
-use super::format::{
-    BODY_BYTES, ENTRY_BYTES, Entry, MIN_DIRECT_BYTES, PAGE_BYTES, PAGE_ENTRIES,
-    create_body_context, decode_entry,
-};
+use super::format::{ENTRY_BYTES, Entry, MIN_DIRECT_BYTES, PAGE_BYTES, PAGE_ENTRIES, decode_entry};
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, read_or_zero_at};
-use crate::tiered::cipher::open_envelope;
 use crate::tiered::memtable::to_cell_id;
 use crate::{CellKey, MailboxRange, ReadMode, StoreError};
 
@@ -44,28 +40,23 @@ pub(in crate::tiered) enum VerifiedEntry<'a> {
 pub(in crate::tiered) fn visit_run(
     run: &Run,
     file_system: &dyn FileSystem,
-    body_key: &AeadKey,
     range: MailboxRange,
     mut visit_entry: impl FnMut(CellKey, VerifiedEntry<'_>),
 ) -> Result<(), StoreError> {
     let mut scanner = RunScanner::new(run, file_system);
-    let mut envelope = [0; BODY_BYTES];
+    scanner.seek_mailbox(&range.first);
     for (mailbox_id, entries) in run
         .iterate_mailboxes(&range.first)
         .take_while(|(mailbox_id, _)| *mailbox_id <= range.last)
     {
-        scanner.next_entry_index = entries.indexes.start;
         for _ in entries.indexes {
             let (key, entry) = scanner.read_entry()?;
             let cell_id = to_cell_id(key);
             let value = match entry {
                 Entry::Marker(_) => VerifiedEntry::Marker,
-                Entry::Cell { body_index } => {
-                    envelope.copy_from_slice(scanner.read_sealed_body(body_index)?);
-                    let body_context = create_body_context(&mailbox_id, &cell_id);
-                    open_envelope(body_key, body_context.as_flattened(), &mut envelope)
-                        .map_or(VerifiedEntry::CorruptCell, |body| VerifiedEntry::Cell(body))
-                }
+                Entry::Cell { body_index } => scanner
+                    .read_body(&mailbox_id, key, body_index)?
+                    .map_or(VerifiedEntry::CorruptCell, VerifiedEntry::Cell),
             };
             visit_entry(
                 CellKey {
@@ -94,6 +85,13 @@ impl<'a> RunScanner<'a> {
         }
     }
 
+    /// Continues at the first mailbox from `first` on.
+    pub fn seek_mailbox(&mut self, first: &MailboxId) {
+        if let Some((_, entries)) = self.run.iterate_mailboxes(first).next() {
+            self.next_entry_index = entries.indexes.start;
+        }
+    }
+
     /// Returns the next entry. The directory tells how many each mailbox has.
     pub fn read_entry(&mut self) -> Result<(u128, Entry), StoreError> {
         let page_index = self.next_entry_index / PAGE_ENTRIES;
@@ -112,14 +110,22 @@ impl<'a> RunScanner<'a> {
         Ok(decode_entry(encoded))
     }
 
-    /// Returns a body as it is on disk, unverified.
-    pub fn read_sealed_body(&mut self, body_index: u32) -> Result<&[u8], StoreError> {
+    /// Returns a body, or `None` if it is damaged. It decrypts in place, so indexes must ascend.
+    pub fn read_body(
+        &mut self,
+        mailbox_id: &MailboxId,
+        key: u128,
+        body_index: u32,
+    ) -> Result<Option<&[u8]>, StoreError> {
+        let body_bytes = self.run.descriptor.get_body_bytes();
         if !self.body_indexes.contains(&body_index) {
             let end_index = (self.run.descriptor.cell_count).min(body_index + BODIES_PER_READ);
             self.load_bodies(body_index..end_index)?;
         }
-        let start = self.body_start + (body_index - self.body_indexes.start) as usize * BODY_BYTES;
-        Ok(&self.bodies.get_slice(start + BODY_BYTES)[start..])
+        let start = self.body_start + (body_index - self.body_indexes.start) as usize * body_bytes;
+        let sealed_body = &mut self.bodies.get_slice(start + body_bytes)[start..];
+        let body = (self.run).open_body(mailbox_id, &to_cell_id(key), body_index, sealed_body);
+        Ok(body.map(|body| &*body))
     }
 
     /// Reads whole blocks directly, and the partial block at the end through the page cache.
@@ -128,12 +134,12 @@ impl<'a> RunScanner<'a> {
         let offset = descriptor.get_body_offset(indexes.start);
         self.body_start = offset as usize % BLOCK_BYTES;
         let offset = offset - self.body_start as u64;
-        let length = self.body_start + indexes.len() * BODY_BYTES;
+        let length = self.body_start + indexes.len() * descriptor.get_body_bytes();
         let is_last = indexes.end == descriptor.cell_count;
         let is_large = length >= MIN_DIRECT_BYTES;
         if is_large && self.direct_file.is_none() {
             // The run may have been unlinked, and is then readable only through its own handle.
-            let name = descriptor.id.to_file_name();
+            let name = descriptor.get_file_name();
             self.direct_file = self.file_system.open_file(&name, Access::DirectRead).ok();
         }
         let direct_file = self.direct_file.as_ref().filter(|_| is_large);
@@ -145,7 +151,7 @@ impl<'a> RunScanner<'a> {
             result.map_err(|error| self.run.classify_read_error(error))?;
             if !is_last {
                 // The next read starts with the body that the last block cuts.
-                let body_count = (direct_length - self.body_start) / BODY_BYTES;
+                let body_count = (direct_length - self.body_start) / descriptor.get_body_bytes();
                 self.body_indexes.end = self.body_indexes.start + body_count as u32;
                 return Ok(());
             }

@@ -2,28 +2,25 @@
 
 use std::sync::OnceLock;
 
-use rand::RngExt;
-use rand::rngs::ChaCha20Rng;
 use sorrel_wire::MailboxId;
 use sorrel_wire::aead::{AeadKey, TAG_BYTES};
 
 use super::filter::FilterBuilder;
 use super::format::{
     DIRECTORY_PAGE_INDEX, DirectoryRecord, Entry, PAGE_BYTES, PAGE_ENTRIES, RunDescriptor, RunId,
-    create_body_context, create_nonce, encode_entry,
+    Section, create_body_context, create_nonce, encode_entry,
 };
 use super::output::{Output, WRITE_BYTES};
 use super::records::RecordEncoder;
 use super::{Run, index_directory};
-use crate::tiered::cipher::seal_into_envelope;
 use crate::tiered::context::Context;
 use crate::tiered::manifest::FORMAT_VERSION;
 use crate::tiered::marker::{Generations, Marker};
-use crate::tiered::memtable::{Memtable, prefetch_body, to_cell_id, to_sort_key};
-use crate::{Record, ShardId, StoreError, Summary};
+use crate::tiered::memtable::to_cell_id;
+use crate::{MailboxRange, Record, ShardId, StoreError, Summary};
 
-/// A run under construction. Dropping it before [`Self::finish_run`] removes the file.
-pub(in crate::tiered) struct RunWriter<'a> {
+/// A run under construction.
+pub(super) struct RunWriter<'a, 'context> {
     context: &'a Context,
     shard: ShardId,
     descriptor: RunDescriptor,
@@ -36,100 +33,34 @@ pub(in crate::tiered) struct RunWriter<'a> {
     records: RecordEncoder,
     /// Entry and cell counts at the start of the current mailbox.
     mailbox_start: (u32, u32),
-    output: Output<'a>,
+    output: &'a mut Output<'context>,
 }
 
-/// Writes the surviving cells, markers and records of `memtable` as a synced run, unless there are none.
-pub(in crate::tiered) fn flush_memtable(
-    context: &Context,
-    shard: ShardId,
-    memtable: &Memtable,
-    generations: Generations,
-    rng: &mut ChaCha20Rng,
-) -> Result<Option<Run>, StoreError> {
-    if memtable.entries.get_entry_count() == 0 && memtable.records.is_empty() {
-        return Ok(None);
-    }
-    let mut entries: Vec<_> = memtable
-        .entries
-        .iterate_entries()
-        .map(|(key, entry)| {
-            (
-                (
-                    u128::from_be_bytes(key.mailbox_id.0),
-                    to_sort_key(&key.cell_id),
-                ),
-                entry.body.as_ref(),
-                entry.marker,
-            )
-        })
-        .collect();
-    entries.sort_unstable_by_key(|(sort_key, ..)| *sort_key);
-    let body_key = context.storage_key.derive_body_key(shard);
-    let mut writer = RunWriter::create(
-        context,
-        shard,
-        RunId(rng.random()),
-        0,
-        entries.len() as u32,
-        generations,
-    )?;
-    let mut upcoming_bodies = entries.iter().filter_map(|entry| entry.1).skip(2);
-    for mailbox_entries in entries.chunk_by(|left, right| left.0.0 == right.0.0) {
-        let mailbox_id = MailboxId(mailbox_entries[0].0.0.to_be_bytes());
-        for ((_, key), body, marker) in mailbox_entries {
-            let Some(body) = body else {
-                writer.add_marker(&mailbox_id, *key, *marker)?;
-                continue;
-            };
-            upcoming_bodies.next().inspect(|body| prefetch_body(body));
-            let body_context = create_body_context(&mailbox_id, &to_cell_id(*key));
-            writer.add_cell(&mailbox_id, *key, |envelope| {
-                seal_into_envelope(
-                    &body_key,
-                    rng.random(),
-                    body_context.as_flattened(),
-                    &body[..],
-                    envelope,
-                );
-            })?;
-        }
-        let changes = memtable
-            .find_mailbox(&context.hasher, &mailbox_id)
-            .expect("each entry's mailbox has changes");
-        writer.finish_mailbox(mailbox_id, changes.summary);
-    }
-    let mut records: Vec<_> = memtable.records.iter().collect();
-    records.sort_unstable_by_key(|(mailbox_id, _)| u128::from_be_bytes(mailbox_id.0));
-    for (mailbox_id, record) in records {
-        writer.add_record(*mailbox_id, record)?;
-    }
-    writer.finish_run()
-}
-
-impl<'a> RunWriter<'a> {
-    /// Creates a run of at most `max_entry_count` entries. `generations` decides which markers have
+impl<'a, 'context> RunWriter<'a, 'context> {
+    /// Starts a run of at most `max_entry_count` entries. `generations` decides which markers have
     /// expired.
-    pub fn create(
-        context: &'a Context,
+    pub fn new(
+        output: &'a mut Output<'context>,
         shard: ShardId,
         id: RunId,
-        level: u8,
         max_entry_count: u32,
         generations: Generations,
     ) -> Result<Self, StoreError> {
-        let output = Output::create(context, id, max_entry_count)?;
+        let (context, index_offset) = (output.context, output.start_run(max_entry_count)?);
         Ok(Self {
             context,
             shard,
             descriptor: RunDescriptor {
                 id,
+                file_id: output.file_id,
+                shared_file_bytes: None,
+                last_id: MailboxRange::ALL.first,
+                index_offset,
                 entry_count: 0,
                 cell_count: 0,
                 body_offset: output.get_body_offset(),
                 record_bytes: 0,
                 directory_bytes: 0,
-                level,
                 version: FORMAT_VERSION,
             },
             generations,
@@ -143,16 +74,21 @@ impl<'a> RunWriter<'a> {
         })
     }
 
-    /// Adds a cell. `write_body` fills its argument with the sealed body.
+    /// Adds a cell. Without `body` it stays damaged, and is reported when it is read.
     pub fn add_cell(
         &mut self,
         mailbox_id: &MailboxId,
         key: u128,
-        write_body: impl FnOnce(&mut [u8]),
+        body: Option<&[u8]>,
     ) -> Result<(), StoreError> {
         let body_index = self.descriptor.cell_count;
         self.descriptor.cell_count += 1;
-        self.output.append_body(write_body)?;
+        let body_context = create_body_context(mailbox_id, &to_cell_id(key));
+        let nonce = create_nonce(Section::Bodies, body_index);
+        self.output.append_body(|output| match body {
+            Some(body) => (self.key).seal_into(nonce, body_context.as_flattened(), body, output),
+            None => output.fill(0),
+        })?;
         self.add_entry(mailbox_id, key, Entry::Cell { body_index })
     }
 
@@ -180,6 +116,7 @@ impl<'a> RunWriter<'a> {
         // Without entries, the mailbox has the same live cells and summary as in the older runs.
         if end.0 > start.0 {
             let (entry_count, has_cells) = (end.0 - start.0, end.1 > start.1);
+            self.descriptor.last_id = mailbox_id;
             self.mailboxes.push(DirectoryRecord {
                 mailbox_id,
                 entry_count,
@@ -192,6 +129,7 @@ impl<'a> RunWriter<'a> {
     /// Adds a record. Records follow all mailboxes, in ID order.
     pub fn add_record(&mut self, mailbox_id: MailboxId, record: &Record) -> Result<(), StoreError> {
         let summary = (self.context.config.digest_key).summarize_record(&mailbox_id, record);
+        self.descriptor.last_id = self.descriptor.last_id.max(mailbox_id);
         let hashes = self.context.hasher.hash_record(&mailbox_id);
         (self.records).add_record(&self.key, (mailbox_id, record), summary.digest, hashes);
         if self.records.output.len() >= WRITE_BYTES {
@@ -200,7 +138,7 @@ impl<'a> RunWriter<'a> {
         Ok(())
     }
 
-    /// Writes the directory and syncs the file. Returns `None` for an empty run.
+    /// Writes the directory. The caller syncs the file. Returns `None` for an empty run.
     pub fn finish_run(mut self) -> Result<Option<Run>, StoreError> {
         let records = self.records.finish_section(&self.key);
         self.descriptor.record_bytes = self.records.byte_count;
@@ -214,20 +152,23 @@ impl<'a> RunWriter<'a> {
         let mut directory =
             postcard::to_stdvec(&(&self.mailboxes, &records)).expect("the directory serializes");
         directory.extend([0; TAG_BYTES]);
-        self.key
-            .seal(create_nonce(DIRECTORY_PAGE_INDEX), &[], &mut directory);
+        self.key.seal(
+            create_nonce(Section::Index, DIRECTORY_PAGE_INDEX),
+            &[],
+            &mut directory,
+        );
         self.descriptor.directory_bytes = directory.len() as u64;
         self.records.output.extend(directory);
         self.output.append_tail(&mut self.records.output)?;
-        let file = self.output.finish_file()?;
         let filter = self.filter.map(FilterBuilder::finish_filter);
         Ok(Some(Run {
             descriptor: self.descriptor,
             shard: self.shard,
             filter: filter.map_or_else(OnceLock::new, OnceLock::from),
             records,
-            file,
+            file: self.output.file.clone(),
             key: self.key,
+            shard_body_key: None,
             directory: index_directory(&self.mailboxes),
         }))
     }
@@ -256,7 +197,10 @@ impl<'a> RunWriter<'a> {
         let page_start = self.index.len() / PAGE_BYTES * PAGE_BYTES;
         self.index.resize(page_start + PAGE_BYTES, 0);
         let page_index = (self.descriptor.entry_count - 1) / PAGE_ENTRIES;
-        self.key
-            .seal(create_nonce(page_index), &[], &mut self.index[page_start..]);
+        self.key.seal(
+            create_nonce(Section::Index, page_index),
+            &[],
+            &mut self.index[page_start..],
+        );
     }
 }

@@ -1,0 +1,232 @@
+//! Starts merges, and schedules their slices.
+//!
+//! Small merges keep a shard's layers few, so they have a lane of their own. In each lane the merge
+//! with the fewest input bytes goes first, and may overtake another after any slice.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::TieredStore;
+use super::background::Event;
+use super::cold::{ColdTier, count_disk_bytes};
+use super::layer::{Layer, MergeId, select_runs, select_slice};
+use super::policy::{MAX_SLOTS_PER_MAILBOX, Pressure, SpacePressure};
+use super::run::format::RunId;
+use super::run::merge::Merge;
+use super::run::{DirectorySlot, Run};
+use crate::executor::Lane;
+use crate::{MailboxRange, MergeStatus, StoreError};
+
+/// A small merge reads at most this fraction of a slice.
+const SMALL_MERGE_DIVISOR: u64 = 32;
+
+/// Replicas plan the same merges at the same time. So that their disks are rarely busy together, a
+/// merge of several slices waits for a random part of the time that it would take at this speed.
+const DELAY_BYTES_PER_SECOND: f64 = 50e6;
+
+#[derive(Default)]
+pub(super) struct Merges {
+    /// The merges of which a slice is being written, in [`Lane::Merge`] and [`Lane::LargeMerge`].
+    running_ids: [Option<MergeId>; 2],
+    last_id: MergeId,
+    /// The shard that was planned last.
+    shard_index: usize,
+    /// Bytes that merges have written since the store was opened.
+    written_bytes: u64,
+}
+
+/// A slice that a job has merged.
+pub(super) struct MergedSlice {
+    merge_id: MergeId,
+    shard_index: usize,
+    deletion_count: u64,
+    range: MailboxRange,
+    result: Result<Option<Run>, StoreError>,
+}
+
+impl Merges {
+    pub fn is_running(&self) -> bool {
+        self.running_ids != [None; 2]
+    }
+
+    pub fn allocate_id(&mut self) -> MergeId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+}
+
+impl TieredStore {
+    /// Gives each idle merge lane a slice.
+    pub(super) fn start_merge_jobs(&mut self) {
+        if self.retry_time.is_some() {
+            return;
+        }
+        // While the lane is busy flushes accumulate, and then take one merge.
+        if self.merges.running_ids[0].is_none() && !self.start_slice(false) {
+            self.plan_merges();
+        }
+        if self.merges.running_ids[1].is_none() {
+            self.start_slice(true);
+        }
+    }
+
+    pub(super) fn finish_slice(&mut self, slice: MergedSlice) -> Result<(), StoreError> {
+        for running_id in &mut self.merges.running_ids {
+            running_id.take_if(|id| *id == slice.merge_id);
+        }
+        if let Some(output) = self.confine_corruption(slice.deletion_count, slice.result)? {
+            let output_bytes = output.as_ref().map(|run| run.descriptor.get_disk_bytes());
+            self.merges.written_bytes += output_bytes.unwrap_or(0);
+            self.state.shards[slice.shard_index].cold.install_slice(
+                slice.merge_id,
+                slice.range.last,
+                output,
+                &mut self.manifest.obsolete_runs,
+            );
+            self.manifest.is_stale = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn measure_merges(&self) -> MergeStatus {
+        let mut status = MergeStatus {
+            written_bytes: self.merges.written_bytes,
+            ..MergeStatus::default()
+        };
+        for cold in self.state.shards.iter().map(|shard| &shard.cold) {
+            status.max_layer_count = status.max_layer_count.max(cold.layers.len() as u64);
+            for layer in &cold.layers {
+                status.run_count += layer.get_runs().len() as u64;
+            }
+            for (_, inputs) in cold.iterate_merges() {
+                status.debt_bytes += count_disk_bytes(inputs);
+            }
+        }
+        status
+    }
+
+    /// Visits the shards in turn until one has started a small merge.
+    fn plan_merges(&mut self) {
+        let pressure = self.measure_pressure();
+        for _ in 0..self.state.shards.len() {
+            self.merges.shard_index = (self.merges.shard_index + 1) % self.state.shards.len();
+            if self.plan_merge(self.merges.shard_index, pressure) && self.start_slice(false) {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the shard has a new merge.
+    fn plan_merge(&mut self, shard_index: usize, pressure: Pressure) -> bool {
+        let shard = &mut self.state.shards[shard_index];
+        if shard.get_visible_layers().is_empty() || shard.cold.is_corrupt {
+            return false;
+        }
+        let Some(plan) = shard.cold.plan_merge(self.now, pressure) else {
+            return false;
+        };
+        let cold = &self.state.shards[shard_index].cold;
+        let inputs = &cold.layers[plan.start..];
+        if !self.has_space_for_slice(cold, inputs) {
+            return false;
+        }
+        let delayed_bytes = count_disk_bytes(inputs).saturating_sub(self.options.slice_bytes);
+        let delay_seconds =
+            self.rng.random::<f64>() * delayed_bytes as f64 / DELAY_BYTES_PER_SECOND;
+        let output = self.state.shards[shard_index].cold.insert_merge(plan);
+        output.merge_id = self.merges.allocate_id();
+        output.start_time = self.now + Duration::from_secs_f64(delay_seconds);
+        true
+    }
+
+    fn has_space_for_slice(&self, cold: &ColdTier, inputs: &[Layer]) -> bool {
+        let output_bytes = count_disk_bytes(inputs).min(cold.count_live_bytes());
+        output_bytes.min(self.options.slice_bytes) <= self.space.free_bytes
+    }
+
+    /// Returns the shard and the output layer of the merge that a lane should advance.
+    fn select_merge(&self, is_large: bool) -> Option<(usize, usize)> {
+        let is_space_short = self.space.get_pressure() != SpacePressure::None;
+        let mut candidates = Vec::new();
+        for (shard_index, shard) in self.state.shards.iter().enumerate() {
+            if shard.is_deletion_pending() || shard.cold.is_corrupt {
+                continue;
+            }
+            for (index, inputs) in shard.cold.iterate_merges() {
+                let (output, input_bytes) = (&shard.cold.layers[index], count_disk_bytes(inputs));
+                if is_large == (input_bytes > self.options.slice_bytes / SMALL_MERGE_DIVISOR)
+                    && !self.merges.running_ids.contains(&Some(output.merge_id))
+                    && (is_space_short || output.start_time <= self.now)
+                    && self.has_space_for_slice(&shard.cold, inputs)
+                {
+                    // A started merge occupies space, and one of the oldest layer frees it.
+                    let is_started = inputs[0].header.first_id != MailboxRange::ALL.first;
+                    let space_rank = is_space_short.then_some((!is_started, index > 0));
+                    candidates.push(((space_rank, input_bytes), (shard_index, index)));
+                }
+            }
+        }
+        Some(candidates.into_iter().min()?.1)
+    }
+
+    /// Returns whether the lane has a job now.
+    fn start_slice(&mut self, is_large: bool) -> bool {
+        let Some((shard_index, index)) = self.select_merge(is_large) else {
+            return false;
+        };
+        let cold = &self.state.shards[shard_index].cold;
+        let output = &cold.layers[index];
+        let inputs = &cold.layers[index + 1..][..output.header.input_count];
+        let remainder = MailboxRange {
+            first: inputs[0].header.first_id,
+            ..MailboxRange::ALL
+        };
+        let range = select_slice(inputs, remainder, self.options.slice_bytes);
+        let merge = Merge {
+            inputs: select_runs(inputs, range)
+                .map(|(run, _)| run.clone())
+                .collect(),
+            range,
+            includes_oldest: index == 0,
+            generations: cold.generations,
+            output_id: RunId(self.rng.random()),
+        };
+        let (merge_id, deletion_count) = (output.merge_id, cold.deletion_count);
+        self.merges.running_ids[usize::from(is_large)] = Some(merge_id);
+        let lane = if is_large {
+            Lane::LargeMerge
+        } else {
+            Lane::Merge
+        };
+        self.spawn_job(lane, move |context| {
+            Event::Merged(Box::new(MergedSlice {
+                merge_id,
+                shard_index,
+                deletion_count,
+                range,
+                result: merge.write_run(context),
+            }))
+        });
+        true
+    }
+
+    fn measure_pressure(&self) -> Pressure {
+        let mut allowed_count = self.options.directory_bytes / size_of::<DirectorySlot>();
+        let (mut slot_count, mut shard_count) = (0, 0);
+        for shard in &self.state.shards {
+            let layers = &shard.cold.layers;
+            allowed_count += MAX_SLOTS_PER_MAILBOX * shard.totals.mailbox_count as usize;
+            slot_count += layers
+                .iter()
+                .map(|layer| layer.totals.slot_count)
+                .sum::<usize>();
+            shard_count += u32::from(!layers.is_empty());
+        }
+        Pressure {
+            space: self.space.get_pressure(),
+            has_excess_slots: slot_count > allowed_count,
+            shard_count,
+        }
+    }
+}
