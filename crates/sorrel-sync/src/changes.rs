@@ -48,6 +48,8 @@ pub(crate) struct StoredChanges {
     logged: Vec<ChangeId>,
     finished: VecDeque<(ChangeId, ChangeResult)>,
     finished_count: u64,
+    /// The leading queued changes that come from a version 1 roster.
+    imported_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +57,8 @@ struct QueuedChange {
     id: ChangeId,
     change: Change,
     is_forced: bool,
+    /// The ID that this device had at the request.
+    own_id: DeviceId,
     /// The slot that it has claimed, with an unknown outcome.
     claimed: Option<LogPosition>,
 }
@@ -91,15 +95,37 @@ impl Changes {
             .transfer(database, Singleton::Changes, direction)
     }
 
-    pub fn push(&mut self, change: Change, is_forced: bool, context: &mut Context) -> ChangeId {
+    pub fn push(
+        &mut self,
+        change: Change,
+        is_forced: bool,
+        own_id: DeviceId,
+        context: &mut Context,
+    ) -> ChangeId {
         let id = ChangeId(context.rng.random());
         self.stored.queued.push_back(QueuedChange {
             id,
             change,
             is_forced,
+            own_id,
             claimed: None,
         });
         id
+    }
+
+    /// Queues the differences between this device's version 1 roster and the first epoch.
+    pub fn push_imported(&mut self, changes: Vec<Change>, own_id: DeviceId, context: &mut Context) {
+        self.stored.imported_count = changes.len();
+        for change in changes {
+            self.push(change, true, own_id, context);
+        }
+        let stored = &mut *self.stored;
+        stored.queued.rotate_right(stored.imported_count);
+    }
+
+    /// Returns whether the roster may still have a device that this one had removed in version 1.
+    pub fn has_imported(&self) -> bool {
+        self.stored.imported_count > 0
     }
 
     pub fn get_state(&self, id: ChangeId) -> Option<ChangeState> {
@@ -141,7 +167,7 @@ impl Changes {
     /// Records that the log has an entry with `id`, whichever process or copy has claimed it.
     pub fn record_entry(&mut self, id: ChangeId) {
         if let Some(index) = self.stored.queued.iter().position(|queued| queued.id == id) {
-            self.stored.queued.remove(index);
+            self.remove_queued(index);
             self.stored.logged.push(id);
         }
     }
@@ -191,7 +217,9 @@ impl Changes {
                 continue;
             }
             let verdict = match &queued.change {
-                Change::Add { card, .. } if roster.get_card(card.derive_device_id()).is_some() => {
+                Change::Add { card, .. }
+                    if roster.get_listing(card.derive_device_id()).is_some() =>
+                {
                     Some(Err(Rejection::DeviceWasRemoved))
                 }
                 Change::Add { .. } if member_count >= MAX_GROUP_DEVICES => {
@@ -202,6 +230,7 @@ impl Changes {
                 }
                 Change::Remove(target) if *target == own_id => Some(Err(Rejection::Removed)),
                 Change::Remove(_) if !queued.is_forced => facts.completeness.clone(),
+                Change::Leave if queued.own_id != own_id => Some(Err(Rejection::Restored)),
                 Change::Leave if member_count == 1 => Some(Err(Rejection::LastMember)),
                 Change::Leave if !queued.is_forced && facts.exclusive_count > 0 => {
                     let blob_count = facts.exclusive_count;
@@ -226,8 +255,14 @@ impl Changes {
         ChangeAction::Wait
     }
 
+    fn remove_queued(&mut self, index: usize) -> Option<QueuedChange> {
+        let stored = &mut *self.stored;
+        stored.imported_count -= usize::from(index < stored.imported_count);
+        stored.queued.remove(index)
+    }
+
     fn finish_first(&mut self, result: ChangeResult) {
-        if let Some(queued) = self.stored.queued.pop_front() {
+        if let Some(queued) = self.remove_queued(0) {
             self.finish(queued.id, result);
         }
     }

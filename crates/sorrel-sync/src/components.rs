@@ -22,6 +22,7 @@ use crate::group::Group;
 use crate::history::History;
 use crate::identities::{Identities, Profile};
 use crate::identity::DeviceId;
+use crate::import::Import;
 use crate::links::Links;
 use crate::liveness::Liveness;
 use crate::membership::{Membership, is_epoch_usable};
@@ -38,6 +39,7 @@ use crate::transfers::{TransferInputs, Transfers};
 
 pub(crate) struct Components {
     pub identities: Identities,
+    pub import: Import,
     pub roster: Roster,
     pub membership: Membership,
     pub changes: Changes,
@@ -102,6 +104,7 @@ impl Components {
     pub fn load(context: &mut Context) -> StorageResult<Self> {
         let mut components = Self {
             identities: Identities::new(Profile::load(&mut context.database)?),
+            import: Import::default(),
             roster: Roster::default(),
             membership: Membership::default(),
             changes: Changes::default(),
@@ -135,6 +138,8 @@ impl Components {
     pub fn reload(&mut self, context: &mut Context) -> StorageResult {
         self.identities.reload(&mut context.database)?;
         self.transfer(context, Direction::Load)?;
+        // It may have read heads that reveal gaps, which this process must then report too.
+        self.was_drained &= self.repair.is_reported() || self.history.count_missing_records() == 0;
         let delay = context.timing.get_review_delay() * u32::from(self.group.is_some());
         context.timers.start(Timer::CustodyReview, delay);
         self.update_group(context)
@@ -160,8 +165,13 @@ impl Components {
             // A subscription has no timeout of its own.
             context.session.send_ping();
         }
-        self.receive(context)?;
-        self.follow_log(context)?;
+        if self.import.is_running() {
+            self.drive_import(context)?;
+        }
+        if !self.import.is_running() {
+            self.receive(context)?;
+            self.follow_log(context)?;
+        }
         if requests.should_flush {
             context.timers.expire_if_set(Timer::RelayAck);
             for peer_id in self.liveness.iterate_peer_ids() {
@@ -177,7 +187,9 @@ impl Components {
             if is_drained {
                 self.run_drained(&group, is_new_drain, context)?;
             }
-            self.send_copies(&group, context)?;
+            if !self.changes.has_imported() {
+                self.send_copies(&group, context)?;
+            }
             self.reader.send_token(&group, context)?;
         }
         context.session.end_commit(&mut context.timers);
@@ -258,6 +270,7 @@ impl Components {
 
     fn transfer(&mut self, context: &mut Context, direction: Direction) -> StorageResult {
         let database = &mut context.database;
+        self.import.transfer(database, direction)?;
         self.roster.transfer(database, direction)?;
         self.changes.transfer(database, direction)?;
         self.reader.transfer(database, direction)?;
@@ -313,8 +326,10 @@ impl Components {
 
     fn apply_replies(&mut self, group: &Group, context: &mut Context) {
         self.outbox.apply_replies(&self.history, context);
-        self.outbox
-            .advance_states(group, &self.history, &mut self.reader);
+        if !self.changes.has_imported() {
+            self.outbox
+                .advance_states(group, &self.history, &mut self.reader);
+        }
         self.transfers.apply_replies(context);
         self.releases
             .push_statuses(self.exchange.poll_uploads(context));
@@ -371,7 +386,9 @@ impl Components {
                     .create_data_sealer(identity, peer_id, &self.roster)
             },
         };
-        self.transfers.send_records(inputs, context)?;
+        if !self.changes.has_imported() {
+            self.transfers.send_records(inputs, context)?;
+        }
         // An answer without records is complete at once.
         self.send_statuses(group, context)?;
         self.drive_changes(group, context)

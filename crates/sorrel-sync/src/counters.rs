@@ -9,8 +9,8 @@ pub struct Counters {
     pub data_cells_appended: u64,
     /// Appended cells that carry no record.
     pub control_cells_appended: u64,
-    /// Appended cells of either kind that the relay has confirmed.
-    pub cells_confirmed: u64,
+    /// Write requests that the relay has carried out. Refusals and reads of empty slots do not count.
+    pub writes_completed: u64,
     /// Received cells that carry records, duplicates included.
     pub data_cells_received: u64,
     /// Received cells that carry no record.

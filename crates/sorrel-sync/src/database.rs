@@ -48,6 +48,11 @@ pub(crate) enum Table {
     TokenSession = 21,
     /// Bucket and arrival index: fragments of small messages from a backlog.
     Spool = 22,
+    // Only until a device of version 1 has drained its old mailboxes.
+    /// Arrival index: a cell.
+    ImportedCell = 14,
+    /// Record ID: a record and its blob.
+    ImportedRecord = 23,
 }
 
 /// Names the stored state of one component. Its size depends on the group, not on the blobs.
@@ -71,6 +76,7 @@ pub(crate) enum Singleton {
     Releases = 15,
     Shares = 16,
     EnteredEpoch = 17,
+    Import = 18,
 }
 
 impl From<Singleton> for Key {
@@ -88,11 +94,15 @@ pub(crate) struct Key {
 
 impl Key {
     pub fn new(table: Table) -> Self {
+        Self::from_table_number(table as u8)
+    }
+
+    pub fn from_table_number(number: u8) -> Self {
         let empty = Self {
             bytes: [0; MAX_KEY_BYTES],
             length: 0,
         };
-        empty.with_bytes(&[table as u8])
+        empty.with_bytes(&[number])
     }
 
     pub fn with_bytes(mut self, bytes: &[u8]) -> Self {
@@ -228,6 +238,18 @@ impl<S: Storage + ?Sized> Database<S> {
         limit: usize,
     ) -> Result<Vec<(Key, T)>, StorageError> {
         self.scan(prefix, prefix.get_prefix_end(), limit)
+    }
+
+    pub fn delete_table(&mut self, table: Table) -> Result<(), StorageError> {
+        let prefix = Key::new(table);
+        while let Some((key, _)) = self
+            .storage
+            .scan(&prefix, &prefix.get_prefix_end(), 1)?
+            .pop()
+        {
+            self.delete(prefix.with_bytes(&key[1..]))?;
+        }
+        Ok(())
     }
 
     /// Deletes and returns the first entry whose key starts with `prefix`. It suits large values.

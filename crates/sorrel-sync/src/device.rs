@@ -30,6 +30,7 @@ use crate::database::{Database, FORMAT_VERSION, Key, Table};
 use crate::error::{CloseReason, DeviceError};
 use crate::identities::Profile;
 use crate::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
+use crate::import::convert_database;
 use crate::session::Session;
 use crate::storage::{Storage, StorageResult};
 use crate::time::{Backoff, Timestamp};
@@ -131,14 +132,18 @@ impl<S: Storage> Device<S> {
 
     /// Returns the code with which a member adds this device, until one has.
     pub fn get_link_code(&self) -> Option<LinkCode> {
-        self.components
-            .roster
-            .get_epoch()
-            .is_none()
-            .then(|| LinkCode {
-                card: self.components.identities.get_current().card.clone(),
-                relay_tag: self.relay_tag,
-            })
+        let Components {
+            roster,
+            import,
+            identities,
+            ..
+        } = &*self.components;
+        let is_waiting =
+            roster.get_epoch().is_none() && !import.has_group() && !roster.has_removed(identities);
+        is_waiting.then(|| LinkCode {
+            card: self.components.identities.get_current().card.clone(),
+            relay_tag: self.relay_tag,
+        })
     }
 
     /// Returns the ID of this device's mailbox in the current epoch, if it is a member.
@@ -171,8 +176,7 @@ impl<S: Storage> Device<S> {
     pub fn handle_message(&mut self, message: &[u8]) {
         self.committed.is_idle = false;
         self.context.counters.downloaded_bytes += message.len() as u64;
-        self.context.counters.cells_confirmed +=
-            self.context.session.handle_message(message) as u64;
+        self.context.counters.writes_completed += self.context.session.handle_message(message);
     }
 
     /// Reports that bytes have moved in either direction, also within a message. The next commit
@@ -369,6 +373,12 @@ fn load_components(
     database.begin()?;
     match (database.get(version_key)?, &creation) {
         (Some(FORMAT_VERSION), None) => {}
+        (Some(1), None) => {
+            convert_database(database)?;
+            database.put(version_key, &FORMAT_VERSION)?;
+            database.commit()?;
+            database.begin()?;
+        }
         (Some(version), None) => return Err(DeviceError::UnsupportedVersion { version }),
         (Some(_), Some(_)) => return Err(DeviceError::AlreadyInitialized),
         (None, None) => return Err(DeviceError::NotInitialized),

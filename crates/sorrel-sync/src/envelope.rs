@@ -151,12 +151,17 @@ impl CellSealer {
 impl Fragment {
     /// Parses the output of [`CellKey::open`]. Returns `None` for an unknown version or kind, or an
     /// inconsistent header.
-    pub fn parse(mut plaintext: Bytes) -> Option<Self> {
+    pub fn parse(plaintext: Bytes) -> Option<Self> {
+        Self::parse_version(plaintext, FORMAT_VERSION)
+    }
+
+    /// Version 1 has the same header. Its kinds are records, status and introduction.
+    pub fn parse_version(mut plaintext: Bytes, version: u8) -> Option<Self> {
         let mut fields = plaintext.get(..HEADER_BYTES)?;
-        let kind = match (fields.get_u8(), fields.get_u8()) {
-            (FORMAT_VERSION, 0) => MessageKind::Original,
-            (FORMAT_VERSION, 1) => MessageKind::Status,
-            (FORMAT_VERSION, 2) => MessageKind::Transfer,
+        let kind = match (fields.get_u8() == version, fields.get_u8()) {
+            (true, 0) => MessageKind::Original,
+            (true, 1) => MessageKind::Status,
+            (true, 2) => MessageKind::Transfer,
             _ => return None,
         };
         let header = FragmentHeader {

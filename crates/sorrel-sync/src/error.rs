@@ -149,6 +149,10 @@ pub enum Rejection {
     #[error("the last member cannot leave its group; delete its directory instead")]
     LastMember,
 
+    /// The request to leave was made before the storage turned out to be a backup or a clone.
+    #[error("this device has continued under a new ID since it was to leave; let it leave again")]
+    Restored,
+
     /// Another member has removed this device.
     #[error("this device was removed from its group")]
     Removed,

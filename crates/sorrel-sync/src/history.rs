@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::arrival::parse_records;
+pub(crate) use self::arrival::{parse_records, take_record};
 pub(crate) use self::gaps::FORK_STEP_LENGTH;
 use self::gaps::Gaps;
 pub use self::inbox::{Cursor, InboxContent, InboxEntry};
@@ -20,6 +20,7 @@ pub(crate) use self::records::{Origin, StoredRecord};
 pub(crate) use self::stream::{Branch, BranchId, Claim, Marks, Stream};
 use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::identity::DeviceId;
+use crate::message::{MAX_REPAIR_RANGES, RecordRange};
 use crate::record::{MAX_SEQ, RecordId};
 use crate::roster::Roster;
 use crate::storage::StorageResult;
@@ -56,6 +57,25 @@ impl History {
         }
         self.stored
             .transfer(database, Singleton::History, direction)
+    }
+
+    /// Returns the history of a device of version 1, whose records and inbox entries are converted.
+    pub fn from_imported(
+        inbox: InboxBounds,
+        has_heads: bool,
+        streams: impl Iterator<Item = Stream>,
+    ) -> Self {
+        Self {
+            stored: Cached::new(StoredHistory {
+                inbox,
+                has_heads,
+                has_lost_history: false,
+            }),
+            streams: streams
+                .map(|stream| (stream.author, Cached::new(stream)))
+                .collect(),
+            ..Self::default()
+        }
     }
 
     pub fn get_inbox(&self) -> &InboxBounds {
@@ -171,6 +191,29 @@ impl History {
             }
         }
         Ok(&self.gaps)
+    }
+
+    /// Lists the ranges that were reported as lost and have not been recovered.
+    pub fn list_lost_ranges(&self, database: &mut Database) -> StorageResult<Vec<RecordRange>> {
+        let mut ranges = Vec::new();
+        for stream in self.streams.values() {
+            for branch in stream.branches[1..]
+                .iter()
+                .filter(|branch| branch.parent_index.is_none())
+            {
+                if ranges.len() < MAX_REPAIR_RANGES && !stream.has_record(branch.base, database)? {
+                    let (author, last) = (stream.author, branch.base);
+                    let head_seqs = stream.branches.iter().map(|other| other.head.seq);
+                    let after_seq = head_seqs.filter(|&seq| seq < last.seq).max().unwrap_or(0);
+                    ranges.push(RecordRange {
+                        author,
+                        after_seq,
+                        last,
+                    });
+                }
+            }
+        }
+        Ok(ranges)
     }
 
     pub fn take_changed_authors(&mut self) -> BTreeSet<DeviceId> {

@@ -19,6 +19,7 @@ mod group;
 mod history;
 mod identities;
 mod identity;
+mod import;
 mod links;
 mod liveness;
 mod membership;

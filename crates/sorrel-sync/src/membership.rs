@@ -183,7 +183,8 @@ impl Membership {
             (Step::ClaimEntry, None) => {}
             (Step::SealMailboxes, _) => {
                 let epoch = roster.get_epoch().expect("the device is in a group");
-                match roster.build_welcome(&Epoch::load(epoch, database)?) {
+                let welcome = roster.build_welcome(&Epoch::load(epoch, database)?);
+                match welcome.filter(|_| !roster.has_removed(identities)) {
                     Some((slot, value)) => {
                         let operation = WriteOperation::ClaimSlot(value);
                         let requests = Requests::new(&slot.get_address(), operation);

@@ -60,8 +60,15 @@ pub(crate) struct RepairAnswer {
     pub nonce: u64,
     /// The last record that it has uploaded.
     pub last_sent: Option<RecordId>,
-    /// The ends of the ranges whose blob it does not have.
-    pub lacked: Vec<RecordId>,
+    pub lacked: Vec<LackedRecord>,
+}
+
+/// The end of a requested range, whose blob the holder does not have.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LackedRecord {
+    pub id: RecordId,
+    /// If it has only pruned the blob: the last ancestor that the requester has acknowledged.
+    pub common_seq: Option<u64>,
 }
 
 /// The sender's shares of the records of `range`. It holds those records durably, and keeps

@@ -97,6 +97,31 @@ impl Outbox {
         self.first_own_id = None;
     }
 
+    /// Starts the stream of a device of version 1, with the confirmed copies of each peer.
+    pub fn import_stream(
+        &mut self,
+        sender: DeviceId,
+        [sent_seq, delivered_seq]: [u64; 2],
+        confirmed_seqs: BTreeMap<DeviceId, u64>,
+    ) {
+        let cursors = confirmed_seqs.into_iter().map(|(peer_id, seq)| {
+            (
+                peer_id,
+                Cursor {
+                    confirmed_seq: seq,
+                    earlier_seq: seq,
+                },
+            )
+        });
+        self.stored.streams.push(OwnStream {
+            sender,
+            final_seq: None,
+            sent_seq,
+            delivered_seq,
+            cursors: cursors.collect(),
+        });
+    }
+
     pub fn get_streams(&self) -> &[OwnStream] {
         &self.stored.streams
     }

@@ -177,7 +177,7 @@ impl Reader {
             && self.confirmed_ticket < self.requested_ticket
             && let Some((_, subscription)) = &mut self.open
         {
-            self.tokens.advance(context)?;
+            subscription.advance_session(&mut self.tokens, context)?;
             let operation = WriteOperation::AddToken(subscription.replace_tokens(&self.tokens));
             let requests = Requests::new(&group.own_address, operation);
             self.confirmation = Some((self.requested_ticket, requests));

@@ -339,7 +339,20 @@ impl MessageId {
             .with_bytes(&self.fragment_count.to_be_bytes())
     }
 
-    fn get_fragment_prefix(self) -> Key {
+    /// Reverses [`Self::get_fragment_prefix`].
+    pub fn from_fragment_key(key: &[u8]) -> Option<Self> {
+        let (sender, rest) = key.get(1..)?.split_first_chunk()?;
+        let (message_id, rest) = rest.split_first_chunk()?;
+        let (kind, rest) = rest.split_at_checked(1)?;
+        Some(Self {
+            sender: DeviceId(*sender),
+            message_id: u64::from_be_bytes(*message_id),
+            kind: sorrel_wire::codec::decode(kind).ok()?,
+            fragment_count: u16::from_be_bytes(*rest.first_chunk()?),
+        })
+    }
+
+    pub fn get_fragment_prefix(self) -> Key {
         Key::new(Table::Fragment).with_bytes(&self.get_key()[1..])
     }
 }

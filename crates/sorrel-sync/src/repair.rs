@@ -17,7 +17,7 @@ use crate::group::Group;
 use crate::history::History;
 use crate::identity::DeviceId;
 use crate::liveness::Liveness;
-use crate::message::{MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
+use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
 use crate::record::RecordId;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
@@ -40,6 +40,7 @@ pub(crate) struct Repair {
     stored: Cached<StoredRepair>,
     /// Exists while records are missing.
     episode: Option<Episode>,
+    has_new_answer: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ struct PeerRepair {
     request: Option<RepairRequest>,
     is_answered: bool,
     /// What it did not have after its drains.
-    lacked: Vec<RecordId>,
+    lacked: Vec<LackedRecord>,
     /// It too waits for a member's heads.
     is_without_heads: bool,
 }
@@ -172,6 +173,7 @@ impl Repair {
         };
         if !peer.is_answered || peer.lacked != answer.lacked {
             peer.is_answered = true;
+            self.has_new_answer = true;
             peer.lacked.clone_from(&answer.lacked);
             if let Some(episode) = &mut self.episode {
                 episode.answer = Some((peer_id, answer.last_sent));
@@ -202,7 +204,11 @@ impl Repair {
             self.report_losses(&mut inputs, context)?;
         }
         if inputs.history.count_missing_records() == 0 {
+            let has_finished = self.episode.is_some();
             self.finish_episode(&mut inputs, context);
+            if std::mem::take(&mut self.has_new_answer) || has_finished || is_new_drain {
+                self.request_lost_records(inputs, context)?;
+            }
             return Ok(());
         }
         let episode = self.episode.get_or_insert_with(|| {
@@ -271,7 +277,14 @@ impl Repair {
                 return Ok(());
             };
             let last = range.get_last_id();
-            inputs.history.report_loss(last, inputs.roster, context)?;
+            let lacked = self.stored.peers.values().flat_map(|peer| &peer.lacked);
+            let common_seq = lacked
+                .filter(|lacked| lacked.id == last)
+                .filter_map(|lacked| lacked.common_seq)
+                .max();
+            inputs
+                .history
+                .report_loss(last, common_seq, inputs.roster, context)?;
         }
     }
 
@@ -286,6 +299,28 @@ impl Repair {
             }
             announce_to_all(inputs, context);
         }
+    }
+
+    /// A backup or a clone may have what every other member had lost or pruned, so each is asked for it.
+    /// Nothing waits for the answer.
+    fn request_lost_records(
+        &mut self,
+        inputs: RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult {
+        let members = inputs.roster.iterate_members();
+        let copies = members
+            .filter(|&(id, member)| member.previous_id.is_some() && id != inputs.group.own_id);
+        for (peer_id, _) in copies {
+            let ranges = inputs.history.list_lost_ranges(&mut context.database)?;
+            let is_repeat = self
+                .get_request(peer_id)
+                .is_some_and(|request| request.ranges == ranges);
+            if !is_repeat && self.may_hold(peer_id, &ranges) {
+                self.send_request(peer_id, ranges, false, inputs.exchange, context);
+            }
+        }
+        Ok(())
     }
 
     fn plan_request(&mut self, inputs: RepairInputs, context: &mut Context) -> StorageResult {
@@ -323,15 +358,19 @@ impl Repair {
             )
         });
         context.timers.stop(Timer::Repair);
-        if let Some(peer_id) = candidates.pop() {
+        if !candidates.is_empty() || !episode.has_timed_out {
             context.timers.start(Timer::Repair, REPLY_TIMEOUT);
-            if !is_repeat(peer_id) {
+        }
+        if let Some(peer_id) = candidates.pop() {
+            let is_repeat = is_repeat(peer_id);
+            self.stored.has_requested = true;
+            if !is_repeat {
                 episode.backoff = Backoff::default();
                 self.send_request(peer_id, ranges, answer.is_some(), inputs.exchange, context);
             } else if episode.backoff.is_ready(&context.timers) {
                 context.record_failure(&mut episode.backoff, REPAIR_BACKOFF);
                 self.send_request(peer_id, ranges, false, inputs.exchange, context);
-            } else {
+            } else if episode.has_timed_out {
                 context.timers.stop(Timer::Repair);
                 context
                     .timers
@@ -362,7 +401,6 @@ impl Repair {
         context: &mut Context,
     ) {
         let stored = &mut *self.stored;
-        stored.has_requested = true;
         let peer = stored.peers.entry(peer_id).or_default();
         let previous = peer.request.as_ref().filter(|_| peer.is_answered);
         let window_bytes = previous.map_or(FIRST_WINDOW_BYTES, |request| request.window_bytes * 2);
@@ -402,7 +440,7 @@ impl Repair {
             .map_or(&[][..], |peer| &peer.lacked);
         ranges
             .iter()
-            .any(|range| !lacked.contains(&range.get_last_id()))
+            .any(|range| lacked.iter().all(|lacked| lacked.id != range.get_last_id()))
     }
 }
 

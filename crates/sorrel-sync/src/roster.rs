@@ -10,7 +10,9 @@ use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{ReadProof, WriteSecret};
 
 pub use self::entry::ChangeId;
-pub(crate) use self::entry::{Change, Entry, GroupId, Member, Members, SealedWelcome, Welcome};
+pub(crate) use self::entry::{
+    Change, Entry, GroupId, Member, Members, SealedSecret, SealedWelcome, Welcome,
+};
 pub(crate) use self::slot::Slot;
 use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::identities::Identities;
@@ -177,11 +179,32 @@ impl Roster {
         is_new
     }
 
+    /// Lists the devices of a version 1 roster, each with whether it is a member, until the log starts.
+    pub fn list_imported_devices(&mut self, devices: impl Iterator<Item = (Card, bool)>) {
+        let listings = devices.map(|(card, is_member)| {
+            let member = Member::new(card, true);
+            let end_epoch = (!is_member).then_some(0);
+            (
+                member.holder_id,
+                Listing {
+                    member,
+                    first_epoch: 0,
+                    end_epoch,
+                },
+            )
+        });
+        self.0.listings = listings.collect();
+        self.0.is_finished = true;
+    }
+
     /// Starts the log at an epoch that is finished: a new group's, or that of a welcome.
     pub fn start(&mut self, welcome: Welcome, database: &mut Database) -> StorageResult {
         self.0.group_id = welcome.group_id;
         self.0.first_epoch = welcome.epoch;
         self.0.is_finished = true;
+        for (device_id, listing) in std::mem::take(&mut self.0.listings) {
+            self.0.former_cards.insert(device_id, listing.member.card);
+        }
         let members = welcome.members.into_iter();
         let members = members.map(|member| (member.card.derive_device_id(), member));
         let epoch = Epoch {
@@ -230,13 +253,8 @@ impl Roster {
             });
             return Ok(None);
         };
-        let is_leave = matches!(entry.body.change, Change::Leave);
-        let is_own = identities
-            .find_newest(|id| id == entry.body.author)
-            .is_some();
-        // The members finish a removal. Only a device that leaves seals for them.
-        self.0.is_finished = secret.is_none() && !(is_leave && is_own);
-        self.0.is_secret_exposed = is_leave;
+        self.0.is_finished = false;
+        self.0.is_secret_exposed = matches!(entry.body.change, Change::Leave);
         let epoch = Epoch {
             number: position.epoch + 1,
             secret: secret.unwrap_or(Secret([0; 32])),
@@ -316,6 +334,7 @@ impl Roster {
                     end_epoch: None,
                 };
                 stored.listings.insert(device_id, listing);
+                stored.former_cards.remove(&device_id);
             }
         }
         database.put(Epoch::get_key(epoch.number), epoch)

@@ -273,20 +273,20 @@ impl Session {
         }
     }
 
-    /// Returns the number of appended cells that `message` confirms.
-    pub fn handle_message(&mut self, message: &[u8]) -> usize {
-        let mut confirmed_cell_count = 0;
+    /// Returns the number of write requests that `message` completes.
+    pub fn handle_message(&mut self, message: &[u8]) -> u64 {
+        let mut completed_count = 0;
         for frame in decode_frames(message) {
             let frame = frame.map_err(|error| ChannelError::from(error).into());
             match frame.and_then(|frame| self.handle_frame(frame)) {
-                Ok(cell_count) => confirmed_cell_count += cell_count,
+                Ok(is_completed) => completed_count += u64::from(is_completed),
                 Err(reason) => {
                     self.close(reason);
                     break;
                 }
             }
         }
-        confirmed_cell_count
+        completed_count
     }
 
     /// Adapts the upload window to the responses since the last commit, and starts the pause that an
@@ -330,10 +330,10 @@ impl Session {
         self.connection.as_mut()?.pop_message()
     }
 
-    /// Returns the number of appended cells that `frame` confirms.
-    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<usize, CloseReason> {
+    /// Returns whether `frame` completes a write request.
+    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<bool, CloseReason> {
         let Some(connection) = &mut self.connection else {
-            return Ok(0);
+            return Ok(false);
         };
         connection.has_progressed = true;
         match frame {
@@ -347,7 +347,7 @@ impl Session {
             GatewayFrame::Forward(DownstreamFrame { tag, body }) => match body {
                 DownstreamBody::Response(sealed) => {
                     let answer = connection.open_response(tag, sealed)?;
-                    return Ok(answer.map_or(0, |answer| self.handle_answer(tag, answer)));
+                    return Ok(answer.is_some_and(|answer| self.handle_answer(tag, answer)));
                 }
                 DownstreamBody::Push(sealed) => {
                     if let Some((epoch, push)) = connection.open_push(tag, sealed)? {
@@ -372,12 +372,15 @@ impl Session {
                 }
             },
         }
-        Ok(0)
+        Ok(false)
     }
 
-    fn handle_answer(&mut self, tag: Tag, answer: Answer) -> usize {
+    fn handle_answer(&mut self, tag: Tag, answer: Answer) -> bool {
         self.overload_backoff = Backoff::default();
-        let is_confirmed = matches!(answer.response, WriteResponse::Confirmed { .. });
+        let is_completed = !matches!(
+            answer.response,
+            WriteResponse::Refused(_) | WriteResponse::Slot(None)
+        );
         match answer.response {
             WriteResponse::Sealed => self.sealed_epoch = self.sealed_epoch.max(answer.epoch),
             WriteResponse::Confirmed {
@@ -390,7 +393,7 @@ impl Session {
             WriteResponse::Probed(_) | WriteResponse::Slot(_) => {}
         }
         self.replies.insert(tag, Reply::Answered(answer.response));
-        if is_confirmed { answer.cell_count } else { 0 }
+        is_completed
     }
 
     fn is_connected_and(&self, predicate: impl FnOnce(&Connection) -> bool) -> bool {

@@ -15,7 +15,8 @@ use crate::group::Group;
 use crate::history::{BranchId, FORK_STEP_LENGTH, History, StoredRecord};
 use crate::identity::{DeviceId, Identity, Secret};
 use crate::message::{
-    MAX_REPAIR_RANGES, RecordCopy, RecordRange, RepairAnswer, RepairRequest, ShareCopy,
+    LackedRecord, MAX_REPAIR_RANGES, RecordCopy, RecordRange, RepairAnswer, RepairRequest,
+    ShareCopy,
 };
 use crate::outbox::Outbox;
 use crate::outgoing::{MessageKeys, OutgoingMessage};
@@ -54,11 +55,11 @@ struct Answer {
     request: RepairRequest,
     /// What remains after the confirmed messages.
     progress: Progress,
-    /// The ends of the ranges that this device did not have when it began.
-    lacked: Vec<RecordId>,
+    /// `None` until the request is reviewed.
+    lacked: Option<Vec<LackedRecord>>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Progress {
     ranges: VecDeque<RecordRange>,
     sent_bytes: usize,
@@ -120,10 +121,11 @@ impl Transfers {
     /// Returns the answer for a status, once the relay has confirmed all its records.
     pub fn get_answer(&self, peer_id: DeviceId) -> Option<RepairAnswer> {
         let answer = self.stored.answers.get(&peer_id)?;
+        let lacked = answer.lacked.as_ref()?;
         answer.progress.ranges.is_empty().then(|| RepairAnswer {
             nonce: answer.request.nonce,
             last_sent: answer.progress.last_sent,
-            lacked: answer.lacked.clone(),
+            lacked: lacked.clone(),
         })
     }
 
@@ -142,13 +144,9 @@ impl Transfers {
         if let Some(mut request) = request {
             request.ranges.truncate(MAX_REPAIR_RANGES);
             let answer = Answer {
-                progress: Progress::new(&request.ranges),
-                lacked: request
-                    .ranges
-                    .iter()
-                    .map(RecordRange::get_last_id)
-                    .collect(),
                 request,
+                progress: Progress::default(),
+                lacked: None,
             };
             self.stored.answers.insert(peer_id, answer);
         }
@@ -164,14 +162,30 @@ impl Transfers {
     ) -> StorageResult {
         for peer_id in Vec::from_iter(self.stored.answers.keys().copied()) {
             let answer = &self.stored.answers[&peer_id];
-            let is_new = answer.progress.is_unreviewed(&answer.lacked);
-            let is_changed =
-                |id: &RecordId| changed_authors.is_none_or(|authors| authors.contains(&id.author));
-            let mut gained = Vec::new();
-            for &id in answer.lacked.iter().filter(|id| is_new || is_changed(id)) {
-                gained.extend(StoredRecord::load_held(id, &mut context.database)?.map(|_| id));
+            let is_unknown = |id: RecordId| {
+                answer.lacked.as_ref().is_none_or(|lacked| {
+                    changed_authors.is_none_or(|authors| authors.contains(&id.author))
+                        && lacked.iter().any(|lacked| lacked.id == id)
+                })
+            };
+            let (mut gained, mut lacked) = (Vec::new(), Vec::new());
+            for &range in answer
+                .request
+                .ranges
+                .iter()
+                .filter(|range| is_unknown(range.get_last_id()))
+            {
+                match find_lacked_record(
+                    range.get_last_id(),
+                    peer_id,
+                    history,
+                    &mut context.database,
+                )? {
+                    Some(record) => lacked.push(record),
+                    None => gained.push(range),
+                }
             }
-            if !is_new && gained.is_empty() {
+            if answer.lacked.is_some() && gained.is_empty() {
                 continue;
             }
             let answer = self
@@ -179,18 +193,16 @@ impl Transfers {
                 .answers
                 .get_mut(&peer_id)
                 .expect("the key was listed");
-            if is_new {
-                answer.progress.ranges.clear();
-            }
-            answer.lacked.retain(|id| !gained.contains(id));
-            for &range in answer
-                .request
-                .ranges
-                .iter()
-                .filter(|range| gained.contains(&range.get_last_id()))
-            {
-                let range = omit_outbox(range, peer_id, history, outbox, &mut context.database)?;
-                answer.progress.ranges.extend(range);
+            let lacked = answer.lacked.get_or_insert(lacked);
+            for range in gained {
+                lacked.retain(|lacked| lacked.id != range.get_last_id());
+                answer.progress.ranges.extend(omit_outbox(
+                    range,
+                    peer_id,
+                    history,
+                    outbox,
+                    &mut context.database,
+                )?);
             }
             self.uploads.remove(&peer_id);
             if answer.progress.ranges.is_empty() {
@@ -404,21 +416,6 @@ impl StoredTransfers {
 }
 
 impl Progress {
-    fn new(ranges: &[RecordRange]) -> Self {
-        Self {
-            ranges: ranges.iter().copied().collect(),
-            sent_bytes: 0,
-            last_sent: None,
-        }
-    }
-
-    /// A reviewed answer has no range that is lacked.
-    fn is_unreviewed(&self, lacked: &[RecordId]) -> bool {
-        self.ranges
-            .front()
-            .is_some_and(|range| lacked.contains(&range.get_last_id()))
-    }
-
     /// Advances past the records of one message, and returns them.
     ///
     /// A long range is sent from its start, so that the requester applies each message at once. A
@@ -443,7 +440,6 @@ impl Progress {
                     stream.read_branch(id.index, after_seq, range.last.seq),
                 )
             });
-            let mut has_read = false;
             while range.after_seq < range.last.seq {
                 let record = match &mut reader {
                     Some((stream, reader)) => reader.read_next(stream, database)?,
@@ -467,15 +463,8 @@ impl Progress {
                 self.sent_bytes += record_bytes;
                 self.last_sent = Some(record.id);
                 records.push(record);
-                has_read = true;
             }
-            // The branch has pruned or never had the range's end, which an earlier branch may have.
-            if reader.is_some() && !has_read && range.after_seq + FORK_STEP_LENGTH < range.last.seq
-            {
-                range.after_seq = range.last.seq - FORK_STEP_LENGTH;
-            } else {
-                self.ranges.pop_front();
-            }
+            self.ranges.pop_front();
         }
         Ok(records)
     }
@@ -504,6 +493,26 @@ fn encode_redeposit(header: RecordHeader, payload_salt: [u8; 16]) -> Vec<u8> {
             share: None,
         }][..],
     )
+}
+
+/// Returns `None` if this device has the blob of the record `id`, which `peer_id` has asked for.
+fn find_lacked_record(
+    id: RecordId,
+    peer_id: DeviceId,
+    history: &History,
+    database: &mut Database,
+) -> StorageResult<Option<LackedRecord>> {
+    if StoredRecord::load_held(id, database)?.is_some() {
+        return Ok(None);
+    }
+    let branch_id = history.locate_record(id, database)?;
+    let branch_id = branch_id.filter(|&branch_id| {
+        history
+            .get_stream_of(branch_id)
+            .is_connected(branch_id.index)
+    });
+    let common_seq = branch_id.map(|branch_id| history.get_marks(branch_id, peer_id).acknowledged);
+    Ok(Some(LackedRecord { id, common_seq }))
 }
 
 /// Returns the part of `range` that the outbox is not still to upload for `peer_id`.

@@ -10,7 +10,8 @@ use crate::custody::Copies;
 use crate::group::Group;
 use crate::history::Marks;
 use crate::identity::{DeviceId, Secret};
-use crate::roster::{GroupId, Member, Welcome};
+use crate::import::{ImportInputs, ImportOutcome};
+use crate::roster::{Change, GroupId, Member, Welcome};
 use crate::storage::StorageResult;
 
 impl Components {
@@ -46,12 +47,29 @@ impl Components {
         self.update_group(context)
     }
 
+    pub(super) fn drive_import(&mut self, context: &mut Context) -> StorageResult {
+        let inputs = ImportInputs {
+            identities: &self.identities,
+            roster: &mut self.roster,
+            history: &mut self.history,
+            changes: &mut self.changes,
+        };
+        if self.import.drive(inputs, context)? == ImportOutcome::ForeignToken {
+            self.continue_as_copy(context)?;
+            return self.drive_import(context);
+        }
+        Ok(())
+    }
+
     pub(super) fn follow_log(&mut self, context: &mut Context) -> StorageResult {
         for entry in self
             .membership
             .drive(&mut self.roster, &self.identities, context)?
         {
-            self.changes.record_entry(entry.body.change_id);
+            // A leave ends with this device's removal. The entry may be that of its original.
+            if !matches!(entry.body.change, Change::Leave) {
+                self.changes.record_entry(entry.body.change_id);
+            }
         }
         if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
             self.changes.finish_all();

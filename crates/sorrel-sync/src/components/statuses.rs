@@ -371,7 +371,7 @@ pub(super) fn build_acknowledgment(
     let holder_id = group.peers[&peer_id].holder_id;
     let branches = history.iterate_branches();
     let branches = branches.filter(|(id, _)| {
-        id.author != group.own_id && roster.get_holder_id(id.author) == holder_id
+        *id != BranchId::first(group.own_id) && roster.get_holder_id(id.author) == holder_id
     });
     let summaries = branches.map(|(id, branch)| BranchSummary {
         head: RecordId {

@@ -98,6 +98,10 @@ pub enum Event {
         /// `Ok` if it is committed.
         result: Result<(), Rejection>,
     },
+    /// During the upgrade from format version 1, a device that this one does not count as a member
+    /// has tried to start the group's log. Members that still count it may have followed it, and have
+    /// to be linked again.
+    UpgradeConflict,
     /// This device was removed from its group, or has left it.
     Removed,
     /// The device is [`SyncState::Forked`].
@@ -112,6 +116,7 @@ pub(super) struct Reported {
     inbox_count: u64,
     epoch: Option<u64>,
     finished_change_count: u64,
+    has_upgrade_conflict: bool,
     sync_state: SyncState,
 }
 
@@ -138,6 +143,7 @@ impl Reported {
             inbox_count: components.history.get_inbox().count_appended(),
             epoch: components.roster.get_epoch(),
             finished_change_count: components.changes.count_finished(),
+            has_upgrade_conflict: components.import.has_conflict(),
             sync_state: SyncState::Draining,
         }
     }
@@ -174,6 +180,10 @@ impl Reported {
             {
                 derive_roster_events(&Epoch::load(number, database)?, roster, own_id, &mut events);
             }
+        }
+        if components.import.has_conflict() && !self.has_upgrade_conflict {
+            self.has_upgrade_conflict = true;
+            events.push(Event::UpgradeConflict);
         }
         let inbox_count = components.history.get_inbox().count_appended();
         if std::mem::replace(&mut self.inbox_count, inbox_count) < inbox_count {

@@ -83,7 +83,8 @@ impl<S: Storage> Device<S> {
     /// every member has acknowledged, own ones included. Returns the number of blobs deleted.
     ///
     /// A blob that a member lacks is kept for repair, and a later call deletes it. A later member gets
-    /// a loss report for the blobs that every member has pruned.
+    /// a loss report for the blobs that every member has pruned. The only member of a group keeps its
+    /// own blobs, which no other device has ever had.
     pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
         self.transact(|components, context| {
             let through = validate_cursor(through, components, &mut context.database)?;
@@ -95,21 +96,13 @@ impl<S: Storage> Device<S> {
                 ..
             } = components;
             let own_id = identities.get_current_id();
-            let queued_seqs = Vec::from_iter(outbox.get_streams().iter().filter_map(|stream| {
-                (stream.sent_seq < stream.get_head_seq(history))
-                    .then_some((stream.get_branch_id(), stream.sent_seq))
-            }));
+            let member_ids = roster.iterate_members().map(|(id, _)| id);
+            let peer_ids = Vec::from_iter(member_ids.filter(|&id| id != own_id));
             let get_prunable_seq = |id, branch: &Branch| {
-                let member_ids = roster
-                    .iterate_members()
-                    .map(|(id, _)| id)
-                    .filter(|&id| id != own_id);
-                let acknowledged_seq =
-                    branch.find_least_mark(member_ids, |marks| marks.acknowledged);
-                let queued = queued_seqs.iter().find(|queued| queued.0 == id);
-                queued.map_or(acknowledged_seq, |&(_, sent_seq)| {
-                    acknowledged_seq.min(sent_seq)
-                })
+                if peer_ids.is_empty() && outbox.find_stream(id).is_some() {
+                    return 0;
+                }
+                branch.find_least_mark(peer_ids.iter().copied(), |marks| marks.acknowledged)
             };
             Ok(history.prune(through, get_prunable_seq, &mut context.database)?)
         })

@@ -98,7 +98,12 @@ impl<S: Storage> Device<S> {
     ) -> Result<ChangeId, DeviceError> {
         let id = self.transact(|components, context| {
             check(components)?;
-            Ok(components.changes.push(change, is_forced, context))
+            Ok(components.changes.push(
+                change,
+                is_forced,
+                components.identities.get_current_id(),
+                context,
+            ))
         })?;
         self.committed.is_idle = false;
         Ok(id)

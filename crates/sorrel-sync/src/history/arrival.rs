@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::database::Table;
 use crate::envelope::MessageKind;
 use crate::identity::{DeviceId, Identity};
-use crate::message::{RecordBatch, ShareCopy};
+use crate::message::{RecordBatch, RecordCopy, ShareCopy};
 use crate::record::{RecordHeader, RecordId, compute_payload_hash, derive_payload_salt};
 use crate::roster::Roster;
 use crate::shares::Share;
@@ -36,27 +36,37 @@ pub(crate) fn parse_records(
     let batch: RecordBatch = codec::decode_next(&mut payloads).ok()?;
     content.advance(content.len() - payloads.len());
     let records = batch.into_iter().map(|copy| {
-        let payload_bytes = copy.header.payload_bytes as usize;
-        (copy.header.is_within_limits() && payload_bytes <= content.len()).then_some(())?;
-        let payload = content.split_to(payload_bytes);
-        let payload_hash = compute_payload_hash(&copy.payload_salt, &payload);
         let is_from_author = kind == MessageKind::Original && copy.header.author == sender;
         let origin = if is_from_author {
             Origin::Author
         } else {
             Origin::Holder
         };
-        let mut record = StoredRecord::new(copy.header, payload_hash, copy.payload_salt, origin);
-        record.share = copy.share.map(|share| match share {
-            ShareCopy::Own(value) => Share {
-                holder: recipient,
-                value,
-            },
-            ShareCopy::Forwarded(share) => share,
-        });
-        Some((record, payload))
+        take_record(copy, &mut content, origin, recipient)
     });
     records.collect()
+}
+
+/// Takes the blob of `copy` from the start of `payloads`. Returns `None` if the copy is malformed.
+pub(crate) fn take_record(
+    copy: RecordCopy,
+    payloads: &mut Bytes,
+    origin: Origin,
+    recipient: DeviceId,
+) -> Option<ArrivedRecord> {
+    let payload_bytes = copy.header.payload_bytes as usize;
+    (copy.header.is_within_limits() && payload_bytes <= payloads.len()).then_some(())?;
+    let payload = payloads.split_to(payload_bytes);
+    let payload_hash = compute_payload_hash(&copy.payload_salt, &payload);
+    let mut record = StoredRecord::new(copy.header, payload_hash, copy.payload_salt, origin);
+    record.share = copy.share.map(|share| match share {
+        ShareCopy::Own(value) => Share {
+            holder: recipient,
+            value,
+        },
+        ShareCopy::Forwarded(share) => share,
+    });
+    Some((record, payload))
 }
 
 impl History {
@@ -119,11 +129,17 @@ impl History {
     pub fn report_loss(
         &mut self,
         last: RecordId,
+        common_seq: Option<u64>,
         roster: &Roster,
         context: &mut Context,
     ) -> StorageResult {
         let (sender, last_seq) = (last.author, last.position.seq);
-        if let Some(first_seq) = self.get_stream_mut(sender).skip_to(last.position) {
+        // Two copies of an author may have forked its stream anywhere.
+        let common_seq = common_seq.or(roster.has_copy(sender).then_some(0));
+        if let Some(first_seq) = self
+            .get_stream_mut(sender)
+            .skip_to(last.position, common_seq)
+        {
             let report = StoredContent::Lost {
                 sender,
                 first_seq,

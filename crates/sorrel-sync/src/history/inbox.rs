@@ -88,7 +88,7 @@ pub(crate) struct InboxBounds {
     last: Cursor,
 }
 
-pub(crate) type StoredEntry = (Cursor, StoredContent);
+type StoredEntry = (Cursor, StoredContent);
 
 impl InboxBounds {
     /// Returns the number of entries ever appended.

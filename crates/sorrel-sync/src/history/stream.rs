@@ -193,18 +193,21 @@ impl Stream {
 
     /// Continues the stream after the lost record `last`. Returns the sequence number at which the
     /// loss begins, unless an earlier report covers it.
-    pub fn skip_to(&mut self, last: Position) -> Option<u64> {
+    ///
+    /// `common_seq` is a stored record that is known to precede `last`. Without one, the report covers
+    /// every number that the lost branch may have had.
+    pub fn skip_to(&mut self, last: Position, common_seq: Option<u64>) -> Option<u64> {
         let highest_seq = self.get_highest_seq();
-        // Nothing shows where a lost branch leaves the stored ones, so a known fork widens the report.
-        let forks = self
+        let has_fork = self
             .branches
             .iter()
-            .filter(|branch| branch.parent_index.is_some());
-        let fork_seq = forks.map(|branch| branch.base.seq).min();
-        let after_seq = if last.seq > highest_seq {
-            fork_seq.unwrap_or(highest_seq)
-        } else {
-            0
+            .any(|branch| branch.parent_index.is_some());
+        let after_seq = match common_seq {
+            Some(seq) => seq.min(last.seq - 1),
+            None if has_fork => 0,
+            None if last.seq > highest_seq => highest_seq,
+            None if self.is_reported_lost(last.seq) => last.seq - 1,
+            None => 0,
         };
         self.branches.push(Branch {
             base: last,
@@ -212,9 +215,17 @@ impl Stream {
             pruned_seq: last.seq,
             ..Branch::default()
         });
-        let first_seq = (!self.is_reported_lost(last.seq)).then_some(after_seq + 1)?;
-        self.lost_ranges.push((first_seq, last.seq));
-        Some(first_seq)
+        let mut ranges = self.lost_ranges.iter();
+        if ranges.any(|&(first_seq, last_seq)| first_seq <= after_seq + 1 && last.seq <= last_seq) {
+            return None;
+        }
+        self.lost_ranges.push((after_seq + 1, last.seq));
+        Some(after_seq + 1)
+    }
+
+    /// Returns whether the path of branch `index` starts at the first record, and not after a loss.
+    pub fn is_connected(&self, index: usize) -> bool {
+        self.find_owner(index, 0) == 0
     }
 
     pub fn is_reported_lost(&self, seq: u64) -> bool {
@@ -319,8 +330,8 @@ mod tests {
     #[test]
     fn acknowledgment_after_a_loss_covers_nothing_before_it() {
         let mut stream = create_stream(10);
-        assert_eq!(stream.skip_to(create_position(20, 0)), Some(11));
-        assert_eq!(stream.skip_to(create_position(15, 0)), None);
+        assert_eq!(stream.skip_to(create_position(20, 0), None), Some(11));
+        assert_eq!(stream.skip_to(create_position(15, 0), None), None);
 
         stream.raise_marks(1, PEER_ID, Marks::from_acknowledged(20));
 
@@ -329,9 +340,13 @@ mod tests {
 
     #[test]
     fn loss_on_another_branch_covers_every_number_that_it_may_have_had() {
-        assert_eq!(create_stream(10).skip_to(create_position(8, 1)), Some(1));
+        assert_eq!(
+            create_stream(10).skip_to(create_position(8, 1), None),
+            Some(1)
+        );
         let mut stream = create_stream(10);
         stream.append(0, create_position(4, 0), create_position(5, 1));
-        assert_eq!(stream.skip_to(create_position(20, 1)), Some(5));
+        assert_eq!(stream.skip_to(create_position(20, 1), Some(4)), Some(5));
+        assert_eq!(stream.skip_to(create_position(30, 2), None), Some(1));
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Subscription {
     token_key: TokenKey,
     /// The tokens that the next one replaces.
     known_tokens: BTreeSet<ReaderToken>,
+    /// Those reported since the session last advanced. Only a later token may replace them.
+    newer_tokens: Vec<ReaderToken>,
     /// The first push has arrived, with the mailbox's tokens.
     is_checked: bool,
     is_caught_up: bool,
@@ -79,6 +81,7 @@ impl Subscription {
                 .subscribe(&request, epoch, now, &mut context.rng),
             token_key: TokenKey::new(owner, &mailbox_id),
             known_tokens: BTreeSet::new(),
+            newer_tokens: Vec::new(),
             is_checked: false,
             is_caught_up: false,
             cell_count: 0,
@@ -120,7 +123,11 @@ impl Subscription {
                 {
                     return Ok(Delivery::ForeignToken);
                 }
-                self.known_tokens.insert(token);
+                if !self.known_tokens.contains(&token)
+                    && self.newer_tokens.len() < MAX_READER_TOKENS
+                {
+                    self.newer_tokens.push(token);
+                }
             }
             self.is_checked = true;
             self.is_caught_up |= push.is_caught_up;
@@ -133,7 +140,7 @@ impl Subscription {
         self.credit
             .record_cells(cells.len(), context.timers.get_now());
         if let Some(tokens) = tokens {
-            tokens.advance(context)?;
+            self.advance_session(tokens, context)?;
             self.unacked_ids.extend(cells.iter().map(|cell| cell.id));
         }
         // An app that has come online only to drain a backlog may disconnect at once.
@@ -158,6 +165,16 @@ impl Subscription {
             };
             context.session.send_ack(self.tag, &ack, &mut context.rng);
         }
+    }
+
+    /// Makes the next token name the open transaction, which covers every reported token.
+    pub fn advance_session(
+        &mut self,
+        tokens: &mut TokenSession,
+        context: &mut Context,
+    ) -> StorageResult {
+        self.known_tokens.extend(self.newer_tokens.drain(..));
+        tokens.advance(context)
     }
 
     pub fn has_unacked_cells(&self) -> bool {

@@ -69,7 +69,7 @@ pub(crate) struct EntryBody {
 /// The next epoch's secret, for its members only. The ephemeral key derives from the secret, so each
 /// member can check that every other one gets the same.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct SealedSecret {
+pub(crate) struct SealedSecret {
     ephemeral_key: [u8; 32],
     /// In the members' order.
     copies: Vec<[u8; 32]>,
@@ -170,22 +170,24 @@ impl Entry {
 
     /// Returns the next secret, if `identity` and all other `next_members` get the same one.
     pub fn open_secret(&self, identity: &Identity, next_members: &Members) -> Option<Secret> {
-        let sealed = &self.body.secret;
-        let index = next_members
-            .keys()
-            .position(|&id| id == identity.device_id)?;
-        let shared = identity.get_agreement_key().agree(&sealed.ephemeral_key);
-        let secret = Secret(apply_pad(
-            sealed.copies.get(index)?,
-            &shared,
-            identity.device_id,
-        ));
-        (SealedSecret::new(&secret, next_members) == *sealed).then_some(secret)
+        self.body.secret.open(identity, next_members)
     }
 }
 
 impl SealedSecret {
-    fn new(secret: &Secret, members: &Members) -> Self {
+    /// Returns the secret, if `identity` and all other `members` get the same one.
+    pub fn open(&self, identity: &Identity, members: &Members) -> Option<Secret> {
+        let index = members.keys().position(|&id| id == identity.device_id)?;
+        let shared = identity.get_agreement_key().agree(&self.ephemeral_key);
+        let secret = Secret(apply_pad(
+            self.copies.get(index)?,
+            &shared,
+            identity.device_id,
+        ));
+        (Self::new(&secret, members) == *self).then_some(secret)
+    }
+
+    pub fn new(secret: &Secret, members: &Members) -> Self {
         let ephemeral = AgreementKey::new(&secret.derive("entry ephemeral key", &[]));
         let copies = members.iter().map(|(&device_id, member)| {
             let shared = ephemeral.agree(&member.card.agreement_key);

@@ -38,7 +38,6 @@ pub(super) struct Answer {
     pub response: WriteResponse,
     pub mailbox_id: MailboxId,
     pub epoch: Option<u64>,
-    pub cell_count: usize,
 }
 
 struct OpenRequest {
@@ -209,7 +208,6 @@ impl Connection {
             response,
             mailbox_id: request.mailbox_id,
             epoch: request.epoch,
-            cell_count: request.cell_count,
         }))
     }
 

@@ -51,7 +51,7 @@ pub async fn wait_for_stall(client: &Client, timeout: Duration) {
     let measure_progress = |progress: &Progress| {
         [
             progress.count_received_cells(),
-            progress.counters.cells_confirmed,
+            progress.counters.writes_completed,
             progress.last_sent_seq,
             progress.transfer_progress_count,
         ]

@@ -156,10 +156,10 @@ impl Mailboxes {
             return Ok(());
         }
         let resulting_count = self.count_cells(mailbox_id) + added_count - freed_count;
-        let resulting_count = match is_reserved {
-            true => resulting_count.saturating_sub(RESERVED_CELLS as usize),
-            false => resulting_count,
-        };
+        if is_reserved {
+            let limit = (self.limits.mailbox_quota_cells.saturating_mul(2)).saturating_add(RESERVED_CELLS as usize);
+            return (resulting_count <= limit).then_some(()).ok_or(RefusalReason::MailboxQuota);
+        }
         if resulting_count > self.limits.mailbox_quota_cells {
             Err(RefusalReason::MailboxQuota)
         } else if self.cell_count >= self.limits.watermark_cells && resulting_count > RESERVE_CELLS
