@@ -147,7 +147,13 @@ fn writes_and_parses_stored_history() {
             seq,
             digest,
         }),
-        Observation::Received { .. } => None,
+        Observation::Received { .. } => Some(Observation::LossReported {
+            recipient,
+            sender,
+            first_seq: 2,
+            last_seq: seq,
+        }),
+        Observation::LossReported { .. } => None,
     });
     let records = Vec::from_iter((0..).zip(observations));
     let directory = tempfile::tempdir().unwrap();
@@ -159,11 +165,18 @@ fn writes_and_parses_stored_history() {
     writer.flush().unwrap();
 
     let text = fs::read_to_string(path).unwrap();
-    open_fixtures().assert_text("history.jsonl", &text);
-    let lines = text.lines().skip(1).map(serde_json::from_str);
+    Fixtures::new("simulator", 2).assert_text("history.jsonl", &text);
+    let parse_history = |text: &str| -> Vec<(u32, Observation<u16>)> {
+        let lines = text.lines().skip(1);
+        lines
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    };
+    assert_eq!(parse_history(&text), records);
+    let version_1 = open_fixtures().read_file("history.jsonl", || unreachable!());
     assert_eq!(
-        lines.collect::<Result<Vec<(u32, _)>, _>>().unwrap(),
-        records
+        parse_history(str::from_utf8(&version_1).unwrap()),
+        records[..6]
     );
 }
 

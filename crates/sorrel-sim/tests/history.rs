@@ -66,6 +66,31 @@ fn accepts_correct_history() {
 }
 
 #[test]
+fn accepts_a_loss_report_only_for_unowed_history_or_after_a_removal() {
+    let report_loss = |recipient, last_seq| Observation::LossReported {
+        recipient,
+        sender: 'a',
+        first_seq: 1,
+        last_seq,
+    };
+    let count_lost = |steps: &[Step]| {
+        let mut history = GroupHistory::default();
+        let start = [join('a'), join('b'), queue(1), join('c'), queue(2)];
+        start
+            .iter()
+            .chain(steps)
+            .for_each(|step| history.record(*step));
+        assert!(history.has_missing_blobs());
+        history.get_interim_verdict().violations.lost
+    };
+    assert_eq!(count_lost(&[report_loss('c', 1)]), 0);
+    assert_eq!(count_lost(&[report_loss('c', 2)]), 1);
+    assert_eq!(count_lost(&[report_loss('b', 1)]), 1);
+    let removal = Observation::Removed { device: 'b' };
+    assert_eq!(count_lost(&[removal, report_loss('c', 2)]), 0);
+}
+
+#[test]
 fn detects_lost_blob() {
     let expected = Violations {
         lost: 1,

@@ -61,6 +61,13 @@ pub enum Observation<D> {
         seq: u64,
         digest: PayloadDigest,
     },
+    /// The app of `recipient` read that no member can supply these blobs. That excuses no owed blob.
+    LossReported {
+        recipient: D,
+        sender: D,
+        first_seq: u64,
+        last_seq: u64,
+    },
 }
 
 /// The checker for one group.
@@ -156,6 +163,16 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
                     .flatten()
                 {
                     self.verdict.add(kind, 1, &observation);
+                }
+            }
+            Observation::LossReported {
+                recipient,
+                sender,
+                last_seq,
+                ..
+            } => {
+                if !self.is_loss_possible(recipient, sender, last_seq) {
+                    self.verdict.add(ViolationKind::Lost, 1, &observation);
                 }
             }
         }
@@ -255,6 +272,15 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             (!is_intact).then_some(ViolationKind::Corrupted),
             reception.record_seq(seq),
         ]
+    }
+
+    /// History that is not owed may have been pruned. Any other loss needs a destroyed holder.
+    fn is_loss_possible(&self, recipient: D, sender: D, last_seq: u64) -> bool {
+        let indexes = self.find_index(recipient).zip(self.find_index(sender));
+        self.members.iter().any(|member| member.is_removed)
+            || indexes.is_some_and(|(recipient, sender)| {
+                last_seq < self.members[recipient].receptions[sender].first_owed_seq
+            })
     }
 
     /// Lists (recipient, sender, number of owed blobs not received).

@@ -24,7 +24,7 @@ pub enum ViolationKind {
 /// Violation counts by kind.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violations {
-    /// Owed copies that never reached the recipient's inbox.
+    /// Owed copies that never reached the recipient's inbox, or were reported lost without a cause.
     pub lost: u64,
     /// Inbox entries for a blob that the device already had.
     pub duplicated: u64,

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::Observation;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// Writes a history file.
 pub struct HistoryWriter(BufWriter<File>);

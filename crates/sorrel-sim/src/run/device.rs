@@ -6,11 +6,15 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use anyhow::{Context, bail, ensure};
 use futures_util::FutureExt;
 use rand::seq::IndexedRandom;
 use sorrel_client::Driver;
 use sorrel_net::device::{ConnectOptions, GatewayConnector};
-use sorrel_sync::{Cursor, Device, DeviceConfig, DeviceError, Event, RuntimeConfig, Timestamp};
+use sorrel_sync::{
+    ChangeId, Cursor, Device, DeviceConfig, DeviceError, Event, InboxContent, Rejection,
+    RuntimeConfig, Timestamp,
+};
 use tokio::sync::Notify;
 
 use super::{
@@ -72,7 +76,7 @@ pub(super) fn spawn_device(
         clock_offset_ms: 0,
         cursor: None,
         deferred_changes: Vec::new(),
-        applied_changes: Vec::new(),
+        pending_changes: Vec::new(),
     };
     context.runtime.spawn(async move {
         if let Err(error) = app.run_lifetime(origin).await {
@@ -92,8 +96,8 @@ struct App {
     cursor: Option<Cursor>,
     /// Roster changes that need one by another member to arrive first.
     deferred_changes: Vec<RosterChange>,
-    /// Roster changes to repeat on another device if this one is destroyed before uploading them.
-    applied_changes: Vec<RosterChange>,
+    /// Another device repeats these if this one is destroyed first.
+    pending_changes: Vec<(ChangeId, RosterChange)>,
 }
 
 impl App {
@@ -139,7 +143,11 @@ impl App {
         let mut group = self.lock_group();
         group.get_member(self.member).device_id = Some(device.get_device_id());
         if let Some(sponsor) = sponsor {
-            let code = Box::new(device.get_link_code());
+            let code = Box::new(
+                device
+                    .get_link_code()
+                    .context("a new device has a link code")?,
+            );
             group.assign_roster_change(
                 sponsor,
                 RosterChange::Add {
@@ -196,8 +204,9 @@ impl App {
         let member = group.get_member(self.member);
         let removal = member.device_id.map(RosterChange::Remove);
         let changes = self
-            .applied_changes
+            .pending_changes
             .drain(..)
+            .map(|(_, change)| change)
             .chain(self.deferred_changes.drain(..));
         for change in changes.chain(member.take_roster_changes()).chain(removal) {
             if !group.is_change_complete(&change) {
@@ -265,11 +274,13 @@ impl App {
         self.deferred_changes.extend(orders.roster_changes);
         for change in std::mem::take(&mut self.deferred_changes) {
             let result = match &change {
-                RosterChange::Add { code, .. } => device.add_device(code).map(drop),
-                RosterChange::Remove(device_id) => device.remove_device(*device_id),
+                RosterChange::Add { code, .. } => device.add_device(code, true),
+                // The device is destroyed, so waiting for what only it held is futile.
+                RosterChange::Remove(device_id) => device.remove_device(*device_id, true),
             };
             match result {
-                Ok(()) => self.applied_changes.push(change),
+                Ok(change_id) => self.pending_changes.push((change_id, change)),
+                Err(DeviceError::DeviceWasRemoved { .. }) => {}
                 Err(DeviceError::UnknownDevice { .. } | DeviceError::GroupFull) => {
                     self.deferred_changes.push(change)
                 }
@@ -326,6 +337,8 @@ impl App {
                 self.handle_event(session.driver.get_device_mut(), event)?;
             }
             has_open_transaction |= session.prune_if_due(self.cursor)?;
+            has_open_transaction |=
+                (self.lock_group()).record_epoch(session.driver.get_device_mut())?;
         }
         self.report_session(session)
     }
@@ -349,7 +362,7 @@ impl App {
         event: Event,
     ) -> anyhow::Result<()> {
         if event == Event::InboxAdvanced {
-            return Ok(self.read_inbox(device)?);
+            return self.read_inbox(device);
         }
         let (sender, now) = (self.member, Instant::now());
         let mut group = self.group.lock().unwrap();
@@ -368,18 +381,27 @@ impl App {
             Event::Synced { members } => {
                 group.get_member(sender).synced_member_count = Some(members);
                 group.tracker.record_synced(sender, now);
-                self.applied_changes
-                    .retain(|change| !group.is_change_complete(change));
+            }
+            Event::MemberAdded { .. } | Event::MemberRemoved { .. } => {
                 if !self.deferred_changes.is_empty() {
                     self.notify.notify_one();
                 }
             }
-            unexpected => anyhow::bail!("unexpected event {unexpected:?}"),
+            Event::ChangeFinished { change_id, result } => {
+                let finished = (self.pending_changes).extract_if(.., |(id, _)| *id == change_id);
+                let changes: Vec<_> = finished.map(|(_, change)| change).collect();
+                match result {
+                    Ok(()) | Err(Rejection::DeviceWasRemoved) => {}
+                    Err(Rejection::GroupFull) => self.deferred_changes.extend(changes),
+                    Err(rejection) => bail!("a roster change was rejected: {rejection}"),
+                }
+            }
+            unexpected => bail!("unexpected event {unexpected:?}"),
         }
         Ok(())
     }
 
-    fn read_inbox(&mut self, device: &mut Device<CompactStorage>) -> Result<(), DeviceError> {
+    fn read_inbox(&mut self, device: &mut Device<CompactStorage>) -> anyhow::Result<()> {
         loop {
             let entries = device.read_inbox(self.cursor, INBOX_BATCH_ENTRIES)?;
             let Some(last_entry) = entries.last() else {
@@ -388,16 +410,37 @@ impl App {
             self.cursor = Some(last_entry.cursor);
             let now = Instant::now();
             for entry in entries {
-                let digest = PayloadDigest::compute(&entry.data);
-                let mut group = self.lock_group();
-                let sender = group.find_member(entry.sender);
-                let observation = Observation::Received {
-                    recipient: self.member,
-                    sender,
-                    seq: entry.seq,
-                    digest,
+                let recipient = self.member;
+                let observation = match entry.content {
+                    InboxContent::Blob {
+                        sender, seq, data, ..
+                    } => Observation::Received {
+                        recipient,
+                        seq,
+                        digest: PayloadDigest::compute(&data),
+                        sender: self.lock_group().find_member(sender),
+                    },
+                    InboxContent::Lost {
+                        sender,
+                        first_seq,
+                        last_seq,
+                    } => Observation::LossReported {
+                        recipient,
+                        sender: self.lock_group().find_member(sender),
+                        first_seq,
+                        last_seq,
+                    },
+                    InboxContent::LostHistory => {
+                        ensure!(
+                            self.lock_group().has_destroyed_member(),
+                            "it reports a lost history"
+                        );
+                        continue;
+                    }
                 };
-                group.tracker.record_observation(observation, now);
+                self.lock_group()
+                    .tracker
+                    .record_observation(observation, now);
             }
         }
     }
@@ -412,7 +455,6 @@ impl App {
                 .tracker
                 .record_sample(now, DeviceSample::Count(counter, increment));
         }
-        group.record_mailbox(self.member, session.driver.get_device().get_mailbox_id());
         let member = group.get_member(self.member);
         member.set_idle(session.driver.is_idle());
         member.connection_state = session.driver.get_connection_state().clone();
@@ -421,11 +463,7 @@ impl App {
 
     fn build_runtime_config(&self) -> RuntimeConfig {
         let verifying_key = self.context.connector.get_url().verifying_key;
-        // No workload event restores a backup.
-        RuntimeConfig {
-            may_be_restored: false,
-            ..RuntimeConfig::new(verifying_key, rand::random())
-        }
+        RuntimeConfig::new(verifying_key, rand::random())
     }
 
     fn read_clock(&self) -> Timestamp {

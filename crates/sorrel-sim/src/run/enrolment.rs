@@ -116,9 +116,11 @@ fn form_members(group: &SharedGroup, member_count: u16) -> anyhow::Result<Vec<Cl
     let now = Timestamp::from_system_time(SystemTime::now());
     let devices = form_group::<CompactStorage>(configs, now).context("enrolment failed")?;
     let mut group = group.lock().unwrap();
-    let storages = (0..).zip(devices).map(|(member, device)| {
+    let storages = (0..).zip(devices).map(|(member, mut device)| {
         group.get_member(member).device_id = Some(device.get_device_id());
-        group.record_mailbox(member, device.get_mailbox_id());
+        if group.record_epoch(&mut device)? {
+            device.commit(now)?;
+        }
         group.record_join(member);
         Ok(device.into_storage().close()?)
     });

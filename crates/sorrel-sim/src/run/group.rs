@@ -9,11 +9,11 @@ use std::{
 };
 
 use sorrel_client::ConnectionState;
-use sorrel_sync::{DeviceId, LinkCode};
+use sorrel_sync::{Device, DeviceError, DeviceId, LinkCode};
 use sorrel_wire::MailboxId;
 use tokio::sync::Notify;
 
-use super::tracker::GroupTracker;
+use super::{storage::CompactStorage, tracker::GroupTracker};
 use crate::{
     history::Observation,
     workload::{Blob, DeviceAction},
@@ -28,8 +28,9 @@ pub(super) struct GroupState {
     pub index: u32,
     pub tracker: GroupTracker,
     pub members: Vec<MemberState>,
-    /// Every mailbox that a device of the group has owned.
+    /// Every mailbox and roster slot of the group's epochs up to `recorded_epoch`.
     pub mailbox_ids: Vec<MailboxId>,
+    recorded_epoch: Option<u64>,
     /// The drain found the group complete and synced, and stopped its devices.
     is_retired: bool,
     has_flushed_for_exit: bool,
@@ -48,7 +49,6 @@ pub(super) struct MemberState {
     pub failure: Option<String>,
     /// Set once the device is destroyed: the member that removes it and inherits its roster changes.
     pub remover: Option<u16>,
-    mailbox_id: Option<MailboxId>,
     stop_count: u32,
     disconnect_count: u32,
     /// A stop that the task has not seen yet; it counts even if the start has followed already.
@@ -90,6 +90,7 @@ impl GroupState {
             tracker,
             members: Vec::new(),
             mailbox_ids: Vec::new(),
+            recorded_epoch: None,
             is_retired: false,
             has_flushed_for_exit: false,
         }
@@ -131,10 +132,36 @@ impl GroupState {
         }
     }
 
-    pub fn record_mailbox(&mut self, member: u16, mailbox_id: MailboxId) {
-        if self.get_member(member).mailbox_id.replace(mailbox_id) != Some(mailbox_id) {
-            self.mailbox_ids.push(mailbox_id);
+    /// Adds the epochs that `device` is the first to reach. Returns true if it has read its storage,
+    /// which opens a transaction.
+    pub fn record_epoch(
+        &mut self,
+        device: &mut Device<CompactStorage>,
+    ) -> Result<bool, DeviceError> {
+        let Some(epoch) = device
+            .get_epoch()
+            .filter(|epoch| Some(*epoch) > self.recorded_epoch)
+        else {
+            return Ok(false);
+        };
+        let first_epoch = self
+            .recorded_epoch
+            .replace(epoch)
+            .map_or(0, |recorded| recorded + 1);
+        for epoch in first_epoch..=epoch {
+            let keys = device.derive_write_keys(epoch)?;
+            let mailbox_ids = keys
+                .mailboxes
+                .iter()
+                .map(|(_, key)| key.derive_mailbox_id());
+            self.mailbox_ids
+                .extend(mailbox_ids.chain([keys.next_slot.derive_slot_id()]));
         }
+        Ok(true)
+    }
+
+    pub fn has_destroyed_member(&self) -> bool {
+        self.count_remaining_devices() < self.members.len()
     }
 
     /// Returns true if `change` is known to need no repetition. A removal is always safe to repeat.

@@ -231,7 +231,7 @@ impl GroupTracker {
                     self.sink.push_latency(Latency::Deliver, &blob, now);
                 }
             }
-            Observation::Queued { .. } => {}
+            Observation::Queued { .. } | Observation::LossReported { .. } => {}
         }
     }
 
