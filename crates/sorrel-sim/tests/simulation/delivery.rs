@@ -124,8 +124,12 @@ fn does_not_report_a_blob_sent_while_its_predecessor_is_unconfirmed() {
     assert_eq!(simulation.get_blob_state(confirmed_blob), BlobState::Queued);
 
     simulation.destroy(author);
-    simulation.run_until_converged();
+    simulation.run_for(HOUR);
     assert_eq!(simulation.list_inbox(first_recipient), sent_blobs);
+    assert!(simulation.run_until_converged_with_removals());
+    assert_eq!(simulation.list_lost_blobs(first_recipient), [lost_blob]);
+    let expected_blobs = [sent_blobs, vec![confirmed_blob]].concat();
+    assert_eq!(simulation.list_inbox(first_recipient), expected_blobs);
     simulation.assert_silence();
 }
 

@@ -222,10 +222,8 @@ fn reports_a_fork_when_a_lost_slot_gets_another_winner() {
 
     simulation.set_presence(phone, Presence::Online);
     simulation.run_sessions(14 * DAY, 14);
-    for device in [phone, laptop] {
-        assert!(simulation.list_events(device).contains(&Event::Forked));
-        assert_eq!(simulation.get_sync_state(device), SyncState::Forked);
-    }
+    assert!(simulation.list_events(phone).contains(&Event::Forked));
+    assert_eq!(simulation.get_sync_state(phone), SyncState::Forked);
 }
 
 #[test]

@@ -53,12 +53,15 @@ fn refuses_to_remove_the_only_holder_of_the_history_during_its_transfer() {
     let new_phone = simulation.add_dormant_device(old_phone);
     simulation.set_presence(new_phone, Presence::Online);
     simulation.run_until(|simulation| simulation.get_epoch(new_phone).is_some());
+    simulation.run_for(5 * SECOND);
+    simulation.set_presence(old_phone, Presence::Offline);
     let result = simulation.remove_device(new_phone, old_phone);
     assert!(
         matches!(result, Err(Rejection::MissingBlobs { .. })),
         "{result:?}"
     );
 
+    simulation.set_presence(old_phone, Presence::Online);
     wait_until_synced(&mut simulation, new_phone);
     assert_eq!(simulation.remove_device(new_phone, old_phone), Ok(()));
     assert_eq!(simulation.list_inbox(new_phone), blobs);
@@ -140,20 +143,22 @@ fn transfers_history_to_a_new_device_across_restarts_while_writes_continue() {
     };
     simulation.set_link(new_device, link);
     simulation.set_presence(new_device, Presence::Online);
-    for (minimum_count, restarted_devices) in
-        [(3000, &[author, peer, new_device][..]), (10_000, &[])]
-    {
-        while simulation.list_inbox(new_device).len() < minimum_count {
-            let now = simulation.get_now();
-            assert!(now < HOUR, "{:?}", simulation.get_status(new_device));
-            blobs.extend(simulation.send_blobs(author, 1, SMALL_BLOB_BYTES));
-            simulation.run_for(SECOND / 2);
-        }
-        for &device in restarted_devices {
+    let mut has_restarted = false;
+    while simulation.list_inbox(new_device).len() < 10_000 {
+        let now = simulation.get_now();
+        assert!(now < HOUR, "{:?}", simulation.get_status(new_device));
+        blobs.extend(simulation.send_blobs(author, 1, SMALL_BLOB_BYTES));
+        simulation.run_for(SECOND / 2);
+        // The history takes more than 3,000 cells.
+        if !has_restarted && simulation.get_device_traffic(new_device).acked.data_cells > 1000 {
             assert!(simulation.list_inbox(new_device).len() < 9000);
-            simulation.restart(device);
+            for device in [author, peer, new_device] {
+                simulation.restart(device);
+            }
+            has_restarted = true;
         }
     }
+    assert!(has_restarted);
     simulation.run_until_converged();
     assert_eq!(list_sorted_inbox(&simulation, new_device), blobs);
 }

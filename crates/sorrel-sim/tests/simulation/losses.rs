@@ -77,12 +77,14 @@ fn names_destroyed_holders_and_a_dormant_member_until_they_are_removed() {
 #[test]
 fn does_not_count_an_answer_from_before_its_author_repaired_and_removed_the_holder() {
     let (mut simulation, [author, holder, sleeper], blobs) = evict_three_blobs(3);
-    simulation.force_removal(author, holder);
-    simulation.destroy(holder);
     let successor = simulation.add_dormant_device(author);
     simulation.set_presence(author, Presence::Asleep);
+    simulation.destroy(holder);
     simulation.set_presences(&[sleeper, successor], Presence::Online);
+    simulation.force_removal(sleeper, holder);
     assert_waiting(&mut simulation, sleeper, 3);
+    let author_id = simulation.get_device_id(author);
+    assert_eq!(simulation.get_status(sleeper).silent_members, [author_id]);
 
     simulation.set_presence(sleeper, Presence::Asleep);
     simulation.drop_updates(author, sleeper);

@@ -28,6 +28,8 @@ pub enum Operation {
     Send,
     Wait,
     SkipTime,
+    /// Several sessions over enough time for an eviction.
+    RunSessions,
     SetPresence,
     Prune,
     Restart,
@@ -41,6 +43,8 @@ pub enum Operation {
     InjectPoison,
     WipeRelay,
     Destroy,
+    /// Destroys, restores or removes by force every member but one.
+    LoseHolders,
     Add,
     Remove,
     ForceRemoval,
@@ -62,7 +66,8 @@ const BASE_WEIGHTS: &[(Operation, u32)] = &[
 ];
 
 const FAULT_WEIGHTS: &[(Operation, u32)] = &[
-    (Operation::SkipTime, 20),
+    (Operation::SkipTime, 16),
+    (Operation::RunSessions, 4),
     (Operation::Prune, 10),
     (Operation::Restart, 6),
     (Operation::RequestSync, 6),
@@ -77,6 +82,7 @@ const FAULT_WEIGHTS: &[(Operation, u32)] = &[
 
 const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::Destroy, 3),
+    (Operation::LoseHolders, 1),
     (Operation::Add, 7),
     (Operation::Remove, 6),
     (Operation::ForceRemoval, 3),
@@ -90,7 +96,7 @@ const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
 
 impl Operation {
     /// Each operation but the base ones is absent from a third of the rounds, because one that is
-    /// always present masks the executions that need its absence.
+    /// always present masks the executions that need its absence. Some are more frequent instead.
     pub fn sample_weights(profile: Profile, rng: &mut SeededRng) -> Vec<(Self, u32)> {
         let profile_weights = match profile {
             Profile::Delivery => &[(Self::Destroy, 1)][..],
@@ -99,6 +105,9 @@ impl Operation {
         };
         let mut weights = [FAULT_WEIGHTS, profile_weights].concat();
         weights.retain(|_| rng.random_ratio(2, 3));
+        for (_, weight) in &mut weights {
+            *weight *= choose(rng, &[1, 1, 1, 1, 1, 4]);
+        }
         weights.extend(BASE_WEIGHTS);
         weights
     }
@@ -122,6 +131,12 @@ impl Schedule {
                 let factor = choose(rng, &[0.2, 1.0, 4.0]) * rng.random::<f64>();
                 simulation.skip_time(simulation.config.release_after.mul_f64(factor));
                 simulation.run_for(MINUTE.mul_f64(rng.random()));
+            }
+            Operation::RunSessions => {
+                for _ in 0..3 {
+                    simulation.skip_time(simulation.config.release_after);
+                    simulation.run_for(20 * SECOND);
+                }
             }
             Operation::SetPresence => simulation.set_presence(device, sample_presence(rng)),
             Operation::Prune => drop(simulation.try_prune(device)?),
@@ -165,6 +180,7 @@ impl Schedule {
                     self.simulation.destroy(device);
                 }
             }
+            Operation::LoseHolders => self.lose_holders(device),
             Operation::Add => self.add_device(device)?,
             Operation::Remove | Operation::ForceRemoval => {
                 let member_ids = simulation.oracle.list_roster(device);
@@ -191,6 +207,33 @@ impl Schedule {
             }
         }
         Ok(())
+    }
+
+    /// The survivor is a dormant member if there is one, since it lacks the most.
+    fn lose_holders(&mut self, device: DeviceHandle) {
+        let mut members = self.simulation.list_live_devices();
+        members.retain(|member| self.simulation.oracle.is_member(*member));
+        let is_dormant = |member: &DeviceHandle| !self.simulation.hosts[member.0].is_awake;
+        let survivor = members.iter().copied().find(is_dormant).unwrap_or(device);
+        for member in members.into_iter().filter(|member| *member != survivor) {
+            let mut backups = self.backups.iter();
+            let backup = backups.find(|backup| backup.get_original() == member);
+            match (self.rng.random_range(0..3), backup) {
+                (0, Some(backup)) if self.can_install_device() => {
+                    self.simulation.destroy(member);
+                    self.simulation.restore_backup(backup);
+                    self.copy_count += 1;
+                }
+                (1, _) => {
+                    self.simulation.set_presence(member, Presence::Asleep);
+                    let member_id = self.simulation.get_device_id(member);
+                    // The survivor may not know the member, or may lack the right.
+                    let _ = self.simulation.request_removal(survivor, member_id, true);
+                }
+                _ => self.simulation.destroy(member),
+            }
+        }
+        self.simulation.set_presence(survivor, Presence::Online);
     }
 
     fn has_other_member(&self, device: DeviceHandle) -> bool {
