@@ -261,9 +261,9 @@ impl Simulation {
                     self.log_cells("ack", mailbox_id, &cell_ids);
                     self.oracle.record_ack(mailbox_id, &cell_ids);
                 }
-                RelayAction::ReportedRemoved(mailbox_id, cell_ids) => {
+                RelayAction::Probed(mailbox_id, cell_ids) => {
                     self.oracle
-                        .record_reported_tombstones(mailbox_id, &cell_ids);
+                        .record_probe(mailbox_id, &cell_ids);
                 }
                 RelayAction::Released(mailbox_id, cell_ids, epoch) => {
                     self.log_cells("release", mailbox_id, &cell_ids);

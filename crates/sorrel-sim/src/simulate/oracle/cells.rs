@@ -125,7 +125,7 @@ impl Oracle {
 
     /// A probe's answer stands for the append that it saves, which the relay would confirm. The
     /// release alone does not count: `sent` needs an answer from the relay.
-    pub fn record_reported_tombstones(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
+    pub fn record_probe(&mut self, mailbox_id: MailboxId, cell_ids: &[CellId]) {
         self.cells.record_replication(mailbox_id, cell_ids);
     }
 

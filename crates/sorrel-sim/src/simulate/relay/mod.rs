@@ -104,8 +104,8 @@ pub(super) enum RelayAction {
     /// A release removed these cells, or left tombstones that keep them out. With the epoch of the
     /// releasing process.
     Released(MailboxId, Vec<CellId>, u64),
-    /// A probe has found the tombstones of these cells.
-    ReportedRemoved(MailboxId, Vec<CellId>),
+    /// A probe has found these cells, or their tombstones.
+    Probed(MailboxId, Vec<CellId>),
     /// A line for the trace about a mailbox or a slot.
     Log(ConnectionId, MailboxId, String),
 }

@@ -139,9 +139,9 @@ impl ModelRelay {
         }
         let get_state = |cell_id: &CellId| self.mailboxes.get_state(mailbox_id, *cell_id);
         let states = cell_ids.iter().map(get_state).collect();
-        let removed_ids =
-            (cell_ids.into_iter()).filter(|cell_id| get_state(cell_id) == CellState::Removed);
-        let action = RelayAction::ReportedRemoved(mailbox_id, removed_ids.collect());
+        let known_ids =
+            (cell_ids.into_iter()).filter(|cell_id| get_state(cell_id) != CellState::Unknown);
+        let action = RelayAction::Probed(mailbox_id, known_ids.collect());
         self.actions.push_back(action);
         WriteResponse::Probed(states)
     }
