@@ -13,6 +13,7 @@ use tokio::time::{sleep_until, timeout};
 
 use crate::admission_rate::{AdmissionRate, AnswerTotals};
 use crate::config::Limits;
+use crate::reserved_budget::ReservedBudget;
 use crate::token_bucket::TokenBucket;
 
 /// The queue holds the connections of this period at the current rate.
@@ -67,13 +68,14 @@ struct State {
     /// The latest time at which a rejected connection was told to return.
     last_retry_at: Instant,
     connection_count: usize,
-    /// An entry lasts while it has connections or its bucket is not full.
+    /// An entry lasts while it has connections or one of its buckets is not full.
     networks: HashMap<IpAddr, Network>,
 }
 
 struct Network {
     connection_count: usize,
     bucket: TokenBucket,
+    reserved_budget: ReservedBudget,
 }
 
 impl Admission {
@@ -134,7 +136,11 @@ impl Admission {
     /// Forgets the addresses that no limit applies to any more.
     pub fn expire_addresses(&self, now: Instant) {
         let networks = &mut self.lock_state().networks;
-        networks.retain(|_, network| network.connection_count > 0 || !network.bucket.is_full(now));
+        networks.retain(|_, network| {
+            network.connection_count > 0
+                || !network.bucket.is_full(now)
+                || !network.reserved_budget.is_full(now)
+        });
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -156,6 +162,7 @@ impl State {
         let entry = self.networks.entry(network).or_insert_with(|| Network {
             connection_count: 0,
             bucket: TokenBucket::new(rate_per_s, rate_per_s * ADDRESS_BURST_S, now),
+            reserved_budget: ReservedBudget::new(&self.limits, now),
         });
         if entry.connection_count < self.limits.address_connections
             && entry.bucket.try_take(1.0, now)
@@ -188,6 +195,12 @@ impl State {
 }
 
 impl Permit {
+    /// Returns `None` for an address that is exempt.
+    pub fn find_reserved_budget(&self) -> Option<ReservedBudget> {
+        let state = self.admission.lock_state();
+        Some(state.networks.get(&self.network?)?.reserved_budget.clone())
+    }
+
     /// Waits until the handshake may start. Only the head of the queue has a slot, so a lower rate
     /// applies at once to the connections behind it.
     pub async fn wait_for_slot(mut self) -> Result<Self, Rejection> {
@@ -314,6 +327,43 @@ mod tests {
         assert_eq!(admit("192.0.2.2").err(), Some("connection_limit"));
         drop(first_permit);
         assert!(admit("2001:db8::2").is_ok());
+    }
+
+    #[test]
+    fn default_reserved_budget_covers_the_largest_group_and_outlasts_its_connections() {
+        const MEMBER_COUNT: usize = 50;
+        const SEAL_BYTES: usize = 400;
+        const STATUS_BYTES: usize = 1_400;
+        const CLAIM_BYTES: usize = 16_800;
+        let now = Instant::now();
+        let admission = Admission::new(Limits::default(), 1, now);
+        let find_budget = |address| {
+            admit_from(&admission, address, now)
+                .unwrap()
+                .find_reserved_budget()
+        };
+        // After each change, every member seals and writes to every mailbox, and claims a welcome.
+        let change_bytes =
+            MEMBER_COUNT * (MEMBER_COUNT * (SEAL_BYTES + STATUS_BYTES) + CLAIM_BYTES);
+        let admitted = std::iter::repeat_with(|| {
+            admission.expire_addresses(now);
+            find_budget("192.0.2.1")
+                .unwrap()
+                .try_charge(change_bytes, now)
+        });
+        assert_eq!(
+            admitted
+                .take(300)
+                .filter(|is_admitted| *is_admitted)
+                .count(),
+            201
+        );
+        assert!(find_budget("127.0.0.1").is_none());
+
+        admission.expire_addresses(now + Duration::from_secs(3600));
+        assert_eq!(admission.lock_state().networks.len(), 1);
+        admission.expire_addresses(now + Duration::from_secs(10 * 3600));
+        assert!(admission.lock_state().networks.is_empty());
     }
 
     #[test]

@@ -86,6 +86,10 @@ pub struct Limits {
     pub address_connections: usize,
     /// New connections per second from one such address.
     pub address_connections_per_s: NonZeroU32,
+    /// Reserved writes that one such address may send at once. Above it, they fail as overloaded.
+    pub address_reserved_bytes: ByteSize,
+    /// The rate at which that budget refills.
+    pub address_reserved_bytes_per_s: ByteSize,
     /// Frames per second from one connection. Above it, reading pauses.
     pub connection_frames_per_s: NonZeroU32,
     /// Bytes per second from one connection. Above it, reading pauses.
@@ -163,6 +167,9 @@ impl Default for Limits {
             // Carrier-grade NAT puts thousands of phones behind one address.
             address_connections: 4_096,
             address_connections_per_s: const { NonZeroU32::new(200).unwrap() },
+            // Linking 50 devices behind one address takes at most 260 MiB.
+            address_reserved_bytes: ByteSize::gib(1),
+            address_reserved_bytes_per_s: ByteSize::kib(32),
             connection_frames_per_s: const { NonZeroU32::new(20_000).unwrap() },
             connection_bytes_per_s: ByteSize::mib(256),
             connection_request_bytes: ByteSize::mib(4),

@@ -110,6 +110,10 @@ fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {
     )?;
     for (key, size) in [
         (
+            "limits.address_reserved_bytes",
+            limits.address_reserved_bytes,
+        ),
+        (
             "limits.connection_output_bytes",
             limits.connection_output_bytes,
         ),
@@ -159,6 +163,10 @@ impl GatewayConfig {
     fn find_size_below_cell(&self) -> Option<&'static str> {
         let limits = &self.limits;
         let keys = [
+            (
+                "limits.address_reserved_bytes_per_s",
+                limits.address_reserved_bytes_per_s,
+            ),
             (
                 "limits.connection_bytes_per_s",
                 limits.connection_bytes_per_s,

@@ -16,6 +16,7 @@ mod fair_queue;
 mod listener;
 mod metrics;
 mod proxy_protocol;
+mod reserved_budget;
 mod round_trip;
 mod router;
 mod server;

@@ -215,10 +215,11 @@ impl Worker {
             Err(reason) => return metrics.rejected_connections.increment(reason),
         };
         metrics.accepted_connections.inc();
-        let id = self
-            .router
-            .borrow_mut()
-            .add_connection(access_token, Instant::now());
+        let id = self.router.borrow_mut().add_connection(
+            access_token,
+            permits.0.find_reserved_budget(),
+            Instant::now(),
+        );
         let result = poll_fn(|context| self.poll_connection(id, &mut socket, context)).await;
         self.router.borrow_mut().remove_connection(id);
         let reason = match result {

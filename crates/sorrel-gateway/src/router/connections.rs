@@ -13,6 +13,7 @@ use sorrel_wire::frame::{GatewayFrame, MessageQueue, NodeId, Tag};
 
 use crate::config::Limits;
 use crate::fair_queue::VirtualTime;
+use crate::reserved_budget::ReservedBudget;
 use crate::token_bucket::TokenBucket;
 
 /// Longest wait of a response for the others of its message. They usually differ by one fsync.
@@ -44,6 +45,7 @@ pub(super) struct TagMap(Vec<(Tag, Tag)>);
 
 pub(super) struct Connection {
     pub access_token: AccessToken,
+    pub reserved_budget: Option<ReservedBudget>,
     pub writes: TagMap,
     pub subscriptions: TagMap,
     /// The [home](super::rebalancing) of its next subscription, which replaces one that was ended.
@@ -91,10 +93,16 @@ impl ConnectionTable {
         }
     }
 
-    pub fn insert(&mut self, access_token: AccessToken, now: Instant) -> ConnectionId {
+    pub fn insert(
+        &mut self,
+        access_token: AccessToken,
+        reserved_budget: Option<ReservedBudget>,
+        now: Instant,
+    ) -> ConnectionId {
         let create_bucket = |rate_per_s| TokenBucket::new(rate_per_s, rate_per_s, now);
         ConnectionId(self.connections.insert(Connection {
             access_token,
+            reserved_budget,
             writes: TagMap::default(),
             subscriptions: TagMap::default(),
             next_home_id: None,

@@ -39,6 +39,7 @@ use self::writes::Write;
 use crate::config::{GatewayConfig, Limits, Timeouts};
 use crate::fair_queue::FairQueue;
 use crate::metrics::Metrics;
+use crate::reserved_budget::ReservedBudget;
 use crate::token_bucket::TokenBucket;
 use crate::write_window::WriteWindow;
 
@@ -110,10 +111,15 @@ impl Router {
     }
 
     /// Registers a connection and queues the relay key as its first frame.
-    pub fn add_connection(&mut self, access_token: AccessToken, now: Instant) -> ConnectionId {
+    pub fn add_connection(
+        &mut self,
+        access_token: AccessToken,
+        reserved_budget: Option<ReservedBudget>,
+        now: Instant,
+    ) -> ConnectionId {
         // A reload may have revoked the token during the handshake.
         let is_revoked = !self.access_tokens.contains(&access_token);
-        let id = self.connections.insert(access_token, now);
+        let id = self.connections.insert(access_token, reserved_budget, now);
         self.connections
             .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
         if is_revoked {

@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use sorrel_wire::channel::{ChannelHeader, Sealed};
-use sorrel_wire::frame::{DownstreamBody, MAX_OPEN_REQUESTS};
+use sorrel_wire::frame::{DownstreamBody, Failure, MAX_OPEN_REQUESTS};
 
 use super::connections::Origin;
 use super::writes::Write;
@@ -16,6 +16,11 @@ use super::{OVERLOADED, Router};
 /// three quarters of `worker_request_bytes`, so that uploads cannot starve short blobs,
 /// acknowledgments and releases.
 const LIGHT_CONNECTION_BYTES: usize = 16 << 10;
+
+/// With the default rate, this time refills the budget for two slot claims.
+const RESERVED_LIMIT_FAILURE: Failure = Failure::Overloaded {
+    retry_after_ms: 1_000,
+};
 
 impl Router {
     pub(super) fn start_write(
@@ -45,6 +50,15 @@ impl Router {
             self.metrics.light_writes.record_answer(true);
             self.metrics.failed_writes.inc();
             return self.send_failure(origin, OVERLOADED, now);
+        }
+        if is_reserved
+            && let Some(budget) = &connection.reserved_budget
+            && !budget.try_charge(write_bytes, now)
+        {
+            // The nodes are not congested, so admission control does not count it.
+            self.metrics.limited_reserved_writes.inc();
+            self.metrics.failed_writes.inc();
+            return self.send_failure(origin, RESERVED_LIMIT_FAILURE, now);
         }
         connection.writes.insert(origin.device_tag, tag);
         connection.request_bytes += write_bytes;

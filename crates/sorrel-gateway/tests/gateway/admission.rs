@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sorrel_net::device::ConnectError;
 use sorrel_net::listener::bind_listener;
+use sorrel_wire::frame::UpstreamBody;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -80,6 +81,37 @@ async fn lowers_the_admission_rate_while_nodes_report_overload() {
     })
     .await;
     harness.wait_for_metric("admission_rate", 250).await;
+}
+
+#[tokio::test]
+async fn limits_the_reserved_writes_of_an_address_across_its_connections() {
+    let mut harness = Harness::start(|config| {
+        config.proxy_protocol = true;
+        config.limits.address_reserved_bytes = bytesize::ByteSize::kib(101);
+        config.limits.address_reserved_bytes_per_s = bytesize::ByteSize::kib(1);
+    })
+    .await;
+    for (source, is_admitted) in [
+        ("192.0.2.1", true),
+        ("192.0.2.1", false),
+        ("192.0.2.2", true),
+    ] {
+        let header = format!("PROXY TCP4 {source} 192.0.2.100 5000 443\r\n");
+        let mut device = connect_through_proxy(&harness, header).await.unwrap();
+        device.receive_frame().await;
+        let UpstreamBody::Write(channel, sealed) = create_write(0, 100 << 10) else {
+            unreachable!();
+        };
+        device
+            .send(9, UpstreamBody::ReservedWrite(channel, sealed))
+            .await;
+        if is_admitted {
+            harness.receive_request().await.answer(create_response(1));
+        }
+        assert_eq!(is_overloaded(&device.receive().await.1), !is_admitted);
+        harness.assert_write_succeeds(&mut device).await;
+    }
+    assert_eq!(harness.get_metric("limited_reserved_writes_total").await, 1);
 }
 
 #[tokio::test]
