@@ -266,7 +266,7 @@ impl Worker {
     ) -> Poll<Result<CloseReason, SocketError>> {
         let mut router = self.router.borrow_mut();
         let now = Instant::now();
-        router.check_output_progress(id, || socket.sample_send_queue(), now);
+        router.check_output_progress(id, || socket.sample_transfer(), now);
         loop {
             // The socket holds one message at a time, so the router accounts for the rest.
             while socket.poll_flush(context)?.is_ready()

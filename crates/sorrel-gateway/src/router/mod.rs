@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::ThreadRng;
 use sorrel_net::AccessToken;
-use sorrel_net::device::{CloseReason, SendQueueSample};
+use sorrel_net::device::{CloseReason, TransferSample};
 use sorrel_net::link::LinkSender;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::{
@@ -156,16 +156,16 @@ impl Router {
         self.connections.get_mut(id).record_partial_input(now);
     }
 
-    /// Calls `sample_send_queue` if a timeout of the connection is near.
+    /// Calls `sample_transfer` if a timeout of the connection is near.
     pub fn check_output_progress(
         &mut self,
         id: ConnectionId,
-        sample_send_queue: impl FnOnce() -> SendQueueSample,
+        sample_transfer: impl FnOnce() -> TransferSample,
         now: Instant,
     ) {
         let connection = self.connections.get_mut(id);
         if std::mem::take(&mut connection.is_sample_due)
-            && sample_send_queue() == SendQueueSample::Advancing
+            && sample_transfer() == TransferSample::Advancing
         {
             connection.record_output_progress(now);
         }

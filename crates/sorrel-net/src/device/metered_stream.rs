@@ -3,31 +3,20 @@
 //! It is below TLS, because one TLS record takes 16 s at 8 kbit/s.
 
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-/// The state of the kernel's send queue, compared with the previous sample.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SendQueueSample {
-    /// The peer's TCP has acknowledged everything. That is no progress: a proxy that discards a
-    /// connection's data acknowledges it too.
-    Empty,
-    /// Bytes are queued, and none that were queued at the previous sample have been acknowledged.
-    Waiting,
-    /// Bytes were queued at both samples, and the peer's TCP acknowledged some in between.
-    Advancing,
-}
+use super::tcp_statistics::{TcpStatistics, TransferSample};
 
 pub(super) struct MeteredStream {
     pub stream: TcpStream,
     pub received_bytes: u64,
     written_bytes: u64,
-    /// The acknowledged bytes at the previous sample, unless the queue was empty then.
-    sampled_bytes: Option<u64>,
+    last_statistics: TcpStatistics,
 }
 
 impl MeteredStream {
@@ -36,21 +25,13 @@ impl MeteredStream {
             stream,
             received_bytes: 0,
             written_bytes: 0,
-            sampled_bytes: None,
+            last_statistics: TcpStatistics::default(),
         }
     }
 
-    pub fn sample_send_queue(&mut self) -> SendQueueSample {
-        // If the system refuses the query, received bytes remain as evidence of progress.
-        let queued_bytes = read_unacknowledged_bytes(self.stream.as_fd()).unwrap_or(0);
-        let previous_bytes = self.sampled_bytes;
-        self.sampled_bytes =
-            (queued_bytes > 0).then(|| self.written_bytes.saturating_sub(queued_bytes));
-        match (previous_bytes, self.sampled_bytes) {
-            (_, None) => SendQueueSample::Empty,
-            (Some(previous), Some(current)) if current > previous => SendQueueSample::Advancing,
-            _ => SendQueueSample::Waiting,
-        }
+    pub fn sample_transfer(&mut self) -> TransferSample {
+        let statistics = TcpStatistics::read(self.stream.as_fd(), self.written_bytes);
+        statistics.compare_with(std::mem::replace(&mut self.last_statistics, statistics))
     }
 }
 
@@ -100,24 +81,4 @@ impl AsyncWrite for MeteredStream {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
-}
-
-/// Returns the bytes that are unsent or unacknowledged: `SIOCOUTQ` of `tcp(7)`, which equals
-/// `TIOCOUTQ`, or Apple's `SO_NWRITE`.
-#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps these queries")]
-fn read_unacknowledged_bytes(socket: BorrowedFd<'_>) -> Option<u64> {
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket);
-    let mut queued_bytes: libc::c_int = 0;
-    let output = &raw mut queued_bytes;
-    // SAFETY: `descriptor` is open, and the call writes one `c_int` to `output`.
-    #[cfg(not(target_vendor = "apple"))]
-    let status = unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, output) };
-    // SAFETY: the same, and `length` is the size of `output`.
-    #[cfg(target_vendor = "apple")]
-    let status = unsafe {
-        let mut length = size_of::<libc::c_int>() as libc::socklen_t;
-        let (level, name) = (libc::SOL_SOCKET, libc::SO_NWRITE);
-        libc::getsockopt(descriptor, level, name, output.cast(), &raw mut length)
-    };
-    u64::try_from(queued_bytes).ok().filter(|_| status == 0)
 }

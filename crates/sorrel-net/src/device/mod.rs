@@ -14,6 +14,7 @@ mod metered_stream;
 mod network_tests;
 mod proxy;
 mod socket;
+mod tcp_statistics;
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use data_encoding::BASE64;
@@ -24,9 +25,9 @@ pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
 pub use connector::{ConnectError, ConnectOptions, GatewayConnector};
 #[cfg(test)]
 pub(crate) use handshake::{check_upgrade_response, format_upgrade_request};
-pub use metered_stream::SendQueueSample;
 pub use proxy::{Proxy, ProxyUrlError};
 pub use socket::{CloseReason, MessageSocket, SocketError};
+pub use tcp_statistics::TransferSample;
 
 // For the fuzz targets.
 #[cfg(feature = "server")]

@@ -254,7 +254,7 @@ async fn send_queue_advances_only_while_the_peer_acknowledges() {
     let stream = TcpStream::connect(listener.local_addr().unwrap()).await;
     let mut stream = metered_stream::MeteredStream::new(stream.unwrap());
     let mut peer = accept_connection(&listener).await.0;
-    assert_eq!(stream.sample_send_queue(), SendQueueSample::Empty);
+    assert_eq!(stream.sample_transfer(), TransferSample::Idle);
 
     // Writes until both kernel buffers are full.
     let (mut buffer, delay) = (vec![0; 1 << 16], Duration::from_millis(100));
@@ -262,15 +262,15 @@ async fn send_queue_advances_only_while_the_peer_acknowledges() {
         let is_blocked = tokio::time::timeout(delay, stream.write(&buffer))
             .await
             .is_err();
-        if is_blocked && stream.sample_send_queue() == SendQueueSample::Waiting {
+        if is_blocked && stream.sample_transfer() == TransferSample::Waiting {
             break;
         }
     }
     loop {
         peer.read_exact(&mut buffer).await.unwrap();
-        match stream.sample_send_queue() {
-            SendQueueSample::Waiting => sleep(Duration::from_millis(5)).await,
-            sample => break assert_eq!(sample, SendQueueSample::Advancing),
+        match stream.sample_transfer() {
+            TransferSample::Waiting => sleep(Duration::from_millis(5)).await,
+            sample => break assert_eq!(sample, TransferSample::Advancing),
         }
     }
 }

@@ -19,7 +19,8 @@ use tokio::time::Instant;
 use tokio_rustls::TlsStream;
 use tokio_websockets::{ClientBuilder, CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
 
-use super::metered_stream::{MeteredStream, SendQueueSample};
+use super::metered_stream::MeteredStream;
+use super::tcp_statistics::TransferSample;
 
 /// While one message takes longer than this to arrive, the receiver sends an unsolicited WebSocket
 /// pong (RFC 6455, section 5.5.3) at this interval. A sender behind a buffering proxy has no other
@@ -169,9 +170,9 @@ impl MessageSocket {
         self.get_metered_stream().received_bytes
     }
 
-    /// Asks the kernel what the peer's TCP has acknowledged. It costs a system call.
-    pub fn sample_send_queue(&mut self) -> SendQueueSample {
-        self.get_metered_stream().sample_send_queue()
+    /// Asks the kernel for progress that reading does not show. It costs a system call.
+    pub fn sample_transfer(&mut self) -> TransferSample {
+        self.get_metered_stream().sample_transfer()
     }
 
     /// The polling form of [`Self::flush`].
