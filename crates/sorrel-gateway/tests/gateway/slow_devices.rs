@@ -143,11 +143,11 @@ async fn throttles_a_connection_above_its_frame_rate_without_losing_frames() {
 }
 
 /// Each transfer of these tests takes over twice this long.
-const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(6);
 
 async fn connect_over_slow_link(harness: &Harness) -> Device {
     let link = SlowLink {
-        bytes_per_s: 10_000,
+        bytes_per_s: 7_000,
         round_trip: Duration::ZERO,
     };
     let mut url = harness.url.clone();
@@ -193,7 +193,7 @@ async fn keeps_a_silent_device_while_its_tcp_acknowledges_output() {
     let subscription = harness.receive_request().await;
     // More than the device reads and its kernel buffers.
     (0..256).for_each(|_| subscription.answer(create_push(64 << 10)));
-    for _ in 0..85 {
+    for _ in 0..125 {
         tokio::time::sleep(Duration::from_millis(100)).await;
         device.receive().await;
     }

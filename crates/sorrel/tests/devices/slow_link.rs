@@ -1,9 +1,12 @@
-//! The largest blob over a link that keeps failing.
+//! Transfers over links that are slow or keep failing.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use sorrel_client::MAX_BLOB_BYTES;
+use sorrel_fixtures::SlowLink;
 
+use crate::support::command::{receive_events, run_command, run_command_with_input};
 use crate::support::proxy::{Proxy, UplinkLimits};
 use crate::support::*;
 
@@ -31,4 +34,28 @@ async fn resumes_upload_across_disconnects_within_one_and_a_half_times_its_size(
     );
     assert!(traffic.connection_count.load(Ordering::Relaxed) >= 9);
     assert_inbox_becomes(&recipient, &expected_blobs).await;
+}
+
+/// The blob takes 11 s in each direction, and fits one message.
+#[tokio::test]
+async fn send_and_recv_outlast_their_timeout_while_bytes_move() {
+    let relay = TestRelay::start().await;
+    let directories = relay.create_closed_group(["a", "b"], LONG_RELEASE_AFTER);
+    let [sender, recipient] = directories.await;
+    let link = SlowLink {
+        bytes_per_s: 10_000,
+        round_trip: Duration::from_millis(200),
+    };
+    let mut url = relay.get_url().clone();
+    let gateway_address = url.gateways[0].to_string().parse().unwrap();
+    url.gateways = vec![link.start(gateway_address).await.into()];
+    for directory in [&sender, &recipient] {
+        let output = run_command("set-relay", directory, &["--relay", &url.to_string()]).await;
+        output.expect_success();
+    }
+
+    let (blob, arguments) = (generate_blob(1, 100_000), ["--timeout", "8s"]);
+    let output = run_command_with_input("send", &sender, &arguments, &blob).await;
+    output.expect_success();
+    assert_eq!(receive_events(&recipient, &arguments).await.len(), 1);
 }
