@@ -215,10 +215,11 @@ impl Worker {
             Err(reason) => return metrics.rejected_connections.increment(reason),
         };
         metrics.accepted_connections.inc();
-        let id = self
-            .router
-            .borrow_mut()
-            .add_connection(access_token, Instant::now());
+        let id = self.router.borrow_mut().add_connection(
+            access_token,
+            permits.0.find_reserved_budget(),
+            Instant::now(),
+        );
         let result = poll_fn(|context| self.poll_connection(id, &mut socket, context)).await;
         self.router.borrow_mut().remove_connection(id);
         let reason = match result {
@@ -265,7 +266,7 @@ impl Worker {
     ) -> Poll<Result<CloseReason, SocketError>> {
         let mut router = self.router.borrow_mut();
         let now = Instant::now();
-        router.check_output_progress(id, || socket.sample_send_queue(), now);
+        router.check_output_progress(id, || socket.sample_transfer(), now);
         loop {
             // The socket holds one message at a time, so the router accounts for the rest.
             while socket.poll_flush(context)?.is_ready()

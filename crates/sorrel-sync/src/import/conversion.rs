@@ -64,7 +64,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         backlog.link_secrets.insert(peer_id, secrets.collect());
         match peer.standing {
             Standing::New | Standing::Member => {
-                drop(confirmed_seqs.insert(peer_id, peer.confirmed_seq))
+                confirmed_seqs.insert(peer_id, peer.confirmed_seq);
             }
             Standing::Leaving => drop(backlog.removed_ids.insert(peer_id)),
             Standing::Retired => drop(backlog.retired_ids.insert(peer_id)),

@@ -157,8 +157,11 @@ impl Mailboxes {
         }
         let resulting_count = self.count_cells(mailbox_id) + added_count - freed_count;
         if is_reserved {
-            let limit = (self.limits.mailbox_quota_cells.saturating_mul(2)).saturating_add(RESERVED_CELLS as usize);
-            return (resulting_count <= limit).then_some(()).ok_or(RefusalReason::MailboxQuota);
+            let limit = (self.limits.mailbox_quota_cells.saturating_mul(2))
+                .saturating_add(RESERVED_CELLS as usize);
+            return (resulting_count <= limit)
+                .then_some(())
+                .ok_or(RefusalReason::MailboxQuota);
         }
         if resulting_count > self.limits.mailbox_quota_cells {
             Err(RefusalReason::MailboxQuota)

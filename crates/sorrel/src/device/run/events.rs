@@ -84,6 +84,7 @@ pub async fn format_event(client: &Client, event: ClientEvent) -> Option<Value> 
         }
         Event::Removed => json!({"event": "removed"}),
         Event::Forked => json!({"event": "forked"}),
+        Event::UpgradeConflict => json!({"event": "upgrade_conflict"}),
         Event::InboxAdvanced => return None,
     })
 }
