@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::ThreadRng;
 use sorrel_net::AccessToken;
-use sorrel_net::device::{CloseReason, SendQueueSample};
+use sorrel_net::device::{CloseReason, TransferSample};
 use sorrel_net::link::LinkSender;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::{
@@ -39,6 +39,7 @@ use self::writes::Write;
 use crate::config::{GatewayConfig, Limits, Timeouts};
 use crate::fair_queue::FairQueue;
 use crate::metrics::Metrics;
+use crate::reserved_budget::ReservedBudget;
 use crate::token_bucket::TokenBucket;
 use crate::write_window::WriteWindow;
 
@@ -110,10 +111,15 @@ impl Router {
     }
 
     /// Registers a connection and queues the relay key as its first frame.
-    pub fn add_connection(&mut self, access_token: AccessToken, now: Instant) -> ConnectionId {
+    pub fn add_connection(
+        &mut self,
+        access_token: AccessToken,
+        reserved_budget: Option<ReservedBudget>,
+        now: Instant,
+    ) -> ConnectionId {
         // A reload may have revoked the token during the handshake.
         let is_revoked = !self.access_tokens.contains(&access_token);
-        let id = self.connections.insert(access_token, now);
+        let id = self.connections.insert(access_token, reserved_budget, now);
         self.connections
             .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
         if is_revoked {
@@ -150,16 +156,16 @@ impl Router {
         self.connections.get_mut(id).record_partial_input(now);
     }
 
-    /// Calls `sample_send_queue` if a timeout of the connection is near.
+    /// Calls `sample_transfer` if a timeout of the connection is near.
     pub fn check_output_progress(
         &mut self,
         id: ConnectionId,
-        sample_send_queue: impl FnOnce() -> SendQueueSample,
+        sample_transfer: impl FnOnce() -> TransferSample,
         now: Instant,
     ) {
         let connection = self.connections.get_mut(id);
         if std::mem::take(&mut connection.is_sample_due)
-            && sample_send_queue() == SendQueueSample::Advancing
+            && sample_transfer() == TransferSample::Advancing
         {
             connection.record_output_progress(now);
         }
