@@ -64,6 +64,8 @@ pub enum Event {
     ChangeFinished { rejection: Option<String> },
     /// The relay has lost a roster change and the group is split. Link the devices again.
     Forked,
+    /// A removed device has tried to lead the upgrade from 0.1. Members that followed it must be linked again.
+    UpgradeConflict,
 }
 
 impl From<ClientEvent> for Event {
@@ -132,6 +134,7 @@ impl From<ClientEvent> for Event {
                 rejection: result.err().map(|rejection| rejection.to_string()),
             },
             Source::Forked => Self::Forked,
+            Source::UpgradeConflict => Self::UpgradeConflict,
         }
     }
 }
