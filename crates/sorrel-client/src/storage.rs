@@ -7,12 +7,13 @@ mod maintenance;
 mod options;
 mod write_lock;
 
+use std::cell::Cell;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionState, ffi};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 use sorrel_sync::{Storage, StorageError};
 
 pub use self::cipher::StorageKey;
@@ -47,6 +48,11 @@ const CONNECTION_PRAGMAS: &str = "
 
 const RELAY_URL_ASSOCIATED_DATA: &[u8] = b"settings.relay_url";
 
+/// The cause in a [`StorageError::Backend`] for a write after [`SqliteStorage::begin_read`].
+#[derive(Debug, thiserror::Error)]
+#[error("the transaction is read-only")]
+pub(crate) struct ReadOnlyError;
+
 /// [`Storage`] in the file `device.sqlite` of a directory. Every method blocks.
 pub struct SqliteStorage {
     connection: Connection,
@@ -56,6 +62,8 @@ pub struct SqliteStorage {
     data_version: i64,
     /// `PRAGMA data_version` before the last successful `sync_wal`.
     synced_data_version: Option<i64>,
+    /// The open transaction is one of `begin_read`.
+    is_read_only: Cell<bool>,
     /// A sync of the log failed, and no checkpoint has copied the whole log since.
     has_wal_sync_failed: bool,
     /// The connection's count of changed rows when other processes were last notified.
@@ -145,11 +153,12 @@ impl SqliteStorage {
         CommitWatcher::new(lock_path, poll_interval)
     }
 
-    /// Starts a transaction that the next `begin` continues, and that must not write. It sees the
-    /// last commit and takes no write lock. Returns [`Self::has_foreign_commit`].
+    /// Starts a transaction that the next `begin` continues, in which a write fails with
+    /// [`ReadOnlyError`]. It sees the last commit and takes no write lock. Returns [`Self::has_foreign_commit`].
     pub(crate) fn begin_read(&self) -> Result<bool, StorageError> {
         self.execute("BEGIN DEFERRED", ())?;
         self.has_foreign_commit()
+            .inspect(|_| self.is_read_only.set(true))
             .inspect_err(|_| drop(self.execute("ROLLBACK", ())))
     }
 
@@ -207,6 +216,7 @@ impl SqliteStorage {
             cipher: None,
             data_version: 0,
             synced_data_version: None,
+            is_read_only: Cell::new(false),
             has_wal_sync_failed: false,
             announced_change_count: 0,
             wal_path,
@@ -245,6 +255,14 @@ impl SqliteStorage {
             .map_err(convert_error)
     }
 
+    /// SQLite would upgrade the transaction, which fails for good once another process has committed.
+    fn require_writable(&self) -> Result<(), StorageError> {
+        match self.is_read_only.get() {
+            true => Err(StorageError::Backend(Box::new(ReadOnlyError))),
+            false => Ok(()),
+        }
+    }
+
     fn encode_value(&self, key: &[u8], value: Bytes) -> Bytes {
         match &self.cipher {
             Some(cipher) => cipher.seal_value(key, &value).into(),
@@ -272,7 +290,7 @@ impl Storage for SqliteStorage {
             .query_value("PRAGMA data_version")
             .inspect_err(|_| self.rollback())?;
         // A transaction of `begin_read` reports nothing as durable.
-        if self.connection.transaction_state(Some("main")) != Ok(TransactionState::Read) {
+        if !self.is_read_only.get() {
             self.sync_wal(data_version).inspect_err(|_| {
                 self.rollback();
                 self.recover_from_failed_sync();
@@ -282,6 +300,7 @@ impl Storage for SqliteStorage {
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {
+        self.is_read_only.set(false);
         (self.execute("COMMIT", ())).inspect_err(|_| self.rollback())?;
         let change_count = self.connection.total_changes();
         if std::mem::replace(&mut self.announced_change_count, change_count) != change_count {
@@ -291,6 +310,7 @@ impl Storage for SqliteStorage {
     }
 
     fn rollback(&mut self) {
+        self.is_read_only.set(false);
         // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
         let _ = self.execute("ROLLBACK", ());
     }
@@ -305,6 +325,7 @@ impl Storage for SqliteStorage {
     }
 
     fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
+        self.require_writable()?;
         self.execute(
             "INSERT INTO entries VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2",
             [key, &self.encode_value(key, value)],
@@ -312,6 +333,7 @@ impl Storage for SqliteStorage {
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.require_writable()?;
         self.execute("DELETE FROM entries WHERE key = ?1", [key])
     }
 

@@ -6,10 +6,13 @@ use std::time::{Duration, SystemTime};
 
 use sorrel_net::RelayUrl;
 use sorrel_net::device::Proxy;
-use sorrel_sync::{Device, DeviceConfig, DeviceError, MAX_BLOB_BYTES, RuntimeConfig, Timestamp};
+use sorrel_sync::{
+    Device, DeviceConfig, DeviceError, MAX_BLOB_BYTES, RuntimeConfig, StorageError, Timestamp,
+};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::{Client, MAX_QUEUED_BYTES};
+use crate::storage::ReadOnlyError;
 use crate::worker::{CALL_QUEUE_CAPACITY, Receivers, Worker, read_relay_url};
 use crate::{ClientError, OpenError, SqliteStorage, StorageOptions};
 
@@ -96,13 +99,33 @@ impl Client {
         directory: impl AsRef<Path>,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        let directory = directory.as_ref().to_owned();
-        let open_storage = move |options: &StorageOptions| SqliteStorage::open(&directory, options);
-        let open_device = |storage: SqliteStorage, runtime, now| {
-            storage.begin_read()?;
-            Device::open(storage, runtime, now)
+        let open_with_lock = |should_lock: bool| {
+            let directory = directory.as_ref().to_owned();
+            let open_storage =
+                move |options: &StorageOptions| SqliteStorage::open(&directory, options);
+            let open_device = move |storage: SqliteStorage, runtime, now| {
+                if !should_lock {
+                    storage.begin_read()?;
+                }
+                Device::open(storage, runtime, now)
+            };
+            Self::start(open_storage, open_device, options.clone())
         };
-        Self::start(open_storage, open_device, options).await
+        // Only the upgrade of an earlier format writes, and needs the lock.
+        let (reading, upgrading) = (open_with_lock(false), open_with_lock(true));
+        let result = reading.await;
+        match result
+            .as_ref()
+            .err()
+            .and_then(ClientError::get_device_error)
+        {
+            Some(DeviceError::Storage(StorageError::Backend(cause)))
+                if cause.is::<ReadOnlyError>() =>
+            {
+                upgrading.await
+            }
+            _ => result,
+        }
     }
 
     async fn start(

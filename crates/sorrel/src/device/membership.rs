@@ -11,7 +11,8 @@ use super::arguments::{
 };
 use super::qr_code::print_qr_code;
 use super::syncing::{
-    ProgressDisplay, explain_missing_blobs, flush_before_exit, flush_device, run_until_stall,
+    ProgressDisplay, explain_missing_blobs, flush_before_exit, flush_device, run_until_interrupt,
+    run_until_stall,
 };
 use crate::output::{print_line, print_note};
 
@@ -113,11 +114,8 @@ async fn change_roster<T>(
     change: impl Future<Output = Result<T, ClientError>>,
 ) -> anyhow::Result<T> {
     let _display = ProgressDisplay::start(client, None);
-    let result = tokio::select! {
-        result = run_until_stall(client, timeout, ConnectError::is_permanent, change) => result,
-        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-    };
-    let error = match result {
+    let change = run_until_stall(client, timeout, ConnectError::is_permanent, change);
+    let error = match run_until_interrupt(change).await {
         Ok(value) => return Ok(value),
         Err(error) => error,
     };
@@ -149,7 +147,7 @@ async fn change_roster<T>(
 
 async fn upload_history(client: &Client, timeout: Duration) -> anyhow::Result<()> {
     let _display = ProgressDisplay::start(client, None);
-    flush_device(client, timeout).await?;
+    run_until_interrupt(flush_device(client, timeout)).await?;
     for member in client.get_status().await?.members {
         if let Some(reason) = member.refusal {
             let recipient = member.device_id;

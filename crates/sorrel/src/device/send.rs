@@ -10,7 +10,9 @@ use bytes::Bytes;
 use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES};
 
 use super::arguments::SendArguments;
-use super::syncing::{ProgressDisplay, flush_before_exit, flush_device, run_until_stall};
+use super::syncing::{
+    ProgressDisplay, flush_before_exit, flush_device, run_until_interrupt, run_until_stall,
+};
 use crate::output::print_line;
 
 /// The default timeout, and its increase per MiB, which allows for one copy at 0.5 Mbit/s.
@@ -54,11 +56,14 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
 
 async fn wait_until_sent(client: &Client, seq: u64, timeout: Duration) -> anyhow::Result<()> {
     let wait = client.wait_until_sent(seq);
-    tokio::select! {
-        result = run_until_stall(client, timeout, ConnectError::is_permanent, wait) => result,
-        // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
-        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-    }
+    // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
+    run_until_interrupt(run_until_stall(
+        client,
+        timeout,
+        ConnectError::is_permanent,
+        wait,
+    ))
+    .await
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Bytes> {

@@ -1,6 +1,6 @@
 //! Waiting for the relay in a command: timeouts, their explanations, and the progress bar.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -39,6 +39,17 @@ pub async fn run_until_stall<T>(
     }
 }
 
+/// Makes Ctrl-C an error of `call`, so that the command can say what remains to be done. From the
+/// first use on, Ctrl-C no longer ends the process by itself.
+pub async fn run_until_interrupt<T>(
+    call: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        result = call => result,
+        Ok(()) = tokio::signal::ctrl_c() => bail!("interrupted"),
+    }
+}
+
 /// Briefly tries to upload the acknowledgments. Those that are left stay due.
 pub async fn flush_before_exit(client: &Client) {
     let flush = flush_device(client, EXIT_FLUSH_TIMEOUT);
@@ -46,23 +57,36 @@ pub async fn flush_before_exit(client: &Client) {
 }
 
 /// Completes when `client` has made no progress for `timeout`. Pings, reconnections and failing
-/// retries move bytes too, but do not count.
+/// retries move bytes too, but do not count. A completed write does, but the idle time between
+/// writes adds up until something arrives: a waiting device repeats its requests for ever.
 pub async fn wait_for_stall(client: &Client, timeout: Duration) {
-    let measure_progress = |progress: &Progress| {
+    let measure_transfer = |progress: &Progress| {
         [
             progress.count_received_cells(),
-            progress.counters.writes_completed,
             progress.last_sent_seq,
             progress.transfer_progress_count,
         ]
     };
     let mut receiver = client.watch_progress();
+    let mut previous = receiver.borrow_and_update().clone();
+    let (mut time_since_write, mut idle_time) = (Duration::ZERO, Duration::ZERO);
     loop {
-        let previous = measure_progress(&receiver.borrow());
-        let change = receiver.wait_for(|progress| measure_progress(progress) != previous);
-        if !matches!(tokio::time::timeout(timeout, change).await, Ok(Ok(_))) {
+        let start_time = Instant::now();
+        let stalled_time = time_since_write.max(idle_time * u32::from(previous.is_idle));
+        let remaining_time = timeout.saturating_sub(stalled_time);
+        let change = tokio::time::timeout(remaining_time, receiver.changed());
+        if remaining_time.is_zero() || !matches!(change.await, Ok(Ok(()))) {
             return;
         }
+        let progress = receiver.borrow_and_update().clone();
+        time_since_write += start_time.elapsed();
+        idle_time += start_time.elapsed() * u32::from(previous.is_idle);
+        if measure_transfer(&progress) != measure_transfer(&previous) {
+            (time_since_write, idle_time) = (Duration::ZERO, Duration::ZERO);
+        } else if progress.counters.writes_completed != previous.counters.writes_completed {
+            time_since_write = Duration::ZERO;
+        }
+        previous = progress;
     }
 }
 

@@ -6,6 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
+use serde_json::json;
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
 use sorrel_client::{
     Client, ClientOptions, DeviceConfig, SqliteStorage, StorageKey, StorageOptions, SyncPhase,
@@ -17,7 +19,7 @@ use sorrel_relay::map::Incarnation;
 use sorrel_store::{DigestKey, Store, StoreConfig, TieredStore};
 use sorrel_wire::keys::derive_bytes;
 
-use crate::support::command::EXECUTABLE;
+use crate::support::command::{EXECUTABLE, get_status};
 use crate::support::*;
 
 const PLAIN_DEVICE: &str = "phone";
@@ -228,4 +230,28 @@ async fn run_deployment(directory: &Path) {
 fn delivers_every_blob_of_version_1_deployment() {
     let directory = Fixtures::new("deployment", 1).copy_directory("files", create_deployment);
     run_deployment(directory.path());
+}
+
+#[tokio::test]
+async fn upgrades_version_1_device_that_several_processes_open_at_once() {
+    let directory = Fixtures::new("deployment", 1).copy_directory("files", create_deployment);
+    let phone = directory.path().join(PLAIN_DEVICE);
+    let mut lock_holder = SqliteStorage::open(&phone, &StorageOptions::default()).unwrap();
+    sorrel_sync::Storage::begin(&mut lock_holder).unwrap();
+
+    // Each has read the old version by the time that the first can write.
+    let release_lock = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        drop(lock_holder);
+    };
+    let (statuses, ()) = tokio::join!(
+        join_all([&phone; 3].map(|path| get_status(path))),
+        release_lock
+    );
+
+    for status in statuses {
+        let outbox = json!({"queued": 2, "sent": 2, "delivered": 1});
+        assert_eq!(status["outbox"], outbox);
+        assert_eq!(status["members"].as_array().unwrap().len(), 2, "{status}");
+    }
 }

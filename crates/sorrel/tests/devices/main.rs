@@ -14,6 +14,8 @@ mod lifecycle;
 #[allow(dead_code, reason = "the cluster tests use the rest")]
 #[path = "../cluster/mailbox_client.rs"]
 mod mailbox_client;
+#[cfg(target_os = "linux")]
+mod memory;
 mod outage;
 mod phone;
 mod poison;

@@ -1,4 +1,4 @@
-//! What a phone needs: few wake-ups, little memory, disk space back, and waits that end.
+//! What a phone needs: few wake-ups, disk space back, and waits that end.
 
 use std::path::Path;
 use std::time::Duration;
@@ -159,96 +159,5 @@ async fn reports_no_completeness_over_silently_dead_connection() {
             phone.get_status().await.unwrap().inbox_count,
             expected_count
         );
-    }
-}
-
-#[cfg(target_os = "linux")]
-mod memory {
-    use super::*;
-
-    const DIRECTORY_VARIABLE: &str = "SORREL_TEST_EXTENSION_DIRECTORY";
-    const MAX_ANONYMOUS_KIBIBYTES: u64 = 15 << 10;
-
-    /// Returns the process's anonymous memory, or an estimate of its peak if that is larger. The
-    /// kernel records the peak only together with mapped files, which grow and never shrink here.
-    fn measure_anonymous_kibibytes() -> u64 {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap();
-        let read_field = |name| {
-            let (_, rest) = status.split_once(name).unwrap();
-            rest.split_whitespace()
-                .next()
-                .unwrap()
-                .parse::<u64>()
-                .unwrap()
-        };
-        let mapped_kibibytes = read_field("RssFile:") + read_field("RssShmem:");
-        read_field("RssAnon:").max(read_field("VmHWM:").saturating_sub(mapped_kibibytes))
-    }
-
-    /// Does what a notification extension does, in a process of its own.
-    async fn sync_with_low_memory(directory: &Path) {
-        let options = ClientOptions {
-            is_online: false,
-            ..ClientOptions::default()
-        };
-        let client = Client::open(directory, options.with_low_memory())
-            .await
-            .unwrap();
-        let mut sync = std::pin::pin!(client.sync_once(TIMEOUT));
-        let mut peak_kibibytes = 0;
-        let outcome = loop {
-            let result = tokio::time::timeout(Duration::from_millis(2), &mut sync).await;
-            peak_kibibytes = peak_kibibytes.max(measure_anonymous_kibibytes());
-            if let Ok(outcome) = result {
-                break outcome.unwrap();
-            }
-        };
-        client.close().await;
-        println!("peak_kibibytes={peak_kibibytes} outcome={outcome:?}");
-        assert!(peak_kibibytes <= MAX_ANONYMOUS_KIBIBYTES);
-    }
-
-    #[tokio::test]
-    async fn syncs_large_blobs_and_long_backlog_within_15_mib() {
-        if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
-            return sync_with_low_memory(directory.as_ref()).await;
-        }
-        let relay = TestRelay::start().await;
-        for (blob_count, blob_bytes, expected_outcome) in [
-            (1, 4 << 20, "Waiting { missing_count: 1,"),
-            (1, MAX_BLOB_BYTES, "Waiting { missing_count: 1,"),
-            (20_000, 512, "Synced"),
-        ] {
-            let names = ["sender", "phone"].map(|role| format!("{role}-{blob_bytes}"));
-            let names = names.each_ref().map(String::as_str);
-            let [sender, phone] = relay.create_group(names, LONG_RELEASE_AFTER).await;
-            phone.close().await;
-            let (directory, expected_blobs) = (
-                relay.get_path(names[1]),
-                generate_blobs(blob_count, blob_bytes),
-            );
-            send_blobs(&sender, &expected_blobs).await;
-            sender.close().await;
-
-            let mut command = tokio::process::Command::new(std::env::current_exe().unwrap());
-            command.args([
-                "--nocapture",
-                "syncs_large_blobs_and_long_backlog_within_15_mib",
-            ]);
-            let output = command
-                .env(DIRECTORY_VARIABLE, &directory)
-                .output()
-                .await
-                .unwrap();
-            let text = String::from_utf8_lossy(&output.stdout);
-            println!("blob_bytes={blob_bytes}: {text}");
-            assert!(
-                output.status.success() && text.contains(expected_outcome),
-                "{output:?}"
-            );
-
-            // The app assembles what the extension has stored, without the relay.
-            assert_inbox_becomes(&open_offline(&directory).await, &expected_blobs).await;
-        }
     }
 }
