@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use sorrel_client::{
     BlobId, Client, ClientOptions, DeviceError, DeviceId, InboxContent, SyncOutcome, SyncPhase,

@@ -24,7 +24,8 @@ def find_failure_cause(
     group: GroupState, event: events.ErrorReported | events.ChangeFailed
 ) -> str | None:
     device = group.devices[event.device]
-    if group.may_be_removed(device):
+    is_leaving = isinstance(event, events.ChangeFailed) and event.command == "leave"
+    if group.may_be_removed(device) and not is_leaving:
         return "removal of the device"
     if isinstance(event, events.ErrorReported):
         if device.invalid_input_count > 0:

@@ -31,9 +31,15 @@ async def run_family_mixed(group: Group) -> None:
 async def _run_family(group: Group, weights: dict[Operation, int]) -> None:
     generator = group.random
     await group.create_devices(generator.randint(1, 4), generator.choice([2, 2, WEEK_S]))
+    has_copies = _restore in weights
     weights = COMMON_WEIGHTS | weights
     for _ in range(generator.randint(6, 20)):
-        devices = group.list_live_devices()
+        # A device that knows of its removal can only fail, so it acts less often.
+        devices = [
+            device
+            for device in group.list_live_devices()
+            if not group.state.devices[device.name].has_reported_removal or generator.random() < 0.2
+        ]
         actors = generator.sample(devices, min(len(devices), generator.choice([1, 1, 2, 3])))
         operations = generator.choices(list(weights), list(weights.values()), k=len(actors))
         senders = [device for device in devices if device.is_running and device not in actors]
@@ -41,9 +47,19 @@ async def _run_family(group: Group, weights: dict[Operation, int]) -> None:
             *(operation(group, actor) for operation, actor in zip(operations, actors, strict=True)),
             send_traffic(group, senders, 0.4 if senders else 0, crash_probability=0.05),
         )
-        if generator.random() < 0.1:
+        if generator.random() < 0.15:
             # Long enough for the running devices to release the copies of the others.
             await asyncio.sleep(ACKNOWLEDGMENT_DELAY_S + 3)
+            await _fail_holders(group, has_copies)
+
+
+async def _fail_holders(group: Group, has_copies: bool) -> None:
+    """After an eviction, all running devices may prune, be restored or be destroyed at once."""
+    operations: list[Operation | None] = [None, _prune, _prune]
+    operation = group.random.choice([*operations, _restore if has_copies else _lose_holder])
+    for device in group.list_live_devices():
+        if operation and device.is_running:
+            await operation(group, device)
 
 
 async def _send(group: Group, device: Device) -> None:
@@ -86,6 +102,11 @@ async def _replace(group: Group, old_device: Device) -> None:
 
 async def _destroy(group: Group, device: Device) -> None:
     if len(group.list_remaining_devices()) > 3 or group.random.random() < 0.2:
+        await group.destroy_device(device)
+
+
+async def _lose_holder(group: Group, device: Device) -> None:
+    if group.list_remaining_devices() != [device]:
         await group.destroy_device(device)
 
 
