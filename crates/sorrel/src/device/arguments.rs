@@ -155,9 +155,9 @@ pub struct SendArguments {
     /// An idempotency key: repeating the command with it sends nothing new.
     #[arg(long)]
     pub key: Option<String>,
-    /// How long to wait for the relay without any progress. Default: 20s, plus 20s for each MiB.
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    pub timeout: Option<Duration>,
+    /// How long to wait for the relay without any progress.
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
+    pub timeout: Duration,
 }
 
 #[derive(Debug, Args)]

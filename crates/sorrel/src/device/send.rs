@@ -13,17 +13,13 @@ use super::arguments::SendArguments;
 use super::syncing::{ProgressDisplay, flush_before_exit, flush_device, run_until_stall};
 use crate::output::print_line;
 
-/// The default timeout, and its increase per MiB, which allows for one copy at 0.5 Mbit/s.
-const TIMEOUT_STEP: Duration = Duration::from_secs(20);
-
 pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
         let data = match arguments.file.as_deref().filter(|&path| path != "-") {
             Some(path) => read_file(path).with_context(|| format!("cannot send {path:?}"))?,
             None => read_blob(io::stdin()).context("cannot send standard input")?,
         };
-        let default_timeout = TIMEOUT_STEP * (1 + (data.len() >> 20) as u32);
-        let timeout = arguments.timeout.unwrap_or(default_timeout);
+        let timeout = arguments.timeout;
 
         // The addition may have happened since this device last connected.
         if client.get_link_code().is_some() {
