@@ -53,9 +53,10 @@ pub fn run_script(hooks: Hooks) -> usize {
     let mut group = Group::new(hooks);
     let [author, holder, sleeper] = [0, 1, 2];
     for index in [holder, sleeper] {
-        let code = group.members[index].device.get_link_code();
         // An edit may have made any operation impossible, so results are not checked.
-        group.members[author].device.add_device(&code).ok();
+        if let Some(code) = group.members[index].device.get_link_code() {
+            group.members[author].device.add_device(&code, true).ok();
+        }
         group.run_steps(2);
     }
     group.send_blobs(sleeper);
@@ -69,8 +70,11 @@ pub fn run_script(hooks: Hooks) -> usize {
     group.set_online(sleeper, true);
     group.run_steps(4);
     let author_id = group.members[author].device.get_device_id();
-    group.members[holder].device.remove_device(author_id).ok();
+    (group.members[holder].device.remove_device(author_id, true)).ok();
     group.send_blobs(holder);
+    group.set_online(author, true);
+    group.members[holder].device.leave_group(false).ok();
+    group.run_steps(2);
 
     let (runtime, now) = (group.build_runtime(9), group.get_time());
     let blob_counts = group.members.into_iter().map(|member| {
@@ -106,8 +110,10 @@ impl Group {
                 group.build_runtime(index as u8),
                 group.get_time(),
             );
+            let mut device = device.expect("a device is created");
+            device.set_plaintext_editor(group.hooks.edit_plaintext);
             group.members.push(Member {
-                device: device.expect("a device is created"),
+                device,
                 is_online: false,
                 connection_count: 0,
                 inbox: VecDeque::new(),
@@ -120,7 +126,6 @@ impl Group {
     fn build_runtime(&self, seed: u8) -> RuntimeConfig {
         let mut runtime = RuntimeConfig::new(self.signing_key.get_verifying_key(), [seed; 32]);
         runtime.channel_lifetime = 100 * DEFAULT_RELEASE_AFTER;
-        runtime.edit_plaintext = Some(self.hooks.edit_plaintext);
         runtime
     }
 

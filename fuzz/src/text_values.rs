@@ -41,7 +41,10 @@ pub fn list_seeds() -> Vec<Vec<u8>> {
     let (key, token) = ("A".repeat(43), "A".repeat(22));
     let seeds = [
         format!("sorrel1://relay.example:443,[2001:db8::1]:8443,192.0.2.1:1/{key}/{key}/{token}"),
-        device.get_link_code().to_string(),
+        device
+            .get_link_code()
+            .expect("the device is in no group")
+            .to_string(),
         device.get_device_id().to_string(),
         Cursor::default().to_string(),
         authority.to_pem(),
