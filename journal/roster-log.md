@@ -1,0 +1,57 @@
+# A linear roster log instead of a set of entries
+
+## Problem
+
+Version 1 kept the roster as a grow-only set of signed entries. Devices cannot tell from an unordered set whether a write came
+before a removal, so each fix added a special case: cutoffs, `Keep` entries, three rules for cycles, home mailboxes, key leases, a poll
+at each start. Twenty sequences of ordinary commands still lost sent blobs and reported `synced`. With its exemptions switched off,
+the oracle failed 158 of 1,000 lifecycle seeds (`honest-oracle.md`).
+
+## Options
+
+| Option | Why not |
+|---|---|
+| More rules on the set | The two runs in which a removed device writes before and after its removal leave the same cells. No rule separates them. |
+| Read the roster slot after each append, without seals | Every send would touch one ID per group, and a removed device could write to a sleeper for 18 months. |
+| The control plane's Raft orders roster changes | It would record the order of all groups' changes. |
+| One marker cell per process instead of tokens | Misses a snapshot of a running device, which acks on under the same marker. |
+| Write-once slots, sealed mailboxes per epoch, and reader tokens | Chosen. `slots-seals-tokens.md` has the relay's side. |
+
+The price: a thief who removes the others first now keeps the group.
+
+## Decisions within the design
+
+These are arguments, checked by the simulator and the black-box check. Only those with a number were measured.
+
+- **A link code is reserved before its entry.** Reading the welcome slot alone lets two groups add one device concurrently, and the loser
+  keeps a member that never answers. The reservation costs a third slot of 16 KiB per addition.
+- **An entry has no encrypted roster.** It makes one change, so a removed device could compute the next roster anyway, and everyone
+  in it already has a welcome.
+- **The reader signs with a blinded key.** Revealing the blinded private key to the node would save the signature check, but a member
+  and a node together would then have the owner's signing key: cards of version 1 have no other key to blind.
+- **One subscription, to one mailbox at a time.** Parallel drains of old epochs would need a second drain of the current one, because
+  a release in an old mailbox is announced in a newer one. A sleeper pays two round trips per epoch, and uploads after them.
+- **Pruned history is a loss report.** Version 1 sent a new device the header of every pruned record: 30,690 cells for 150,000 blobs.
+  Now nothing is sent, and the headers in messages are gone. The new device waits for every member's answer first.
+- **Records after a loss start a branch without a parent.** Extending the old branch would make an acknowledgment of the new head cover
+  records that may be on another fork, and a holder would prune them. The price is one more head per loss, which peers acknowledge by name.
+- **An answer says which record the holder lacks, not that it has sent everything.** It can then overtake the holder's data.
+- **No second drain of old mailboxes before a loss report.** A final drain has every confirmed cell. Each copy that joins is asked for the
+  lost records instead, because restoring an old backup is what a user tries next.
+- **A copy keeps the sequence numbers that it had signed.** Signing its queued blobs again under the new ID would deliver those twice that
+  the original has sent.
+- **A refused status is repeated as a reserved write, and releases follow its confirmation.** An update that appends a status and releases
+  cells can reach one replica, whose tombstones then spread without the status.
+- **Small messages have priority by their cell IDs.** A second mailbox for large blobs would double subscriptions, tokens and quota. A
+  prefix in the cell ID would show sizes on disk. The class is a hash with the write key, which no node stores, and costs the sender two tries per cell.
+
+## What failed
+
+| First version | Found by | Fix |
+|---|---|---|
+| A reserved write could exceed the current limit by 256 cells. A mailbox far above a full relay's limit refused the status, so nothing was released. | Scenario | Its limit is twice the quota, at every level. |
+| A process that reloaded another's heads reported `synced` over the gaps. | 1.3% of seeds | Gaps at a reload count as reported. |
+| A loss report began after the highest stored record, although the lost branch had forked earlier. | Seeds | A holder of the headers names the common record. Otherwise a report for a sender with copies starts at 1. |
+| A copy counted its original's `Leave` as its own. | Seeds | The copy rejects it. |
+| A removed device did not seal, and the others waited for it if its remover had died after the claim. | Seeds | It seals too. |
+| An ack could replace a token that was newer than its own. | Review against the model | Only a later commit's token replaces it. |
