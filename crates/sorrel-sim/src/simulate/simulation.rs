@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use sorrel_sync::{DEFAULT_RELEASE_AFTER, Device, Event, RuntimeConfig, Timestamp};
+use sorrel_sync::{
+    BlobState, DEFAULT_RELEASE_AFTER, Device, DeviceId, Event, RuntimeConfig, Timestamp,
+};
 use sorrel_wire::frame::MessageQueue;
 use sorrel_wire::{CellId, MailboxId};
 
@@ -127,8 +129,8 @@ pub(super) struct Process {
     pub timer_event: Option<EventKey>,
     /// The app has not yet compared its own state with that of the device.
     pub is_just_opened: bool,
-    /// The numbers of own blobs up to those of the last `Sent` and `Delivered` events.
-    pub reported_counts: [usize; 2],
+    /// Per sender ID and state, the sequence number of the last `Sent` or `Delivered` event.
+    pub reported_seqs: BTreeMap<(DeviceId, BlobState), u64>,
 }
 
 pub(super) enum ScheduledEvent {
@@ -259,9 +261,8 @@ impl Simulation {
                     self.log_cells("ack", mailbox_id, &cell_ids);
                     self.oracle.record_ack(mailbox_id, &cell_ids);
                 }
-                RelayAction::ReportedRemoved(mailbox_id, cell_ids) => {
-                    self.oracle
-                        .record_reported_tombstones(mailbox_id, &cell_ids);
+                RelayAction::Probed(mailbox_id, cell_ids) => {
+                    self.oracle.record_probe(mailbox_id, &cell_ids);
                 }
                 RelayAction::Released(mailbox_id, cell_ids, epoch) => {
                     self.log_cells("release", mailbox_id, &cell_ids);
