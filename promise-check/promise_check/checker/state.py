@@ -197,7 +197,7 @@ class GroupState:
     def list_reported_blobs(self, event: events.LossReported) -> list[Blob]:
         """Lists the blobs that the device lacks and that `event` may refer to."""
         device = self.devices[event.device]
-        blobs = [blob for blob in self.blobs.values() if device.is_missing(blob)]
+        blobs = [blob for blob in self.blobs.values() if not device.has_blob(blob)]
         if event.sender_id is None:
             return blobs
         return [

@@ -242,7 +242,7 @@ def _append_to_inbox(group: GroupState, device: DeviceState, event: InboxEntry) 
     if event.sender_id is not None:
         device.covered_seqs.update((event.sender_id, seq) for seq in get_lost_seqs(event))
     for blob in group.list_reported_blobs(event):
-        if cause := find_loss_cause(group, blob):
+        if device.is_missing(blob) and (cause := find_loss_cause(group, blob)):
             device.lost_blobs.add(blob)
             if blob.is_sent:
                 size = "" if event.sender_id else ", of unknown size"

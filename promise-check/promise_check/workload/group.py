@@ -112,6 +112,17 @@ class Group:
             raise CommandError(f"{adder.name} did not add {device.name}")
         return device
 
+    async def try_add_new_device(
+        self, adder: Device, kill_after_s: float = COMMAND_TIMEOUT_S
+    ) -> Device | None:
+        """Repeats the command once, as its user would after a kill."""
+        device = await self.link_device()
+        for time_limit_s in (kill_after_s, COMMAND_TIMEOUT_S):
+            if await self.try_add_device(adder, device, kill_after_s=time_limit_s):
+                return device
+        await self.destroy_device(device)
+        return None
+
     async def try_add_device(
         self, adder: Device, device: Device, *options: str, kill_after_s: float = COMMAND_TIMEOUT_S
     ) -> bool:
@@ -223,8 +234,7 @@ class Group:
     async def wait_until(
         self, condition: str, is_met: Callable[[], bool | Awaitable[bool]]
     ) -> None:
-        start_time = time.monotonic()
-        deadline = max(start_time, self.settings.end_time) + self.settings.settle_timeout_s
+        start_time, deadline = time.monotonic(), self._get_deadline()
         while True:
             result = is_met()
             is_done = await result if inspect.isawaitable(result) else result
@@ -273,17 +283,22 @@ class Group:
         kill_after_s: float,
         timeout_s: int = COMMAND_TIMEOUT_S,
     ) -> bool:
+        time_limit_s = self._get_deadline() - time.monotonic()
         try:
             await device.run_online_command(
-                *arguments, timeout_s=timeout_s, kill_after_s=kill_after_s
+                *arguments, timeout_s=timeout_s, kill_after_s=min(kill_after_s, time_limit_s)
             )
         except CommandError as error:
-            is_killed = error.exit_code is None and kill_after_s < COMMAND_TIMEOUT_S
-            if error.exit_code != 1 and not is_killed:
-                raise
-            is_pending = is_killed or "pending" in str(error)
+            is_killed = error.exit_code is None
+            is_pending = is_killed or "stays pending" in str(error)
             self.record_event(
                 events.ChangeFailed(device.name, arguments[0], target_id, str(error), is_pending)
             )
+            if error.exit_code != 1 and not (is_killed and kill_after_s < time_limit_s):
+                raise
             return False
         return True
+
+    def _get_deadline(self) -> float:
+        """Returns the end of a wait that starts now."""
+        return max(time.monotonic(), self.settings.end_time) + self.settings.settle_timeout_s

@@ -72,6 +72,16 @@ async def run_restore_without_peers(group: Group) -> None:
         await group.drain_devices_in_turn([backup])
 
 
+async def run_restore_after_sends(group: Group) -> None:
+    """After a snapshot of its running process, a device only sends, and is then restored."""
+    phone, laptop = await group.create_devices(2, WEEK_S)
+    await laptop.close()
+    await send_blobs(group, phone, 3)
+    backup = await group.back_up_device(phone)
+    await send_blobs(group, phone, 5)
+    await group.drain_devices_in_turn([await group.restore_backup(phone, backup)])
+
+
 async def run_restore_after_prune(group: Group) -> None:
     """The only peer has pruned what the backup lacks, and sends one more blob."""
     phone, laptop = await group.create_devices(2, WEEK_S)

@@ -135,15 +135,9 @@ async def _remove_previous_id(group: Group, device: Device) -> None:
 
 
 async def _try_addition(group: Group, adder: Device) -> Device | None:
-    """Repeats a command that was killed, as its user would."""
     if len(group.devices) >= MAX_DIRECTORY_COUNT:
         return None
-    device = await group.link_device()
-    for kill_after_s in (_choose_kill_time(group), COMMAND_TIMEOUT_S):
-        if await group.try_add_device(adder, device, kill_after_s=kill_after_s):
-            return device
-    await group.destroy_device(device)
-    return None
+    return await group.try_add_new_device(adder, _choose_kill_time(group))
 
 
 def _can_back_up(group: Group, device: Device) -> bool:

@@ -52,6 +52,19 @@ async def run_early_removal(group: Group) -> None:
     await group.try_remove_member(new_phone, old_phone.device_id)
 
 
+async def run_removal_without_history(group: Group) -> None:
+    """A new device removes a member while it waits for a sleeper, for history that all pruned."""
+    adder, sleeper = members = await group.create_devices(2, WEEK_S)
+    await send_traffic(group, members, 1)
+    await converge_group(group)
+    for member in members:
+        await member.prune()
+    await sleeper.close()
+    await send_blobs(group, adder, 5)
+    new_device = await group.add_device(await group.add_device(adder))
+    await group.try_remove_member(new_device, adder.device_id)
+
+
 async def run_handover(group: Group) -> None:
     """The history exceeds the new phone's mailbox. The old one is wiped once it says so."""
     (old_phone,) = await group.create_devices(1, WEEK_S)

@@ -13,12 +13,12 @@ async def run_membership(group: Group) -> None:
         senders = group.list_live_devices()
         await send_traffic(group, senders, 2, crash_probability=0.05)
         members = group.list_remaining_devices()
-        actor, target = group.random.sample(members, 2)
+        actor, target = group.random.sample(senders, 2)
         is_removal = len(members) > 2 and group.random.random() < 0.5
         await asyncio.gather(
             group.try_remove_member(actor, target.device_id, group.random.random() < 0.3)
             if is_removal
-            else group.add_device(actor),
+            else group.try_add_new_device(actor),
             send_traffic(group, senders, 0.5),
         )
     await send_traffic(group, group.list_live_devices(), 2)
@@ -30,12 +30,12 @@ async def run_offline_membership(group: Group) -> None:
     await group.stop_devices(group.devices)
     for _ in range(group.random.randint(5, 10)):
         members = group.list_remaining_devices()
-        actor, target = group.random.sample(members, 2)
+        actor, target = group.random.sample(group.list_live_devices(), 2)
         await group.start_devices([actor])
         await send_traffic(group, [actor], 0.5)
         choice = group.random.random()
         if choice < 0.3:
-            await group.add_device(actor)
+            await group.try_add_new_device(actor)
         elif choice < 0.7 and len(members) > 2:
             await group.try_remove_member(actor, target.device_id, group.random.random() < 0.3)
         await send_traffic(group, [actor], 0.5)
