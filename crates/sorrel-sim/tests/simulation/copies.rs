@@ -407,6 +407,25 @@ fn applies_a_pending_addition_once_across_two_processes_and_a_backup() {
     assert!(!simulation.list_roster(peer).contains(&visitor));
 }
 
+#[test]
+fn a_snapshot_from_before_a_sent_blob_does_not_let_a_new_device_sync_without_it() {
+    let mut simulation = Simulation::from_seed(16);
+    let [original, peer] = simulation.create_group();
+    simulation.set_presence(peer, Presence::Asleep);
+    // The original acks nothing from here on, and its session already has a token.
+    let mut blobs = send_until_sent(&mut simulation, original, 1);
+    let backup = simulation.take_backup(original);
+    blobs.extend(send_until_sent(&mut simulation, original, 1));
+    simulation.destroy(original);
+
+    let restored = simulation.restore_backup(&backup);
+    let new_device = simulation.add_device(restored);
+    simulation.run_for(HOUR);
+    assert!(!has_synced(&simulation, new_device));
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(new_device), blobs);
+}
+
 /// Starts a clone of `original` that continues as a new device, because it missed a blob of `peer`.
 fn create_detected_clone(
     simulation: &mut Simulation,

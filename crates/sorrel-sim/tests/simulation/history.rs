@@ -45,13 +45,16 @@ fn refuses_to_remove_the_only_holder_of_the_history_during_its_transfer() {
     let mut simulation = Simulation::from_seed(2);
     let [old_phone] = simulation.create_group();
     let blobs = simulation.send_blobs(old_phone, 200, 20_000);
+    simulation.run_until_converged();
     let link = LinkProperties {
         bits_per_second: 1_000_000,
         ..LinkProperties::default()
     };
     simulation.set_link(old_phone, link);
-    let new_phone = simulation.add_dormant_device(old_phone);
-    simulation.set_presence(new_phone, Presence::Online);
+    let (new_phone, link_code) = simulation.link_device();
+    simulation
+        .request_addition(old_phone, &link_code, true)
+        .unwrap();
     simulation.run_until(|simulation| simulation.get_epoch(new_phone).is_some());
     simulation.run_for(5 * SECOND);
     simulation.set_presence(old_phone, Presence::Offline);

@@ -1,6 +1,8 @@
 //! Loss reports: when a device makes one, when it must not, and what follows.
 
-use sorrel_sim::simulate::{BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, Simulation};
+use sorrel_sim::simulate::{
+    BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, Simulation, UpdateFault,
+};
 use sorrel_sync::{Rejection, SyncState};
 
 use crate::{
@@ -87,7 +89,10 @@ fn does_not_count_an_answer_from_before_its_author_repaired_and_removed_the_hold
     assert_eq!(simulation.get_status(sleeper).silent_members, [author_id]);
 
     simulation.set_presence(sleeper, Presence::Asleep);
-    simulation.drop_updates(author, sleeper);
+    // The author's answer to the stored request must not arrive.
+    for _ in 0..1000 {
+        simulation.inject_update_fault(sleeper, UpdateFault::LostRequest);
+    }
     simulation.set_presence(author, Presence::Online);
     wait_until_synced(&mut simulation, successor);
     simulation.destroy(author);
