@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use sorrel_sync::{Device, DeviceError, RuntimeConfig};
+use sorrel_sync::{Device, DeviceError, RuntimeConfig, StorageError};
 
 use super::connections::Direction;
 use super::disk::{Disk, ProcessStorage};
@@ -38,11 +38,11 @@ impl Simulation {
         disk.set_calls_until_error(None);
         match result {
             Ok(()) => self.handle_outputs(process_id, MIN_TIMER_DELAY),
-            Err(DeviceError::Storage(error)) => {
+            Err(DeviceError::Storage(error)) if !matches!(error, StorageError::Corrupt(_)) => {
                 self.log("fault", format_args!("{process_id} storage error: {error}"));
                 self.handle_outputs(process_id, 10 * SECOND);
             }
-            Err(error) => self.fail(format_args!("{process_id} failed: {error}")),
+            Err(error) => self.fail(format_args!("device error: {process_id} has {error}")),
         }
     }
 
