@@ -2,12 +2,17 @@
 
 mod cluster;
 mod cold_reads;
+mod drains;
 mod gossip;
 mod malformed;
 mod map;
 mod membership;
 mod pods;
 mod quota;
+mod records;
 mod repair;
+mod seals;
+mod slots;
 mod subscriptions;
+mod tokens;
 mod writes;
