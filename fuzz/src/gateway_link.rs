@@ -8,6 +8,7 @@ use serde::{Serialize, Serializer};
 use sorrel_wire::channel::{Channel, Context};
 use sorrel_wire::frame::{GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame};
 use sorrel_wire::mailbox::{Ack, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest};
+use sorrel_wire::slot::SLOT_BYTES;
 use sorrel_wire::{CELL_BYTES, Cell, ReadAuthorization, ReadKey, ReaderToken, ReleaseKey, codec};
 
 use crate::edits::{edit_bytes, edit_value, load_edits};
@@ -20,7 +21,7 @@ const ROUND_COUNT: u8 = 8;
 /// Encodes as its bytes, without a length, so that a channel seals any plaintext.
 struct Plaintext(Vec<u8>);
 
-/// Runs subscriptions, updates, probes and acks that are edited by `input`, before and after they
+/// Runs subscriptions, writes of every kind and acks that are edited by `input`, before and after they
 /// are sealed. The node must still answer afterwards.
 pub fn run_input(input: &[u8]) {
     load_edits(input);
@@ -46,7 +47,7 @@ pub fn run_input(input: &[u8]) {
         let request = SubscribeRequest {
             authorization: ReadAuthorization::Key(read_key.clone()),
             credit_cells: round.into(),
-            should_seal: false,
+            should_seal: round + 1 == ROUND_COUNT,
         };
         let sealed = seal(Context::Subscribe, codec::encode(&request));
         let request_nonce = sealed.nonce;
@@ -65,7 +66,25 @@ pub fn run_input(input: &[u8]) {
         let probe = WriteOperation::Probe {
             cell_ids: cell_ids.clone(),
         };
-        for operation in [update, probe] {
+        let token_update = TokenUpdate {
+            token: ReaderToken([round; 16]),
+            replaced: vec![ReaderToken([round / 2; 16])],
+        };
+        let record_operation = match round {
+            1 => WriteOperation::ClaimSlot(
+                Bytes::from(vec![0; SLOT_BYTES])
+                    .try_into()
+                    .expect("the length fits"),
+            ),
+            0 | 2 => WriteOperation::ReadSlot,
+            6 => WriteOperation::Seal,
+            _ => WriteOperation::AddToken(token_update.clone()),
+        };
+        for operation in [update, probe, record_operation] {
+            let build_body = match operation.needs_reserved_write() || round == 3 {
+                true => UpstreamBody::ReservedWrite,
+                false => UpstreamBody::Write,
+            };
             let write_key = write_key.clone();
             let sealed = seal(
                 Context::Write,
@@ -74,15 +93,12 @@ pub fn run_input(input: &[u8]) {
                     operation,
                 }),
             );
-            send_body(
-                ROUND_COUNT,
-                UpstreamBody::Write(channel.get_header(), sealed),
-            );
+            send_body(ROUND_COUNT, build_body(channel.get_header(), sealed));
         }
         let ack = Ack {
             cell_ids,
             credit_cells: 1,
-            token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
+            token_update: Some(token_update),
         };
         let sealed = seal(Context::Ack { request_nonce }, codec::encode(&ack));
         send_body(round, UpstreamBody::Ack(sealed));

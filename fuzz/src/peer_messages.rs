@@ -1,4 +1,4 @@
-//! Messages between live nodes, during writes, repair, a subscription and a shard move.
+//! Messages between live nodes, during writes, a claim, seals, repair, a subscription and a shard move.
 
 use std::time::Duration;
 
@@ -48,6 +48,10 @@ fn run_script() -> Result<(), Violation> {
                 .ok();
         }
     }
+    cluster.claim_slot(coordinator_id, first_mailbox)?.ok();
+    cluster.add_token(coordinator_id, first_mailbox)?.ok();
+    cluster.seal_mailbox(coordinator_id, MailboxIndex(1))?.ok();
+    cluster.open_subscription(coordinator_id, MailboxIndex(2), ReadMode::Seal);
     cluster.start_node(absent_id);
     cluster.run_for(STEP)?;
     cluster

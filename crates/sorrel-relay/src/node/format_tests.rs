@@ -1,4 +1,4 @@
-//! The stored fixtures of the node's values in the store's metadata.
+//! The stored fixtures of the node's values in the store's metadata and records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,12 +6,13 @@ use std::time::Duration;
 use sorrel_fixtures::Fixtures;
 use sorrel_store::{CellKey, DigestKey, LogPosition, MemoryStore, Store, StoreConfig, StoreError};
 use sorrel_wire::frame::NodeId;
-use sorrel_wire::{CellId, MailboxId, codec};
+use sorrel_wire::{CellId, MailboxId, ReaderToken, codec};
 
 use super::MAP_KEY;
 use super::damage::Damage;
 use super::identity::{Identity, Record};
 use super::metadata::{load_value, save_value};
+use super::record::RecordState;
 use crate::format_tests::{build_fixed_map, build_sample_map};
 use crate::map::{ClusterMap, Incarnation, MapDelta};
 use crate::message::DiskHistory;
@@ -95,4 +96,22 @@ fn decodes_stored_metadata_values() {
     fixtures.assert_samples::<Record>("identity.txt");
     fixtures.assert_samples_with::<ClusterMap>("map.txt", &[build_fixed_map()]);
     fixtures.assert_samples::<MapDelta>("map-entries.txt");
+}
+
+#[test]
+fn decodes_stored_records_and_refuses_unknown_version() {
+    let fixtures = Fixtures::new("node-record", 1);
+    fixtures.assert_samples::<RecordState>("states.txt");
+
+    let expected = RecordState {
+        is_sealed: true,
+        tokens: [1, 2].map(|byte| ReaderToken([byte; 16])).into(),
+        acceptor: None,
+    };
+    let mut record = expected.encode();
+    fixtures.assert_vectors("value.txt", &[("two tokens", &record.value)]);
+    assert_eq!(RecordState::decode(&record), Some(expected));
+
+    record.value = [&[99], &record.value[1..]].concat().into();
+    assert_eq!(RecordState::decode(&record), None);
 }

@@ -12,6 +12,7 @@ mod quota;
 mod records;
 mod repair;
 mod seals;
+mod session;
 mod slots;
 mod subscriptions;
 mod tokens;

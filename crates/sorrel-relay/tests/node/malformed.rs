@@ -5,10 +5,12 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use sorrel_relay::Input;
 use sorrel_relay::map::MapChange;
+use sorrel_relay::message::Operation;
 use sorrel_wire::codec;
 use sorrel_wire::frame::NodeId;
 
 use crate::cluster::*;
+use crate::records::*;
 
 /// Leaves messages of every kind in flight, so that mutated answers match open requests.
 fn start_busy_cluster() -> Cluster {
@@ -19,6 +21,10 @@ fn start_busy_cluster() -> Cluster {
     let store = cluster.kill_node(2);
     assert!(is_confirmed(&cluster.update(0, 100..110, 0..5)));
     cluster.store_in_mailboxes(0, 100..110);
+    cluster.write(0, SLOT, build_claim(1)).unwrap();
+    cluster
+        .write(0, build_mailbox_id(0), Operation::Seal)
+        .unwrap();
     cluster.start_node(2, store);
     cluster.commit_change(&MapChange::AddNode(build_member(3, "")));
     let tag = cluster.subscribe(1, MAILBOX, 10);

@@ -1,10 +1,13 @@
 //! The mailbox quota and the node watermark.
 
+use std::ops::Range;
+
 use sorrel_relay::GatewayEvent;
-use sorrel_relay::message::SpaceLevel;
-use sorrel_wire::mailbox::{RefusalReason, WriteResponse};
+use sorrel_relay::message::{Operation, SpaceLevel};
+use sorrel_wire::mailbox::{RESERVED_CELLS, RefusalReason, WriteResponse};
 
 use crate::cluster::*;
+use crate::records::*;
 
 const RELAY_FULL: WriteResult = Ok(WriteResponse::Refused(RefusalReason::RelayFull));
 const MAILBOX_FULL: WriteResult = Ok(WriteResponse::Refused(RefusalReason::MailboxQuota));
@@ -125,4 +128,59 @@ fn replica_without_space_for_a_backlog_redirects_and_keeps_its_reserve() {
         [GatewayEvent::Redirect(..)]
     ));
     assert_eq!(cluster.get_status(2).space_level, SpaceLevel::Critical);
+}
+
+/// Appends `cells` to [`MAILBOX`] by reserved writes, and returns the last result.
+fn append_reserved(cluster: &mut Cluster, cells: Range<u32>) -> WriteResult {
+    let results = cells.map(|index| {
+        let (append, remove) = (build_cells(index..index + 1), Vec::new());
+        cluster.write(0, MAILBOX, Operation::ReservedUpdate { append, remove })
+    });
+    results.fold(RELAY_FULL, |_, result| result)
+}
+
+#[test]
+fn reserved_writes_exceed_the_quota_by_the_reserve() {
+    let config = build_config(3, 3, 1);
+    let mut cluster = Cluster::start(&config, |options| options.mailbox_quota_cells = 40);
+    let limit = 40 + RESERVED_CELLS as u32;
+    assert_eq!(
+        append_reserved(&mut cluster, 0..limit),
+        build_confirmation(true)
+    );
+    assert_eq!(
+        append_reserved(&mut cluster, limit..limit + 1),
+        MAILBOX_FULL
+    );
+}
+
+#[test]
+fn full_cluster_admits_reserved_writes_tokens_acks_slots_and_seals() {
+    let mut cluster = start_with_capacity(10);
+    let limit = RESERVED_CELLS as u32;
+    assert_eq!(
+        append_reserved(&mut cluster, 0..limit),
+        build_confirmation(true)
+    );
+    assert_eq!(cluster.get_status(0).space_level, SpaceLevel::Full);
+    assert_eq!(append_reserved(&mut cluster, limit..limit + 1), RELAY_FULL);
+    assert_eq!(cluster.append(0, build_mailbox_id(1), 0..1), RELAY_FULL);
+
+    let operation = Operation::AddToken(build_token_update(1, []));
+    assert!(is_confirmed(&cluster.write(0, MAILBOX, operation)));
+    let tag = cluster.catch_up(1);
+    cluster.ack_with_token(1, tag, build_ids(0..6), build_token_update(2, [1]));
+    assert!((0..3).all(|index| cluster.count_cells(index) == RESERVED_CELLS - 6));
+
+    let store = cluster.kill_node(2);
+    assert_eq!(
+        cluster.write(0, SLOT, build_claim(1)),
+        build_slot_result(Some(1))
+    );
+    assert_eq!(cluster.write(0, MAILBOX, Operation::Seal), SEALED);
+    cluster.start_node(2, store);
+    cluster.run_for(10 * SECOND);
+    for id in [SLOT, MAILBOX] {
+        assert_eq!(cluster.find_record(2, id), cluster.find_record(0, id));
+    }
 }

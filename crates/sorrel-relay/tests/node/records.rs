@@ -1,5 +1,7 @@
 //! Requests and observations that the tests of slots, seals and tokens share.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use sorrel_relay::map::MapChange;
 use sorrel_relay::message::{Operation, PeerMessage, SlotOperation};
@@ -16,7 +18,7 @@ pub const SLOT: MailboxId = MailboxId([1; 16]);
 pub const SEALED: WriteResult = Ok(WriteResponse::Sealed);
 
 /// Long enough for a request and its answer, and shorter than a tick.
-pub const ROUND_TRIP: std::time::Duration = std::time::Duration::from_millis(10);
+pub const ROUND_TRIP: Duration = Duration::from_millis(10);
 
 pub fn build_value(byte: u8) -> SlotValue {
     Bytes::from(vec![byte; SLOT_BYTES]).try_into().unwrap()

@@ -1,9 +1,13 @@
 //! Write-once slots.
 
+use std::collections::BTreeMap;
+
 use sorrel_relay::Input;
+use sorrel_relay::map::MapChange;
 use sorrel_relay::message::{
     Ballot, MailboxWrite, Operation, PeerMessage, RequestId, SlotOperation,
 };
+use sorrel_wire::codec;
 use sorrel_wire::frame::{Failure, NodeId};
 
 use crate::cluster::*;
@@ -214,12 +218,12 @@ fn new_epoch_restarts_a_round_with_a_new_ballot() {
 
     cluster.drop_filter = |_| false;
     let (shard, from, to) = (SHARD, NodeId(2), NodeId(3));
-    cluster.commit_change(&sorrel_relay::map::MapChange::StartMove { shard, from, to });
+    cluster.commit_change(&MapChange::StartMove { shard, from, to });
     assert_eq!(cluster.finish_write(tag), build_slot_result(Some(1)));
 
     let recorded = cluster.recorded.take().unwrap().into_iter();
-    let messages = recorded.map(|(.., bytes)| sorrel_wire::codec::decode(&bytes).unwrap());
-    let mut epochs = std::collections::BTreeMap::new();
+    let messages = recorded.map(|(.., bytes)| codec::decode(&bytes).unwrap());
+    let mut epochs = BTreeMap::new();
     for message in messages {
         if let PeerMessage::Write { epoch, .. } = &message
             && let Some(SlotOperation::Prepare(ballot) | SlotOperation::Accept(ballot, _)) =

@@ -194,8 +194,8 @@ impl Cluster {
                     host.handle_arrival(world, Arrival::Packet(from, packet));
                 }),
                 (Address::Node(node_id), Address::Gateway) => {
-                    let claim = self.gateway.handle_packet(&mut self.world, node_id, packet);
-                    claim.into_iter().for_each(|claim| self.audit_claim(claim));
+                    let claims = self.gateway.handle_packet(&mut self.world, node_id, packet);
+                    self.audit_claims(claims);
                 }
                 _ => unreachable!("every connection has a node at one end"),
             },
@@ -266,11 +266,13 @@ impl Cluster {
 /// The checks that no message between nodes can trigger. The integration tests cover the others.
 #[cfg(test)]
 mod tests {
-    use sorrel_wire::mailbox::Push;
+    use sorrel_wire::ReaderToken;
+    use sorrel_wire::frame::Tag;
+    use sorrel_wire::mailbox::{Push, WriteResponse};
 
     use super::*;
     use crate::engine::time::MINUTE;
-    use crate::simulate_relay::gateway::Write;
+    use crate::simulate_relay::oracle::Write;
     use crate::simulate_relay::{MailboxIndex, ReadMode};
 
     const NODE: NodeId = NodeId(0);
@@ -303,6 +305,65 @@ mod tests {
     }
 
     #[test]
+    fn reports_an_echoed_token_and_an_unknown_one() {
+        let mut cluster = Cluster::start(ClusterOptions::default()).unwrap();
+        let tag = cluster.open_subscription(NODE, MAILBOX, ReadMode::Consume);
+        let oracle = &mut cluster.gateway.oracle;
+        for token in [oracle.start_ack(tag, &[]).token, ReaderToken([0; 16])] {
+            let push = Push {
+                tokens: vec![token],
+                ..Push::default()
+            };
+            let result = oracle.check_push(Duration::ZERO, tag, &push);
+            assert_eq!(result, Err(Violation::UnexpectedToken(tag)));
+        }
+    }
+
+    #[test]
+    fn reports_a_confirmation_after_a_final_drain() {
+        let mut cluster = Cluster::start(ClusterOptions::default()).unwrap();
+        let (append, sent_at) = (cluster.create_cells(MAILBOX, 1), cluster.get_now());
+        let expected = Violation::ConfirmedAfterFinalDrain(append[0]);
+        cluster.open_subscription(NODE, MAILBOX, ReadMode::Seal);
+        cluster.run_for(MINUTE).unwrap();
+
+        let write = Write::Update {
+            append,
+            release: Vec::new(),
+            is_reserved: false,
+        };
+        let response = WriteResponse::Confirmed {
+            is_under_pressure: false,
+        };
+        let oracle = &mut cluster.gateway.oracle;
+        let result = oracle.check_response(&mut cluster.world, (MAILBOX, sent_at), write, response);
+        assert_eq!(result.err(), Some(expected));
+    }
+
+    #[test]
+    fn reports_a_drain_that_omits_a_released_cell_and_an_earlier_one() {
+        let mut cluster = Cluster::start(ClusterOptions::default()).unwrap();
+        let released_cells = cluster.store_cells(NODE, MAILBOX, 1).unwrap();
+        let (tag, now) = (Tag(u64::MAX), cluster.get_now());
+        cluster
+            .gateway
+            .oracle
+            .open_subscription(now, tag, MAILBOX, false);
+        let cell = cluster.store_cells(NODE, MAILBOX, 1).unwrap()[0];
+        cluster
+            .update_mailbox(NODE, MAILBOX, &[], &released_cells)
+            .unwrap()
+            .unwrap();
+
+        let push = Push {
+            is_caught_up: true,
+            ..Push::default()
+        };
+        let result = cluster.gateway.oracle.check_push(now, tag, &push);
+        assert_eq!(result, Err(Violation::PrematureCaughtUp(tag, cell)));
+    }
+
+    #[test]
     fn reports_a_duplicate_push() {
         let mut cluster = Cluster::start(ClusterOptions::default()).unwrap();
         let cell = cluster.create_cells(MAILBOX, 1)[0];
@@ -310,11 +371,10 @@ mod tests {
         let oracle = &mut cluster.gateway.oracle;
         let push = Push {
             cells: vec![oracle.build_cell(cell); 2],
-            is_caught_up: false,
             ..Push::default()
         };
 
         let expected = Violation::DuplicatePush(tag, cell);
-        assert_eq!(oracle.check_push(tag, &push), Err(expected));
+        assert_eq!(oracle.check_push(Duration::ZERO, tag, &push), Err(expected));
     }
 }

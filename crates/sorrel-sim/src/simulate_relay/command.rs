@@ -34,7 +34,8 @@ fn format_totals(runs: Vec<Statistics>) -> String {
     let total = (runs.into_iter()).fold(Statistics::default(), std::ops::Add::add);
     format!(
         "simulated_s={} faults={} confirmed_cells={} \
-         refused_updates={} failed_writes={} caught_up_subscriptions={} audited_answers={} \
+         refused_updates={} failed_writes={} caught_up_subscriptions={} final_drains={} \
+         reported_tokens={} sealed_writes={} slot_values={} audited_answers={} \
          finished_joins={} forwarded_writes={} detoured_writes={} forwarded_pushes={} \
          trace_digest={:016x}",
         total.duration.as_secs(),
@@ -43,6 +44,10 @@ fn format_totals(runs: Vec<Statistics>) -> String {
         total.refused_updates,
         total.failed_writes,
         total.caught_up_subscriptions,
+        total.final_drains,
+        total.reported_tokens,
+        total.sealed_writes,
+        total.slot_values,
         total.audited_answers,
         total.finished_joins,
         total.forwarded_writes,

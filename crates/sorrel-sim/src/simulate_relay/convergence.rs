@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use sorrel_store::{EntryState, Store, StoreError, TieredStore};
-use sorrel_wire::Cell;
+use sorrel_store::{EntryState, Record, Store, StoreError, TieredStore};
 use sorrel_wire::frame::NodeId;
+use sorrel_wire::{Cell, MailboxId};
 
 use super::cluster::Cluster;
-use super::gateway::{DurabilityClaim, ReadMode};
-use super::oracle::{CellIndex, MailboxIndex, Oracle};
+use super::gateway::ReadMode;
+use super::oracle::{CellIndex, DurabilityClaim, MailboxIndex, Oracle};
 use super::violation::Violation;
 
 /// Reading every replica is slow, so it is repeated at this interval.
@@ -17,11 +17,21 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// Checks, after the faults and the traffic have stopped, that the cluster becomes healthy, that
-    /// its replicas become equal and hold every owed cell, and [`Self::verify_delivery`].
+    /// its replicas become equal and hold every owed cell and slot value, and [`Self::verify_delivery`].
     pub fn verify_recovery(&mut self) -> Result<(), Violation> {
         self.wait_until_healthy()?;
         self.wait_until_converged()?;
         self.check_owed_cells()?;
+        for mailbox in self.list_mailboxes() {
+            if self.gateway.oracle.mailboxes[mailbox.0]
+                .slot_answer
+                .is_some()
+            {
+                // The oracle checks the answer.
+                self.read_slot(self.list_replicas(mailbox)[0], mailbox)?
+                    .ok();
+            }
+        }
         self.verify_delivery()
     }
 
@@ -52,7 +62,8 @@ impl Cluster {
         })
     }
 
-    /// Waits until the replicas of every mailbox hold the same intact cells, and other members none.
+    /// Waits until the replicas of every mailbox and slot hold the same intact cells and record, and
+    /// other members none.
     pub fn wait_until_converged(&mut self) -> Result<(), Violation> {
         let mut next_comparison_at = self.get_now();
         let mut result = Ok(false);
@@ -89,21 +100,23 @@ impl Cluster {
 
     /// Returns the replicas of the shard that holds `mailbox`.
     pub fn list_replicas(&self, mailbox: MailboxIndex) -> Vec<NodeId> {
-        let (map, mailbox_id) = (self.get_map(), self.gateway.oracle.mailboxes[mailbox.0].id);
-        (map.get_shard(map.get_layout().get_shard(&mailbox_id))
+        self.list_shard_replicas(&self.gateway.oracle.mailboxes[mailbox.0].id)
+    }
+
+    fn list_shard_replicas(&self, mailbox_id: &MailboxId) -> Vec<NodeId> {
+        let map = self.get_map();
+        (map.get_shard(map.get_layout().get_shard(mailbox_id))
             .replicas)
             .clone()
     }
 
-    /// Checks that a power loss on all nodes at this moment would leave the cells of `claim` on a
+    /// Checks that a power loss on all nodes at this moment would leave what `claims` name on a
     /// majority. A lost disk may have been part of that majority, so it counts as a copy.
-    pub(super) fn audit_claim(&mut self, claim: DurabilityClaim) {
+    pub(super) fn audit_claims(&mut self, mut claims: Vec<DurabilityClaim>) {
         let (oracle, world) = (&self.gateway.oracle, &mut self.world);
-        let owed_cells = claim.cells.into_iter();
-        let owed_cells = owed_cells.filter(|index| !oracle.cells[index.0].is_removal_requested);
-        let mut copy_counts: Vec<_> = owed_cells
-            .map(|index| (index, self.destroyed_count))
-            .collect();
+        claims.retain(|claim| !matches!(claim, DurabilityClaim::Confirmed(index) | DurabilityClaim::Probed(index) if oracle.cells[index.0].is_removal_requested()));
+        let mut copy_counts =
+            Vec::from_iter(claims.iter().map(|claim| (claim, self.destroyed_count)));
         if copy_counts.is_empty() || !world.rng.random_bool(self.audit_probability) {
             return;
         }
@@ -118,8 +131,8 @@ impl Cluster {
                     return world.report_violation(Violation::UnexpectedStop { node_id, error });
                 }
             };
-            copy_counts.retain_mut(|(index, copy_count)| {
-                let has_copy = (store.as_mut()).is_none_or(|store| is_live(oracle, store, *index));
+            copy_counts.retain_mut(|(claim, copy_count)| {
+                let has_copy = (store.as_mut()).is_none_or(|store| is_stored(oracle, store, claim));
                 *copy_count += usize::from(has_copy);
                 *copy_count < quorum_size
             });
@@ -127,30 +140,24 @@ impl Cluster {
                 return;
             }
         }
-        world.report_violation((claim.build_violation)(copy_counts[0].0));
+        world.report_violation(match *copy_counts[0].0 {
+            DurabilityClaim::Confirmed(index) => Violation::PrematureConfirmation(index),
+            DurabilityClaim::Probed(index) => Violation::FalselyStored(index),
+            DurabilityClaim::Seal(mailbox) | DurabilityClaim::Slot(mailbox, _) => {
+                Violation::PrematureRecord(mailbox)
+            }
+        });
     }
 
     fn list_mailboxes(&self) -> impl Iterator<Item = MailboxIndex> + use<> {
-        (0..self.world.options.mailbox_count).map(MailboxIndex)
+        (0..self.gateway.oracle.mailboxes.len()).map(MailboxIndex)
     }
 
     fn compare_replicas(&mut self) -> Result<bool, Violation> {
-        let members: Vec<_> = self.get_map().list_nodes().map(|(id, _)| id).collect();
         for mailbox in self.list_mailboxes() {
-            let replicas = self.list_replicas(mailbox);
-            let mut replica_cells = None;
-            for node_id in &members {
-                let Some(cells) = self.read_stored_cells(*node_id, mailbox) else {
-                    return Ok(false);
-                };
-                for cell in &cells {
-                    self.gateway.oracle.verify_cell(mailbox, cell)?;
-                }
-                let is_expected = match replicas.contains(node_id) {
-                    true => *replica_cells.get_or_insert_with(|| cells.clone()) == cells,
-                    false => cells.is_empty(),
-                };
-                if !is_expected {
+            let record = &self.gateway.oracle.mailboxes[mailbox.0];
+            for id in [record.id, record.write_key.derive_slot_id()] {
+                if !self.compare_copies(mailbox, &id)? {
                     return Ok(false);
                 }
             }
@@ -158,14 +165,56 @@ impl Cluster {
         Ok(true)
     }
 
+    fn compare_copies(&mut self, mailbox: MailboxIndex, id: &MailboxId) -> Result<bool, Violation> {
+        let members: Vec<_> = self.get_map().list_nodes().map(|(id, _)| id).collect();
+        let replicas = self.list_shard_replicas(id);
+        let mut replica_copy = None;
+        for node_id in &members {
+            let Some(copy) = self.read_copy(*node_id, id) else {
+                return Ok(false);
+            };
+            for cell in &copy.0 {
+                self.gateway.oracle.verify_cell(mailbox, cell)?;
+            }
+            let is_expected = match replicas.contains(node_id) {
+                true => *replica_copy.get_or_insert_with(|| copy.clone()) == copy,
+                false => copy == (Vec::new(), None),
+            };
+            if !is_expected {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns `None` if the node is stopped, or has damage that its scrub has yet to find.
-    fn read_stored_cells(&mut self, node_id: NodeId, mailbox: MailboxIndex) -> Option<Vec<Cell>> {
-        let mailbox_id = self.gateway.oracle.mailboxes[mailbox.0].id;
+    fn read_copy(
+        &mut self,
+        node_id: NodeId,
+        id: &MailboxId,
+    ) -> Option<(Vec<Cell>, Option<Record>)> {
         let process = self.hosts.get_mut(&node_id)?.process.as_mut()?;
         let store = process.node.get_store_mut();
-        let cell_ids = store.list_cell_ids(&mailbox_id, None, usize::MAX).ok()?;
-        let page = store.read_cells(&mailbox_id, &cell_ids).ok()?;
-        page.corrupt_cell_ids.is_empty().then_some(page.cells)
+        let cell_ids = store.list_cell_ids(id, None, usize::MAX).ok()?;
+        let page = store.read_cells(id, &cell_ids).ok()?;
+        let record = store.get_record(id).ok()?;
+        (page.corrupt_cell_ids.is_empty()).then_some((page.cells, record))
+    }
+}
+
+fn is_stored(oracle: &Oracle, store: &mut TieredStore, claim: &DurabilityClaim) -> bool {
+    match claim {
+        DurabilityClaim::Confirmed(index) | DurabilityClaim::Probed(index) => {
+            is_live(oracle, store, *index)
+        }
+        DurabilityClaim::Seal(mailbox) => {
+            matches!(store.is_sealed(&oracle.mailboxes[mailbox.0].id), Ok(true))
+        }
+        DurabilityClaim::Slot(mailbox, value) => {
+            let record = store.get_record(&oracle.mailboxes[mailbox.0].write_key.derive_slot_id());
+            // An acceptor's encoding ends with its value.
+            matches!(record, Ok(Some(record)) if record.value.ends_with(value.as_ref()))
+        }
     }
 }
 

@@ -8,19 +8,17 @@ use rand::rngs::ChaCha8Rng;
 use serde::Serialize;
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
+use sorrel_wire::codec;
 use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayLinkFrame, NodeId, NodeLinkFrame, Tag,
     UpstreamBody, UpstreamFrame,
 };
-use sorrel_wire::mailbox::{
-    Ack, CellState, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest, WriteResponse,
-};
-use sorrel_wire::relay_key::RelayPrivateKey;
-use sorrel_wire::{ReadAuthorization, ReaderToken, codec};
+use sorrel_wire::mailbox::{Ack, SubscribeRequest, WriteRequest, WriteResponse};
+use sorrel_wire::relay_key::{RelayPrivateKey, RelayPublicKey};
 
 use super::links::{LinkEvent, Links};
 use super::network::{Address, Packet};
-use super::oracle::{CellIndex, MailboxIndex, Oracle};
+use super::oracle::{CellIndex, DurabilityClaim, MailboxIndex, Oracle, Write};
 use super::violation::Violation;
 use super::world::World;
 
@@ -44,6 +42,8 @@ pub enum ReadMode {
     Consume,
     /// It leaves them in the mailbox, so that they stay owed.
     Observe,
+    /// The same, and the subscription seals the mailbox.
+    Seal,
 }
 
 /// What a subscriber has seen.
@@ -59,20 +59,6 @@ pub struct SubscriptionState {
     pub pushed_cells: BTreeSet<CellIndex>,
 }
 
-pub(super) enum Write {
-    Update {
-        append: Vec<CellIndex>,
-        release: Vec<CellIndex>,
-    },
-    Probe(Vec<CellIndex>),
-}
-
-/// Cells that an answer has just declared durable on a majority.
-pub(super) struct DurabilityClaim {
-    pub cells: Vec<CellIndex>,
-    pub build_violation: fn(CellIndex) -> Violation,
-}
-
 pub(super) struct Gateway {
     pub oracle: Oracle,
     pub outcomes: BTreeMap<Tag, WriteOutcome>,
@@ -80,6 +66,7 @@ pub(super) struct Gateway {
     links: Links,
     /// For each open link, when it opened or its last `Pong` arrived.
     heard_at: BTreeMap<NodeId, Duration>,
+    relay_key: RelayPublicKey,
     /// One for each mailbox.
     channels: Vec<Channel>,
     exchanges: BTreeMap<Tag, Exchange>,
@@ -110,21 +97,28 @@ pub(super) fn derive_relay_key() -> RelayPrivateKey {
 
 impl Gateway {
     pub fn new(world: &mut World) -> Self {
-        let mut rng = ChaCha8Rng::from_rng(&mut world.rng);
-        let relay_key = derive_relay_key().get_public_key();
-        let channels = (0..world.options.mailbox_count)
-            .map(|_| Channel::initiate(&relay_key, &mut rng).expect("the relay key is valid"));
-        Self {
-            channels: channels.collect(),
-            oracle: Oracle::new(world),
+        let mut gateway = Self {
+            relay_key: derive_relay_key().get_public_key(),
+            channels: Vec::new(),
+            oracle: Oracle::default(),
             outcomes: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             links: Links::new(Address::Gateway),
             heard_at: BTreeMap::new(),
             exchanges: BTreeMap::new(),
             last_tag: Tag(0),
-            rng,
+            rng: ChaCha8Rng::from_rng(&mut world.rng),
+        };
+        for _ in 0..world.options.mailbox_count {
+            gateway.create_mailbox();
         }
+        gateway
+    }
+
+    pub fn create_mailbox(&mut self) -> MailboxIndex {
+        let channel = Channel::initiate(&self.relay_key, &mut self.rng);
+        self.channels.push(channel.expect("the relay key is valid"));
+        self.oracle.create_mailbox(&mut self.rng)
     }
 
     pub fn list_connected_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -138,28 +132,9 @@ impl Gateway {
         mailbox: MailboxIndex,
         write: Write,
     ) -> Tag {
-        let oracle = &mut self.oracle;
-        let operation = match &write {
-            Write::Update { append, release } => {
-                (release.iter()).for_each(|index| oracle.record_removal_request(*index));
-                let release = release
-                    .iter()
-                    .map(|index| oracle.cells[index.0].release_key);
-                WriteOperation::Update {
-                    append: append
-                        .iter()
-                        .map(|index| oracle.build_cell(*index))
-                        .collect(),
-                    release: release.collect(),
-                }
-            }
-            Write::Probe(cells) => WriteOperation::Probe {
-                cell_ids: cells.iter().map(|index| oracle.cells[index.0].id).collect(),
-            },
-        };
         let request = WriteRequest {
-            write_key: oracle.mailboxes[mailbox.0].read_key.derive_write_key(),
-            operation,
+            write_key: self.oracle.mailboxes[mailbox.0].write_key.clone(),
+            operation: self.oracle.start_write(world.get_now(), mailbox, &write),
         };
         self.start_exchange(
             world,
@@ -178,11 +153,9 @@ impl Gateway {
         mode: ReadMode,
     ) -> Tag {
         let request = SubscribeRequest {
-            authorization: ReadAuthorization::Key(
-                self.oracle.mailboxes[mailbox.0].read_key.clone(),
-            ),
+            authorization: self.oracle.mailboxes[mailbox.0].authorization.clone(),
             credit_cells: CREDIT_CELLS,
-            should_seal: false,
+            should_seal: mode == ReadMode::Seal,
         };
         let kind = ExchangeKind::Subscription {
             mode,
@@ -229,8 +202,10 @@ impl Gateway {
         world: &mut World,
         node_id: NodeId,
         packet: Packet,
-    ) -> Option<DurabilityClaim> {
-        let event = (self.links).handle_packet(world, Address::Node(node_id), packet)?;
+    ) -> Vec<DurabilityClaim> {
+        let Some(event) = (self.links).handle_packet(world, Address::Node(node_id), packet) else {
+            return Vec::new();
+        };
         match event {
             LinkEvent::Opened(_) => self.record_answer(world, node_id),
             LinkEvent::Closed => self.fail_link(world, node_id),
@@ -250,7 +225,7 @@ impl Gateway {
                 NodeLinkFrame::Pong => self.record_answer(world, node_id),
             },
         }
-        None
+        Vec::new()
     }
 
     fn start_exchange(
@@ -264,12 +239,20 @@ impl Gateway {
         self.last_tag.0 += 1;
         let (tag, now) = (self.last_tag, world.get_now());
         let (context, build_body): (_, fn(_, _) -> _) = match &kind {
+            ExchangeKind::Write(
+                Write::Update {
+                    is_reserved: true, ..
+                }
+                | Write::Seal
+                | Write::ClaimSlot(_),
+            ) => (Context::Write, UpstreamBody::ReservedWrite),
             ExchangeKind::Write(_) => (Context::Write, UpstreamBody::Write),
-            ExchangeKind::Subscription { .. } => {
+            ExchangeKind::Subscription { mode, .. } => {
                 world.print_line(format_args!(
-                    "{tag:?} subscribes {mailbox:?} at {node_id:?}"
+                    "{tag:?} subscribes {mailbox:?} at {node_id:?} to {mode:?}"
                 ));
-                self.oracle.open_subscription(now, tag, mailbox);
+                self.oracle
+                    .open_subscription(now, tag, mailbox, *mode == ReadMode::Seal);
                 self.subscriptions.entry(tag).or_default().is_open = true;
                 (Context::Subscribe, UpstreamBody::Subscribe)
             }
@@ -301,49 +284,27 @@ impl Gateway {
         world: &mut World,
         tag: Tag,
         sealed: Sealed,
-    ) -> Option<DurabilityClaim> {
+    ) -> Vec<DurabilityClaim> {
         let Some(Exchange {
             node_id,
             mailbox,
             request_nonce,
+            started_at,
             kind: ExchangeKind::Write(write),
-            ..
         }) = self.exchanges.remove(&tag)
         else {
             panic!("the response to {tag:?} answers no open write");
         };
         let response = self.channels[mailbox.0].open(Context::Response { request_nonce }, sealed);
         let response: WriteResponse = response.expect("a response opens");
-        let (Write::Update { append: cells, .. } | Write::Probe(cells)) = write;
         world.print_line(format_args!(
-            "{tag:?} {mailbox:?} at {node_id:?}: {cells:?} {response:?}"
+            "{tag:?} {mailbox:?} at {node_id:?} since {started_at:?}: {write:?} {response:?}"
         ));
         self.outcomes.insert(tag, Ok(response.clone()));
-        match response {
-            WriteResponse::Confirmed { .. } => {
-                (cells.iter()).for_each(|index| self.oracle.record_confirmation(world, *index));
-                Some(DurabilityClaim {
-                    cells,
-                    build_violation: Violation::PrematureConfirmation,
-                })
-            }
-            WriteResponse::Refused(_) => {
-                world.statistics.refused_updates += 1;
-                None
-            }
-            WriteResponse::Sealed | WriteResponse::Slot(_) => None,
-            WriteResponse::Probed(states) => {
-                assert_eq!(states.len(), cells.len(), "one state for each probed cell");
-                let stored = std::iter::zip(cells, states).filter_map(|(index, state)| {
-                    self.oracle.record_probe(world, index, state);
-                    (state == CellState::Stored).then_some(index)
-                });
-                Some(DurabilityClaim {
-                    cells: stored.collect(),
-                    build_violation: Violation::FalselyStored,
-                })
-            }
-        }
+        let result = self
+            .oracle
+            .check_response(world, (mailbox, started_at), write, response);
+        (result.map_err(|violation| world.report_violation(violation))).unwrap_or_default()
     }
 
     fn handle_push(&mut self, world: &mut World, tag: Tag, sealed: Sealed) {
@@ -362,23 +323,28 @@ impl Gateway {
         let channel = &self.channels[mailbox.0];
         let push_chain = push_chain.get_or_insert(PushChain::new(request_nonce));
         let push = push_chain.open_push(channel, sealed).expect("a push opens");
-        let cells = match self.oracle.check_push(tag, &push) {
+        let cells = match self.oracle.check_push(world.get_now(), tag, &push) {
             Ok(cells) => cells,
             Err(violation) => return world.report_violation(violation),
         };
         world.statistics.caught_up_subscriptions += u64::from(push.is_caught_up);
+        world.statistics.final_drains += u64::from(push.is_caught_up && mode == ReadMode::Seal);
+        world.statistics.reported_tokens += push.tokens.len() as u64;
         let state = self.subscriptions.entry(tag).or_default();
         state.is_caught_up |= push.is_caught_up;
         state.pushed_cells.extend(&cells);
 
+        if cells.is_empty() {
+            return;
+        }
         let mut ack = Ack {
             cell_ids: Vec::new(),
             credit_cells: cells.len() as u32,
-            token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
+            token_update: None,
         };
         if mode == ReadMode::Consume {
             ack.cell_ids.extend(push.cells.iter().map(|cell| cell.id));
-            (cells.iter()).for_each(|index| self.oracle.record_removal_request(*index));
+            ack.token_update = Some(self.oracle.start_ack(tag, &cells));
         }
         let sealed = channel.seal(Context::Ack { request_nonce }, &ack, &mut self.rng);
         self.send_body(world, node_id, tag, UpstreamBody::Ack(sealed));

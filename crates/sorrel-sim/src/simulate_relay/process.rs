@@ -71,7 +71,8 @@ impl Process {
             .options
             .build_node_options(node_id, host.noted_position);
         let map = Arc::clone(&world.initial_map);
-        let channel_cache = ChannelCache::new([derive_relay_key()], world.options.mailbox_count);
+        let channel_cache =
+            ChannelCache::new([derive_relay_key()], world.options.mailbox_count.max(256));
         Ok(Self {
             node: Node::new(options, map, store, world.rng.random(), Duration::ZERO)?,
             executor,

@@ -4,8 +4,8 @@ use sorrel_wire::frame::{NodeId, Tag};
 use sorrel_wire::mailbox::{MAX_BATCH_CELLS, WriteResponse};
 
 use super::cluster::Cluster;
-use super::gateway::{ReadMode, SubscriptionState, Write, WriteOutcome};
-use super::oracle::{CellIndex, MailboxIndex};
+use super::gateway::{ReadMode, SubscriptionState, WriteOutcome};
+use super::oracle::{CellIndex, MailboxIndex, Write};
 use super::violation::Violation;
 
 impl Cluster {
@@ -24,7 +24,15 @@ impl Cluster {
         release: &[CellIndex],
     ) -> Result<WriteOutcome, Violation> {
         let (append, release) = (append.to_vec(), release.to_vec());
-        self.send_write(node_id, mailbox, Write::Update { append, release })
+        self.send_write(
+            node_id,
+            mailbox,
+            Write::Update {
+                append,
+                release,
+                is_reserved: false,
+            },
+        )
     }
 
     /// Sends one probe through the coordinator `node_id` and waits for its answer.
@@ -35,6 +43,48 @@ impl Cluster {
         cells: &[CellIndex],
     ) -> Result<WriteOutcome, Violation> {
         self.send_write(node_id, mailbox, Write::Probe(cells.to_vec()))
+    }
+
+    /// Seals `mailbox` through the coordinator `node_id` and waits for the answer.
+    pub fn seal_mailbox(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<WriteOutcome, Violation> {
+        self.send_write(node_id, mailbox, Write::Seal)
+    }
+
+    /// Adds a new token through the coordinator `node_id` and waits for the answer.
+    pub fn add_token(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<WriteOutcome, Violation> {
+        let update = self
+            .gateway
+            .oracle
+            .tokens
+            .create_update(mailbox, Vec::new());
+        self.send_write(node_id, mailbox, Write::AddToken(update))
+    }
+
+    /// Claims the slot of `mailbox` with a new value and waits for the answer.
+    pub fn claim_slot(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<WriteOutcome, Violation> {
+        let value = self.gateway.oracle.create_slot_value(mailbox);
+        self.send_write(node_id, mailbox, Write::ClaimSlot(value))
+    }
+
+    /// Reads the slot of `mailbox` and waits for the answer.
+    pub fn read_slot(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<WriteOutcome, Violation> {
+        self.send_write(node_id, mailbox, Write::ReadSlot)
     }
 
     /// Creates and appends any number of cells.

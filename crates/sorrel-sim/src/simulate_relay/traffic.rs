@@ -1,6 +1,6 @@
 //! Random, open-loop client traffic through random coordinators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use sorrel_wire::frame::{NodeId, Tag};
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 
 use super::cluster::Cluster;
-use super::gateway::{ReadMode, Write};
-use super::oracle::{CellIndex, MailboxIndex};
+use super::gateway::ReadMode;
+use super::oracle::{CellIndex, MailboxIndex, Write};
 use super::world::Event;
 use crate::engine::time::EventKey;
 
@@ -21,11 +21,17 @@ const REQUEST_INTERVAL: Range<Duration> = Duration::from_micros(200)..Duration::
 /// Probes and retries concern this many of a mailbox's latest cells, which may still be in flight.
 const RECENT_CELL_COUNT: usize = 8;
 
+const MAX_SHORT_LIVED_SUBSCRIPTIONS: usize = 6;
+
 #[derive(Default)]
 pub(super) struct Traffic {
     next_request: Option<EventKey>,
     /// The latest subscription of each mailbox.
     subscriptions: BTreeMap<MailboxIndex, Tag>,
+    /// The mailbox that the requests for seals, tokens and slots concentrate on.
+    short_lived_mailbox: Option<MailboxIndex>,
+    /// Its latest subscriptions, oldest first.
+    short_lived_subscriptions: VecDeque<Tag>,
 }
 
 impl Cluster {
@@ -33,6 +39,9 @@ impl Cluster {
     ///
     /// A quarter of the mailboxes have an owner that acks. Another quarter stay subscribed without
     /// acking. The rest are read now and then, also without acking, so their cells stay owed.
+    ///
+    /// Further requests go to a series of short-lived mailboxes, which have competing readers, get
+    /// sealed, and have their slots claimed.
     pub fn start_traffic(&mut self) {
         if self.traffic.next_request.is_none() {
             self.set_audit_probability(0.02);
@@ -48,10 +57,22 @@ impl Cluster {
     pub(super) fn send_random_request(&mut self) {
         let delay = self.world.draw_duration(REQUEST_INTERVAL);
         self.traffic.next_request = Some(self.world.queue.schedule(delay, Event::Request));
+        if let Some(node_id) = self.draw_node() {
+            self.send_long_lived_request(node_id);
+        }
+        while self.world.rng.random_ratio(1, 3)
+            && let Some(node_id) = self.draw_node()
+        {
+            self.send_short_lived_request(node_id);
+        }
+    }
+
+    fn draw_node(&mut self) -> Option<NodeId> {
+        (self.gateway.list_connected_nodes()).choose(&mut self.world.rng)
+    }
+
+    fn send_long_lived_request(&mut self, node_id: NodeId) {
         let rng = &mut self.world.rng;
-        let Some(node_id) = self.gateway.list_connected_nodes().choose(rng) else {
-            return;
-        };
         let mailbox = MailboxIndex(rng.random_range(0..self.world.options.mailbox_count));
         let (append, release) = match rng.random_range(0..100) {
             0 => (self.create_cells(mailbox, MAX_BATCH_CELLS), Vec::new()),
@@ -61,11 +82,7 @@ impl Cluster {
             }
             45..50 => (self.create_cells(mailbox, 1), self.draw_releases(mailbox)),
             50..55 => (Vec::new(), self.draw_releases(mailbox)),
-            55..65 => {
-                let mut cells = self.list_recent_cells(mailbox);
-                cells.retain(|index| !self.gateway.oracle.cells[index.0].is_confirmed);
-                (cells, Vec::new())
-            }
+            55..65 => (self.list_unconfirmed_cells(mailbox), Vec::new()),
             65..75 => {
                 let write = Write::Probe(self.list_recent_cells(mailbox));
                 (self.gateway).start_write(&mut self.world, node_id, mailbox, write);
@@ -73,8 +90,78 @@ impl Cluster {
             }
             _ => return self.renew_subscription(node_id, mailbox),
         };
-        let write = Write::Update { append, release };
+        let write = Write::Update {
+            append,
+            release,
+            is_reserved: false,
+        };
         (self.gateway).start_write(&mut self.world, node_id, mailbox, write);
+    }
+
+    fn send_short_lived_request(&mut self, node_id: NodeId) {
+        let (rng, newest) = (&mut self.world.rng, &mut self.traffic.short_lived_mailbox);
+        newest.take_if(|_| rng.random_ratio(1, 30));
+        let mut mailbox = *newest.get_or_insert_with(|| self.gateway.create_mailbox());
+        if rng.random_ratio(1, 8) {
+            mailbox.0 = rng.random_range(self.world.options.mailbox_count..=mailbox.0);
+        }
+        let is_reserved = rng.random();
+        let build_update = |append, release| Write::Update {
+            append,
+            release,
+            is_reserved,
+        };
+        let oracle = &mut self.gateway.oracle;
+        let write = match rng.random_range(0..100) {
+            0..25 => build_update(self.create_cells(mailbox, 2), Vec::new()),
+            25..30 => build_update(self.list_unconfirmed_cells(mailbox), Vec::new()),
+            30..38 => {
+                // As a device does: the oldest cells, after newer ones are confirmed.
+                let cells = oracle.mailboxes[mailbox.0]
+                    .confirmed_cells
+                    .iter()
+                    .map(|(index, _)| *index);
+                let owed_cells =
+                    cells.filter(|index| !oracle.cells[index.0].is_removal_requested());
+                build_update(Vec::new(), owed_cells.take(2).collect())
+            }
+            38..45 => Write::Probe(self.list_recent_cells(mailbox)),
+            45..50 => {
+                let last_token = oracle.mailboxes[mailbox.0].confirmed_tokens.last();
+                let replaced = Vec::from_iter(last_token.map(|(token, _)| *token));
+                Write::AddToken(oracle.tokens.create_update(mailbox, replaced))
+            }
+            50..52 => Write::Seal,
+            52..62 => Write::ClaimSlot(oracle.create_slot_value(mailbox)),
+            62..77 => Write::ReadSlot,
+            77..80 => return self.add_subscription(node_id, mailbox, ReadMode::Seal),
+            80..85 => return self.add_subscription(node_id, mailbox, ReadMode::Consume),
+            _ => return self.add_subscription(node_id, mailbox, ReadMode::Observe),
+        };
+        let is_contended = matches!(write, Write::ClaimSlot(_)) && self.world.rng.random();
+        (self.gateway).start_write(&mut self.world, node_id, mailbox, write);
+        if is_contended && let Some(node_id) = self.draw_node() {
+            let write = Write::ClaimSlot(self.gateway.oracle.create_slot_value(mailbox));
+            (self.gateway).start_write(&mut self.world, node_id, mailbox, write);
+        }
+    }
+
+    fn add_subscription(&mut self, node_id: NodeId, mailbox: MailboxIndex, mode: ReadMode) {
+        let tag = self.open_subscription(node_id, mailbox, mode);
+        let tags = &mut self.traffic.short_lived_subscriptions;
+        tags.retain(|tag| self.gateway.subscriptions[tag].is_open);
+        tags.push_back(tag);
+        if tags.len() > MAX_SHORT_LIVED_SUBSCRIPTIONS
+            && let Some(tag) = tags.pop_front()
+        {
+            self.gateway.close_subscription(&mut self.world, tag);
+        }
+    }
+
+    fn list_unconfirmed_cells(&self, mailbox: MailboxIndex) -> Vec<CellIndex> {
+        let mut cells = self.list_recent_cells(mailbox);
+        cells.retain(|index| !self.gateway.oracle.cells[index.0].is_confirmed);
+        cells
     }
 
     fn list_recent_cells(&self, mailbox: MailboxIndex) -> Vec<CellIndex> {

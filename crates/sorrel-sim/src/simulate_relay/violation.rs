@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sorrel_wire::frame::{NodeId, Tag};
 
-use super::oracle::CellIndex;
+use super::oracle::{CellIndex, MailboxIndex};
 
 /// A broken promise. A cell is *owed* from its confirmation until a client acks or releases it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -25,7 +25,8 @@ pub enum Violation {
     #[error("{0:?} was probed as removed")]
     FalselyRemoved(CellIndex),
 
-    /// A subscription reported `caught_up` before it had pushed a cell that was owed at its start.
+    /// A subscription reported `caught_up` without a cell that was owed at its start, or before the
+    /// release of another cell that it omitted.
     #[error("subscription {0:?} caught up without {1:?}")]
     PrematureCaughtUp(Tag, CellIndex),
 
@@ -36,6 +37,38 @@ pub enum Violation {
     /// A subscription pushed an unacked cell twice.
     #[error("subscription {0:?} pushed {1:?} twice")]
     DuplicatePush(Tag, CellIndex),
+
+    /// A seal or a slot's value was reported that a power loss at that moment leaves on a minority.
+    #[error("the seal or slot of {0:?} was reported without a durable majority")]
+    PrematureRecord(MailboxIndex),
+
+    /// A slot returned a second value, one that no client claimed, or none after it had one.
+    #[error("the slot of {0:?} has changed")]
+    ChangedSlot(MailboxIndex),
+
+    /// An append, a probe or a token that was sent after a confirmed seal was not refused.
+    #[error("{0:?} accepted a write after its seal")]
+    IgnoredSeal(MailboxIndex),
+
+    /// A seal was reported that no client has requested, or one refused a plain release.
+    #[error("{0:?} was falsely reported as sealed")]
+    FalselySealed(MailboxIndex),
+
+    /// A cell was confirmed that a sealing subscription had caught up without.
+    #[error("{0:?} was confirmed after a final drain without it")]
+    ConfirmedAfterFinalDrain(CellIndex),
+
+    /// A subscription's first push lacks a confirmed seal, or it stayed open without reporting one.
+    #[error("subscription {0:?} did not report the seal")]
+    UnreportedSeal(Tag),
+
+    /// The same for a confirmed token, or for the token of an ack whose cell it has omitted.
+    #[error("subscription {0:?} did not report a token")]
+    UnreportedToken(Tag),
+
+    /// A subscription reported a token that no client has issued, or its own latest one.
+    #[error("subscription {0:?} reported an unexpected token")]
+    UnexpectedToken(Tag),
 
     /// A pushed or stored cell differs from every cell that was written to its mailbox.
     #[error("a cell differs from the one that was written")]

@@ -72,6 +72,14 @@ pub struct Statistics {
     pub failed_writes: u64,
     /// Subscriptions that reported `caught_up`.
     pub caught_up_subscriptions: u64,
+    /// Those that had sealed their mailbox.
+    pub final_drains: u64,
+    /// Tokens in pushes.
+    pub reported_tokens: u64,
+    /// Writes that a seal refused.
+    pub sealed_writes: u64,
+    /// Claims and reads that returned a value.
+    pub slot_values: u64,
     /// Answers that were checked against the disks as a power loss would leave them.
     pub audited_answers: u64,
     /// Moves and rejoins of one replica that finished.
@@ -158,6 +166,10 @@ impl std::ops::Add for Statistics {
             refused_updates: self.refused_updates + other.refused_updates,
             failed_writes: self.failed_writes + other.failed_writes,
             caught_up_subscriptions: self.caught_up_subscriptions + other.caught_up_subscriptions,
+            final_drains: self.final_drains + other.final_drains,
+            reported_tokens: self.reported_tokens + other.reported_tokens,
+            sealed_writes: self.sealed_writes + other.sealed_writes,
+            slot_values: self.slot_values + other.slot_values,
             audited_answers: self.audited_answers + other.audited_answers,
             finished_joins: self.finished_joins + other.finished_joins,
             forwarded_writes: self.forwarded_writes + other.forwarded_writes,

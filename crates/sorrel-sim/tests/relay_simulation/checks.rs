@@ -17,11 +17,12 @@ use sorrel_wire::{CELL_BYTES, Cell};
 use crate::{A, B, C, MAILBOX, TestResult, start_cluster};
 
 macro_rules! assert_violation {
-    ($result:expr, $pattern:pat $(if $guard:expr)?) => {
+    ($result:expr, $pattern:pat $(if $guard:expr)?) => {{
         let result = $result;
         assert!(matches!(result, Err($pattern) $(if $guard)?), "{result:?}");
-    };
+    }};
 }
+pub(crate) use assert_violation;
 
 fn find_appended_cells(message: &mut PeerMessage) -> Option<&mut Vec<Cell>> {
     match message {
