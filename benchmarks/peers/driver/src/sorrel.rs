@@ -70,6 +70,7 @@ struct Subscription {
     channel: Channel,
     request_nonce: Nonce,
     previous_nonce: Nonce,
+    last_token: Option<ReaderToken>,
 }
 
 fn count_cells_per_copy() -> usize {
@@ -201,6 +202,7 @@ impl Reader {
             channel,
             request_nonce,
             previous_nonce: request_nonce,
+            last_token: None,
         });
         Ok(())
     }
@@ -251,12 +253,14 @@ impl Reader {
 
     fn queue_acks(&mut self) {
         for (index, cell_ids) in std::mem::take(&mut self.unacked) {
-            let subscription = &self.subscriptions[index];
+            let subscription = &mut self.subscriptions[index];
+            let token = ReaderToken(rand::random());
+            let replaced = Vec::from_iter(subscription.last_token.replace(token));
             let request_nonce = subscription.request_nonce;
             let ack = Ack {
                 credit_cells: cell_ids.len() as u32,
                 cell_ids,
-                token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
+                token_update: Some(TokenUpdate { token, replaced }),
             };
             let context = Context::Ack { request_nonce };
             let sealed = subscription.channel.seal(context, &ack, &mut rand::rng());

@@ -51,6 +51,7 @@ struct Mailbox {
     write_key: WriteKey,
     /// The nonce of the subscribe request, and the nonce that the next push is chained to.
     subscription: Option<(Nonce, Nonce)>,
+    last_token: Option<ReaderToken>,
 }
 
 struct OpenWrite {
@@ -148,6 +149,7 @@ impl Generator {
             channel,
             write_key,
             subscription,
+            last_token: None,
         });
         if !is_online {
             self.send_append(index, Instant::now());
@@ -218,10 +220,12 @@ impl Generator {
                 let context = Context::Push { previous_nonce };
                 let push: Push = mailbox.channel.open(context, sealed).unwrap();
                 self.totals.undelivered_count -= push.cells.len() as isize;
+                let token = ReaderToken(rand::random());
+                let replaced = Vec::from_iter(mailbox.last_token.replace(token));
                 let ack = Ack {
                     cell_ids: push.cells.iter().map(|cell| cell.id).collect(),
                     credit_cells: push.cells.len() as u32,
-                    token_update: Some(TokenUpdate::from_token(ReaderToken([0; 16]))),
+                    token_update: Some(TokenUpdate { token, replaced }),
                 };
                 let context = Context::Ack { request_nonce };
                 let sealed = mailbox.channel.seal(context, &ack, &mut rand::rng());
