@@ -11,11 +11,13 @@ mod fixtures;
 mod inspection;
 mod json_formats;
 mod lifecycle;
+#[allow(dead_code, reason = "the cluster tests use the rest")]
 #[path = "../cluster/mailbox_client.rs"]
 mod mailbox_client;
 mod outage;
 mod phone;
 mod poison;
+mod replacement;
 mod roster;
 mod run_protocol;
 mod secrets;
