@@ -163,7 +163,7 @@ pub enum Operation {
     },
     /// Asks for the durable state of cells.
     Probe(Vec<CellId>),
-    /// An `Update` that may exceed the mailbox's limit by the reserve.
+    /// An `Update` with the higher limit of a reserved write.
     ReservedUpdate {
         /// Cells to store.
         append: Vec<Cell>,

@@ -1,7 +1,7 @@
 //! The permanent record of a mailbox or slot.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::StoreError;
 
@@ -14,8 +14,9 @@ pub struct Record {
     /// Once stored, it stays set. The store does not enforce it, because repair must still append.
     pub is_sealed: bool,
     /// The relay's encoding of reader tokens or of a slot's acceptor state. Digests cover these
-    /// bytes, so equal states must have equal encodings.
-    pub value: Bytes,
+    /// bytes, so equal states must have equal encodings. Two tokens fit inline, so an ack allocates
+    /// nothing here.
+    pub value: SmallVec<[u8; 40]>,
 }
 
 impl Record {
@@ -31,8 +32,7 @@ impl Record {
         }
         let record = Self {
             is_sealed: self.is_sealed || previous.is_some_and(|record| record.is_sealed),
-            // A copy, because a slice of a network buffer would keep the whole buffer allocated.
-            value: Bytes::copy_from_slice(&self.value),
+            value: SmallVec::from_slice(&self.value),
         };
         Ok((previous != Some(&record)).then_some(record))
     }

@@ -29,6 +29,9 @@ pub trait Store: Send {
     /// few updates ahead, it overlaps their cache misses.
     fn prefetch_update(&self, _update: &Update<'_>) {}
 
+    /// The same for a change of the mailbox's record.
+    fn prefetch_record(&self, _mailbox_id: &MailboxId) {}
+
     /// Sets the mode of [`Self::apply_update`] and of every read that can fail.
     /// A store starts in [`ReadMode::Blocking`].
     fn set_read_mode(&mut self, mode: ReadMode);

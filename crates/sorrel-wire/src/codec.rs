@@ -51,6 +51,11 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
         .expect("encoded types have sequences of known length");
 }
 
+/// Encodes `value` into a new collection, such as a vector with inline storage.
+pub fn encode_to_collection<T: Serialize + ?Sized, C: Default + Extend<u8>>(value: &T) -> C {
+    postcard::to_extend(value, C::default()).expect("encoded types have sequences of known length")
+}
+
 /// Returns the length of the encoding of `value` in bytes.
 pub fn get_encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())

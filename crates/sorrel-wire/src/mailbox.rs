@@ -18,8 +18,8 @@ pub const MAX_CREDIT_CELLS: u32 = 2048;
 /// count is refused with [`RefusalReason::MailboxQuota`], or dropped with its ack.
 pub const MAX_READER_TOKENS: usize = 64;
 
-/// Cells by which a [reserved write](crate::frame::UpstreamBody::ReservedWrite) may exceed the limit
-/// that applies to its mailbox.
+/// A [reserved write](crate::frame::UpstreamBody::ReservedWrite) may grow its mailbox to twice the
+/// quota plus this many cells, however full the relay is.
 pub const RESERVED_CELLS: u64 = 256;
 
 /// A request that the write key authorizes.

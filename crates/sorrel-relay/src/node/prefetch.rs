@@ -26,6 +26,10 @@ impl<S: Store + 'static> Node<S> {
         }
         for update in inputs.iter().filter_map(|input| self.find_update(input)) {
             self.state.store.prefetch_update(&update);
+            // Nearly all removals are acks, which change the record too.
+            if update.append.is_empty() {
+                self.state.store.prefetch_record(&update.mailbox_id);
+            }
         }
     }
 

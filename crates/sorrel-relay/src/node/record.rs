@@ -10,12 +10,13 @@ use sorrel_wire::{MailboxId, ReaderToken, codec};
 
 use super::acceptor::Acceptor;
 use super::context::Context;
+use crate::map::MAX_REPLICA_COUNT;
 
 const FORMAT_VERSION: u8 = 1;
 
 /// A merge can leave more than [`MAX_READER_TOKENS`]. Up to this count, updates that do not grow the
 /// set still apply, so its owner can shrink it again.
-const MAX_MERGED_TOKENS: usize = 4 * MAX_READER_TOKENS;
+const MAX_MERGED_TOKENS: usize = MAX_REPLICA_COUNT * MAX_READER_TOKENS;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordState {
@@ -41,7 +42,7 @@ impl RecordState {
     pub fn encode(&self) -> Record {
         Record {
             is_sealed: self.is_sealed,
-            value: codec::encode(&(FORMAT_VERSION, self)).into(),
+            value: codec::encode_to_collection(&(FORMAT_VERSION, self)),
         }
     }
 

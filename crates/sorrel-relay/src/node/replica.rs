@@ -2,7 +2,7 @@
 
 use sorrel_store::{StoreError, Update};
 use sorrel_wire::frame::NodeId;
-use sorrel_wire::mailbox::{RESERVED_CELLS, RefusalReason};
+use sorrel_wire::mailbox::RefusalReason;
 
 use super::acceptor::Acceptor;
 use super::context::Context;
@@ -104,9 +104,8 @@ fn apply_write(
         return Ok(Vote::Sealed);
     }
     match &write.operation {
-        Operation::Update { .. } => apply_update(context, subscriptions, write, 0),
-        Operation::ReservedUpdate { .. } => {
-            apply_update(context, subscriptions, write, RESERVED_CELLS)
+        Operation::Update { .. } | Operation::ReservedUpdate { .. } => {
+            apply_update(context, subscriptions, write)
         }
         Operation::Probe(cell_ids) => {
             let states = cell_ids.iter();
@@ -137,32 +136,33 @@ fn apply_write(
     }
 }
 
-/// The update may exceed each limit by `reserved_cells`.
 fn apply_update(
     context: &mut Context,
     subscriptions: &mut Subscriptions,
     write: &MailboxWrite,
-    reserved_cells: u64,
 ) -> Result<Vote, StoreError> {
     let level = context.get_shard_space_level(context.get_shard(&write.mailbox_id));
     let quota_cells = context.options.mailbox_quota_cells;
     let (append, remove) = write.operation.get_changes();
+    let max_cell_count = match write.operation {
+        Operation::ReservedUpdate { .. } => space::get_reserved_limit(quota_cells),
+        _ => space::get_mailbox_limit(level, quota_cells),
+    };
     let update = Update {
         remove,
-        max_cell_count: space::get_mailbox_limit(level, quota_cells).saturating_add(reserved_cells),
+        max_cell_count,
         ..Update::from_appends(write.mailbox_id, append)
     };
     match subscriptions.apply_update(context, update) {
         Ok(applied) => Ok(Vote::Stored {
             is_under_pressure: space::is_under_pressure(level, applied.cell_count, quota_cells),
         }),
-        Err(StoreError::LimitExceeded { cell_count, .. }) => Ok(Vote::Refused(
-            match cell_count - reserved_cells > quota_cells {
-                true => RefusalReason::MailboxQuota,
-                false => RefusalReason::RelayFull,
-            },
-        )),
-        Err(StoreError::DiskFull) => Ok(Vote::Refused(RefusalReason::RelayFull)),
+        Err(StoreError::LimitExceeded { cell_count, .. }) if cell_count > quota_cells => {
+            Ok(Vote::Refused(RefusalReason::MailboxQuota))
+        }
+        Err(StoreError::LimitExceeded { .. } | StoreError::DiskFull) => {
+            Ok(Vote::Refused(RefusalReason::RelayFull))
+        }
         Err(error) => Err(error),
     }
 }

@@ -92,6 +92,28 @@ fn new_cell_with_priority_overtakes_a_scan_in_progress() {
     assert_eq!(grant_credit(&mut cluster, tag, 1000), expected);
 }
 
+#[test]
+fn new_cells_without_credit_follow_in_arrival_order() {
+    let mut cluster = Cluster::start_three();
+    let tag = cluster.subscribe(0, MAILBOX, 0);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+    let batches = [200..300, 0..100, 100..200];
+    (batches.iter()).for_each(|cells| cluster.store_cells(0, MAILBOX, cells.clone()));
+    let mut expected = store_priority_cells(&mut cluster, 150..152);
+    expected.extend(batches.into_iter().flat_map(build_ids));
+    assert_eq!(grant_credit(&mut cluster, tag, 1000), expected);
+}
+
+#[test]
+fn new_cells_beyond_the_arrival_queue_are_pushed_once() {
+    let mut cluster = Cluster::start_three();
+    let tag = cluster.subscribe(0, MAILBOX, 0);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+    cluster.store_cells(0, MAILBOX, 0..20_000);
+    let pushed_ids = (0..11).flat_map(|_| grant_credit(&mut cluster, tag, 2000));
+    assert!(pushed_ids.eq(build_ids(0..20_000)));
+}
+
 /// In each test below, cell 1 is confirmed before the drain. Cell 0 is confirmed during the drain, and
 /// then cell 1 is released. The drain must push one of them before `caught_up`.
 #[track_caller]

@@ -3,7 +3,7 @@
 //! The cost of an update is its cache misses, so the layout is flat: one hash table of cells and one
 //! of mailboxes. Nothing is sorted until a flush or a scan needs it.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use prefetch_index::prefetch_index;
 use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
 
@@ -24,6 +24,8 @@ pub(super) struct Memtable {
     pub mailboxes: MailboxTable,
     /// Its order is random, so every scan sorts.
     pub records: HashMap<MailboxId, Record>,
+    /// The records with a seal. Every append looks here, and the set is nearly always empty.
+    pub sealed_ids: HashSet<MailboxId>,
     record_bytes: usize,
     /// Every append, including those of cells that have since been removed.
     appends: Vec<AppendLink>,
@@ -150,6 +152,9 @@ impl Memtable {
 
     pub fn insert_record(&mut self, mailbox_id: MailboxId, record: Record) {
         self.record_bytes += count_record_bytes(&record) as usize;
+        if record.is_sealed {
+            self.sealed_ids.insert(mailbox_id);
+        }
         let previous = self.records.insert(mailbox_id, record);
         self.record_bytes -= previous.as_ref().map_or(0, count_record_bytes) as usize;
     }
@@ -164,6 +169,7 @@ impl Memtable {
         self.appends.clear();
         self.records.shrink_to(2 * self.records.len());
         self.records.clear();
+        self.sealed_ids = HashSet::default();
         self.record_bytes = 0;
         self.body_count = 0;
         self.is_after_deletion = false;

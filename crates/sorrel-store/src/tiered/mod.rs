@@ -261,6 +261,10 @@ impl Store for TieredStore {
         self.state.prefetch_update(update);
     }
 
+    fn prefetch_record(&self, mailbox_id: &MailboxId) {
+        self.prefetch_record_entries(mailbox_id);
+    }
+
     fn set_read_mode(&mut self, mode: ReadMode) {
         self.page_cache.read_mode = mode;
     }

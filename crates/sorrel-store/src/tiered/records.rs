@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::MailboxId;
 
@@ -118,11 +119,26 @@ impl TieredStore {
         Ok(record)
     }
 
+    pub(super) fn prefetch_record_entries(&self, mailbox_id: &MailboxId) {
+        let shard = self.state.get_shard(mailbox_id);
+        (shard.record_totals.summaries).prefetch_bucket(u128::from_be_bytes(mailbox_id.0));
+        if let Some(record) = self.state.record_cache.0.get(mailbox_id) {
+            prefetch_index(std::slice::from_ref(record), 1);
+        }
+        if let Some(record) = shard.active.records.get(mailbox_id) {
+            prefetch_index(std::slice::from_ref(record), 1);
+        }
+    }
+
     /// Every version after a sealed one is sealed, so runs without the seal need no read.
     pub(super) fn read_seal(&self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
         let shard = self.state.get_shard(mailbox_id);
-        if let Some(record) = find_in_memtables(shard, mailbox_id) {
-            return Ok(record.is_sealed);
+        let mut memtables = shard
+            .get_visible_frozen()
+            .into_iter()
+            .chain([&shard.active]);
+        if memtables.any(|memtable| memtable.sealed_ids.contains(mailbox_id)) {
+            return Ok(true);
         }
         let hashes = LazyCell::new(|| self.state.hasher.hash_record(mailbox_id));
         let candidates = (shard.get_visible_layers().iter().rev())

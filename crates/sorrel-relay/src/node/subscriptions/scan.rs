@@ -1,5 +1,11 @@
-//! The order in which a subscription pushes stored cells: those with priority first, each class in
-//! ID order.
+//! The order in which a subscription pushes the cells that it could not push on arrival.
+//!
+//! 1. A first pass over the mailbox, in ID order, takes the cells with priority.
+//! 2. New cells with priority, in arrival order. They interrupt the later steps.
+//! 3. A second pass takes the rest of the mailbox.
+//! 4. Other new cells, in arrival order, so that a large upload completes its messages one by one.
+
+use std::collections::VecDeque;
 
 use sorrel_store::{Store, StoreError};
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
@@ -8,19 +14,20 @@ use sorrel_wire::{CellId, WriteKey};
 use super::cell_set::CellSet;
 use crate::node::interface::MailboxSubscription;
 
-/// One more than a push holds, so that a scan sees its end without further credit.
+/// One more than a push holds, so that a pass sees its end without further credit.
 const PAGE_SIZE: usize = MAX_BATCH_CELLS + 1;
 
-/// Further new cells with priority wait for the next scan.
-const MAX_URGENT_COUNT: usize = 4 * MAX_BATCH_CELLS;
+/// Further new cells of a class wait for another scan.
+const MAX_QUEUED_COUNT: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Scan {
-    cursor: Cursor,
-    /// A cell has arrived that this scan may have passed.
-    pub needs_rescan: bool,
-    /// Those of these cells that have priority, in arrival order. They interrupt the second pass.
-    urgent_ids: Vec<CellId>,
+    /// `None` after the passes, or in a scan of new cells only.
+    cursor: Option<Cursor>,
+    priority_queue: ArrivalQueue,
+    other_queue: ArrivalQueue,
+    /// The scan has found a cell for which there is no credit.
+    needs_credit: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -29,31 +36,52 @@ struct Cursor {
     after: Option<CellId>,
     /// The first pass has left a cell to the second.
     has_skipped: bool,
-    /// The scan has found a cell for which there is no credit.
-    needs_credit: bool,
+}
+
+#[derive(Default)]
+struct ArrivalQueue {
+    cell_ids: VecDeque<CellId>,
+    /// It then takes no more, so that it empties and another scan starts.
+    has_overflowed: bool,
 }
 
 /// The next cells of a scan. Selecting them changes nothing, because their read may miss the cache.
+#[derive(Default)]
 pub struct Page {
     pub cell_ids: Vec<CellId>,
-    urgent_count: usize,
-    /// `None` at the end of the scan.
+    priority_count: usize,
+    other_count: usize,
     next_cursor: Option<Cursor>,
+    needs_credit: bool,
 }
 
 impl Scan {
+    /// Returns a scan of the whole mailbox. The default takes new cells only.
+    pub fn with_passes() -> Self {
+        Self {
+            cursor: Some(Cursor::default()),
+            ..Self::default()
+        }
+    }
+
     pub fn needs_credit(&self) -> bool {
-        self.cursor.needs_credit
+        self.needs_credit
+    }
+
+    /// Returns whether it has passed every cell that the mailbox had at its start.
+    pub fn has_finished_passes(&self) -> bool {
+        self.cursor.is_none()
     }
 
     /// Takes a new cell that could not be pushed on arrival.
     pub fn defer_cell(&mut self, write_key: &WriteKey, cell_id: CellId) {
-        self.needs_rescan = true;
-        if self.urgent_ids.len() < MAX_URGENT_COUNT
-            && write_key.has_priority(&cell_id)
-            && !self.urgent_ids.contains(&cell_id)
-        {
-            self.urgent_ids.push(cell_id);
+        let queue = match write_key.has_priority(&cell_id) {
+            true => &mut self.priority_queue,
+            false => &mut self.other_queue,
+        };
+        queue.has_overflowed |= queue.cell_ids.len() == MAX_QUEUED_COUNT;
+        if !queue.has_overflowed {
+            queue.cell_ids.push_back(cell_id);
         }
     }
 
@@ -64,62 +92,82 @@ impl Scan {
         request: &MailboxSubscription,
         unacked: &CellSet,
     ) -> Result<Page, StoreError> {
-        let credit_cells = request.credit_cells as usize;
-        let limit = MAX_BATCH_CELLS.min(credit_cells);
-        let mut cursor = self.cursor;
-        if cursor.is_second_pass && !self.urgent_ids.is_empty() {
-            let urgent_count = limit.min(self.urgent_ids.len());
-            let mut cell_ids = self.urgent_ids[..urgent_count].to_vec();
-            cell_ids.retain(|cell_id| !unacked.contains(cell_id));
-            cursor.needs_credit = limit == 0;
-            return Ok(Page {
-                cell_ids,
-                urgent_count,
-                next_cursor: Some(cursor),
-            });
+        let has_priority_cells = !self.priority_queue.cell_ids.is_empty();
+        if let Some(cursor) = self.cursor
+            && !(cursor.is_second_pass && has_priority_cells)
+        {
+            return cursor.select_page(store, request, unacked);
         }
-        if cursor.after.is_none() {
-            // If the credit covers all cells, the first pass would gain nothing.
-            let cell_count = store.summarize_mailbox(&request.mailbox_id).cell_count;
-            cursor.is_second_pass |= cell_count <= (credit_cells + unacked.count_cells()) as u64;
-        }
-        let listed_ids = store.list_cell_ids(&request.mailbox_id, cursor.after, PAGE_SIZE)?;
-        let mut cell_ids = Vec::new();
-        cursor.needs_credit = false;
-        for cell_id in listed_ids.iter().filter(|id| !unacked.contains(id)) {
-            if !cursor.is_second_pass && !request.write_key.has_priority(cell_id) {
-                cursor.has_skipped = true;
-            } else if cell_ids.len() < limit {
-                cell_ids.push(*cell_id);
-            } else {
-                let passed_count = listed_ids.partition_point(|other| other < cell_id);
-                cursor.after = listed_ids[..passed_count].last().copied().or(cursor.after);
-                cursor.needs_credit = true;
-                break;
+        let limit = MAX_BATCH_CELLS.min(request.credit_cells as usize);
+        let mut page = Page {
+            next_cursor: self.cursor,
+            needs_credit: limit == 0,
+            ..Page::default()
+        };
+        let (queue, taken_count) = match has_priority_cells {
+            true => (&self.priority_queue, &mut page.priority_count),
+            false => (&self.other_queue, &mut page.other_count),
+        };
+        *taken_count = limit.min(queue.cell_ids.len());
+        for cell_id in queue.cell_ids.range(..*taken_count) {
+            // A cell that was discarded as corrupt arrives a second time.
+            if !unacked.contains(cell_id) && !page.cell_ids.contains(cell_id) {
+                page.cell_ids.push(*cell_id);
             }
         }
-        let next_cursor = if cursor.needs_credit {
-            Some(cursor)
-        } else if listed_ids.len() == PAGE_SIZE {
-            let after = listed_ids.last().copied();
-            Some(Cursor { after, ..cursor })
-        } else {
-            (cursor.has_skipped && !cursor.is_second_pass).then_some(Cursor {
-                is_second_pass: true,
-                ..Cursor::default()
-            })
-        };
-        Ok(Page {
-            cell_ids,
-            urgent_count: 0,
-            next_cursor,
-        })
+        Ok(page)
     }
 
-    /// Moves past `page`. Returns whether the scan is complete.
+    /// Moves past `page`. Returns false if no cell is left.
     pub fn advance(&mut self, page: &Page) -> bool {
-        self.urgent_ids.drain(..page.urgent_count);
-        self.cursor = page.next_cursor.unwrap_or_default();
-        page.next_cursor.is_none()
+        self.priority_queue.cell_ids.drain(..page.priority_count);
+        self.other_queue.cell_ids.drain(..page.other_count);
+        (self.cursor, self.needs_credit) = (page.next_cursor, page.needs_credit);
+        let queues = [&self.priority_queue, &self.other_queue];
+        self.cursor.is_some() || queues.iter().any(|queue| !queue.cell_ids.is_empty())
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.priority_queue.has_overflowed || self.other_queue.has_overflowed
+    }
+}
+
+impl Cursor {
+    fn select_page(
+        mut self,
+        store: &mut dyn Store,
+        request: &MailboxSubscription,
+        unacked: &CellSet,
+    ) -> Result<Page, StoreError> {
+        let credit_cells = request.credit_cells as usize;
+        if self.after.is_none() {
+            // If the credit covers all cells, the first pass would gain nothing.
+            let cell_count = store.summarize_mailbox(&request.mailbox_id).cell_count;
+            self.is_second_pass |= cell_count <= (credit_cells + unacked.count_cells()) as u64;
+        }
+        let listed_ids = store.list_cell_ids(&request.mailbox_id, self.after, PAGE_SIZE)?;
+        let mut page = Page::default();
+        for cell_id in &listed_ids {
+            if !unacked.contains(cell_id) {
+                if !self.is_second_pass && !request.write_key.has_priority(cell_id) {
+                    self.has_skipped = true;
+                } else if page.cell_ids.len() < MAX_BATCH_CELLS.min(credit_cells) {
+                    page.cell_ids.push(*cell_id);
+                } else {
+                    page.needs_credit = true;
+                    break;
+                }
+            }
+            self.after = Some(*cell_id);
+        }
+        page.next_cursor = if page.needs_credit || listed_ids.len() == PAGE_SIZE {
+            Some(self)
+        } else {
+            (self.has_skipped && !self.is_second_pass).then_some(Self {
+                is_second_pass: true,
+                ..Self::default()
+            })
+        };
+        Ok(page)
     }
 }

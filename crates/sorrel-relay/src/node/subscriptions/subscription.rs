@@ -1,7 +1,7 @@
 //! The state of one subscription.
 //!
-//! It holds no queue of cells. A scan walks the mailbox and skips the cells that were pushed and are
-//! not acked yet. A new cell that cannot be pushed at once causes another scan.
+//! It holds no cell bodies. A scan reads them from the store, and skips the cells that were pushed
+//! and are not acked yet. A new cell that cannot be pushed at once is left to a scan.
 
 use smallvec::SmallVec;
 use sorrel_store::{ShardId, StoreError};
@@ -153,7 +153,7 @@ impl Subscription {
             check.has_overlapping_release = false;
         }
         if count_required_pulls(context, &self.request) == 0 {
-            self.phase = Phase::Scanning(Box::default());
+            self.phase = Phase::Scanning(Scan::with_passes().into());
             return ReadProgress::Finished;
         }
         let read = MajorityRead::start(context, pulls, self.id, &self.request, attempt_count);
@@ -172,7 +172,7 @@ impl Subscription {
                 check.record_pull(outcome, required_count);
             }
             if read.is_complete(required_count) {
-                self.phase = Phase::Scanning(Box::default());
+                self.phase = Phase::Scanning(Scan::with_passes().into());
                 return ReadProgress::Finished;
             }
             if outcome.result == PullResult::OutOfSpace {
@@ -212,10 +212,13 @@ impl Subscription {
         // A cell that was discarded as corrupt after its push is inserted a second time.
         let fresh = (cells.by_ref()).filter(|cell| !self.is_unacked(&cell.id));
         let pushed: Vec<_> = fresh.take(limit).cloned().collect();
-        if let Phase::Scanning(scan) = &mut self.phase {
-            cells.for_each(|cell| scan.defer_cell(&self.request.write_key, cell.id));
-        } else if cells.next().is_some() {
-            self.phase = Phase::Scanning(Box::default());
+        for cell in cells {
+            if self.is_live() {
+                self.phase = Phase::Scanning(Box::default());
+            }
+            if let Phase::Scanning(scan) = &mut self.phase {
+                scan.defer_cell(&self.request.write_key, cell.id);
+            }
         }
         let pushed_count = pushed.len();
         if pushed_count > 0 {
@@ -256,10 +259,11 @@ impl Subscription {
             return Ok(ScanProgress::FoundCorruption);
         }
 
-        let is_complete = scan.advance(&page);
-        if is_complete {
-            self.phase = match scan.needs_rescan {
-                true => Phase::Scanning(Box::default()),
+        let has_cells_left = scan.advance(&page);
+        let is_complete = scan.has_finished_passes();
+        if !has_cells_left {
+            self.phase = match scan.has_overflowed() {
+                true => Phase::Scanning(Scan::with_passes().into()),
                 false => Phase::Live,
             };
         }

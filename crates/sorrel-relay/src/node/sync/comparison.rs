@@ -33,12 +33,18 @@ pub fn compare_mailboxes(
     peer_mailboxes: &[(MailboxId, Summary)],
 ) -> Result<Vec<SyncQuery>, StoreError> {
     let mut queries = Vec::new();
-    for &(mailbox_id, peer_summary) in peer_mailboxes {
-        if range.contains(&mailbox_id)
-            && summarize_range(context, MailboxRange::from_mailbox(mailbox_id))? != peer_summary
-        {
-            let summary = context.store.summarize_mailbox(&mailbox_id);
-            queries.push(SyncQuery::Cells(mailbox_id, CellRange::default(), summary));
+    for &(mailbox_id, peer_summary) in peer_mailboxes.iter().filter(|(id, _)| range.contains(id)) {
+        let cell_summary = context.store.summarize_mailbox(&mailbox_id);
+        let mut summary = cell_summary;
+        if let Some(record) = context.store.get_record(&mailbox_id)? {
+            summary += (context.options.digest_key).summarize_record(&mailbox_id, &record);
+        }
+        if summary != peer_summary {
+            queries.push(SyncQuery::Cells(
+                mailbox_id,
+                CellRange::default(),
+                cell_summary,
+            ));
         }
     }
     Ok(queries)

@@ -197,7 +197,7 @@ impl Run {
             is_sealed: entry.is_sealed,
             value: match entry.large_value {
                 Some(extent) => self.read_extent(extent, mode)?.into(),
-                None => entry.inline_value,
+                None => entry.inline_value[..].into(),
             },
         })
     }
