@@ -51,9 +51,12 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
         .expect("encoded types have sequences of known length");
 }
 
-/// Encodes `value` into a new collection, such as a vector with inline storage.
-pub fn encode_to_collection<T: Serialize + ?Sized, C: Default + Extend<u8>>(value: &T) -> C {
-    postcard::to_extend(value, C::default()).expect("encoded types have sequences of known length")
+/// Encodes `value` into `output`.
+///
+/// # Panics
+/// If `output` is shorter than [`get_encoded_size`].
+pub fn encode_to_slice<T: Serialize + ?Sized>(value: &T, output: &mut [u8]) {
+    postcard::to_slice(value, output).expect("output has the encoded size");
 }
 
 /// Returns the length of the encoding of `value` in bytes.

@@ -3,7 +3,7 @@
 //! Merging two states is commutative and idempotent, so repair may copy them in any order.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use sorrel_store::{Record, StoreError};
 use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate};
 use sorrel_wire::{MailboxId, ReaderToken, codec};
@@ -40,10 +40,11 @@ impl RecordState {
     }
 
     pub fn encode(&self) -> Record {
-        Record {
-            is_sealed: self.is_sealed,
-            value: codec::encode_to_collection(&(FORMAT_VERSION, self)),
-        }
+        let versioned = (FORMAT_VERSION, self);
+        let mut value = smallvec![0; codec::get_encoded_size(&versioned)];
+        codec::encode_to_slice(&versioned, &mut value);
+        let is_sealed = self.is_sealed;
+        Record { is_sealed, value }
     }
 
     pub fn has_token(&self, token: &ReaderToken) -> bool {
