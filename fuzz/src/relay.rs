@@ -52,6 +52,7 @@ impl Relay {
             mailbox_quota_cells: 256,
             capacity_cells: None,
             repair_cells_per_s: 1 << 15,
+            move_cells_per_s: 1 << 15,
             scrub_cells_per_s: 1,
             tombstone_retention: Duration::from_secs(600),
         };

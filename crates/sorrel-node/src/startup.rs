@@ -87,6 +87,7 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
         mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,
         capacity_cells: (config.capacity.map(|size| to_cells("capacity", size))).transpose()?,
         repair_cells_per_s: to_cells("repair_rate", config.repair_rate)?,
+        move_cells_per_s: to_cells("move_rate", config.move_rate)?,
         scrub_cells_per_s: to_cells("scrub_rate", config.scrub_rate)?,
         tombstone_retention: Duration::from_secs(config.tombstone_retention_s.into()),
     })

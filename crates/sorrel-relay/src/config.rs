@@ -43,9 +43,13 @@ pub struct NodeConfig {
     /// 16 MiB count as 16 MiB.
     #[serde(default = "get_default_store_memory")]
     pub store_memory: ByteSize,
-    /// Bytes per second that repair may fetch, and separately that shard moves may copy.
+    /// Most bytes per second that repair and joins fetch. They slow down by themselves when the disk
+    /// or the replication thread is busy.
     #[serde(default = "get_default_repair_rate")]
     pub repair_rate: ByteSize,
+    /// Most bytes per second that shard moves copy to this node, within `repair_rate`.
+    #[serde(default = "get_default_move_rate")]
+    pub move_rate: ByteSize,
     /// Bytes per second that the background scrub verifies.
     #[serde(default = "get_default_scrub_rate")]
     pub scrub_rate: ByteSize,
@@ -180,6 +184,7 @@ impl NodeConfig {
             capacity: None,
             store_memory: get_default_store_memory(),
             repair_rate: get_default_repair_rate(),
+            move_rate: get_default_move_rate(),
             scrub_rate: get_default_scrub_rate(),
             tombstone_retention_s: get_default_tombstone_retention_s(),
             worker_threads: None,
@@ -263,6 +268,10 @@ fn get_default_store_memory() -> ByteSize {
 }
 
 fn get_default_repair_rate() -> ByteSize {
+    ByteSize::gib(1)
+}
+
+fn get_default_move_rate() -> ByteSize {
     ByteSize::mib(32)
 }
 

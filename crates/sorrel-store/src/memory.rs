@@ -27,6 +27,7 @@ pub struct MemoryStore {
     requested_position: LogPosition,
     is_sync_manual: bool,
     has_sync_failed: bool,
+    is_busy: bool,
     capacity_bytes: u64,
     scrub_cursor: Option<CellKey>,
 }
@@ -74,6 +75,7 @@ impl MemoryStore {
             requested_position: LogPosition(0),
             is_sync_manual: false,
             has_sync_failed: false,
+            is_busy: false,
             capacity_bytes: u64::MAX,
             scrub_cursor: None,
         }
@@ -120,6 +122,11 @@ impl MemoryStore {
         };
         corrupt_body(&mut self.durable);
         corrupt_body(&mut self.current).is_some()
+    }
+
+    /// Makes appends fail with [`StoreError::Busy`], as if the disk were behind.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy;
     }
 
     /// Sets the disk size. Growth beyond it fails with [`StoreError::DiskFull`].
@@ -268,6 +275,9 @@ impl Store for MemoryStore {
         plan.compute(&update, cell_count, |cell_id| {
             self.get_state(&mailbox_id, cell_id)
         })?;
+        if self.is_busy && plan.inserted_mask != 0 {
+            return Err(StoreError::Busy);
+        }
         let growth = plan.cell_count.saturating_sub(cell_count);
         if growth > 0
             && (self.current.cell_count + growth) * CELL_BYTES as u64 > self.capacity_bytes
@@ -283,6 +293,10 @@ impl Store for MemoryStore {
             });
         }
         Ok(plan.to_applied(self.current.position))
+    }
+
+    fn has_bulk_capacity(&self, _shard: ShardId) -> bool {
+        !self.is_busy
     }
 
     fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError> {

@@ -25,6 +25,10 @@ pub trait Store: Send {
     /// Applies `update` atomically.
     fn apply_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError>;
 
+    /// Returns whether a bulk copy may add cells to `shard` now without delaying commits, or taking
+    /// the buffers that other updates need.
+    fn has_bulk_capacity(&self, shard: ShardId) -> bool;
+
     /// Starts loading into the CPU cache what [`Self::apply_update`] will need for `update`. Called a
     /// few updates ahead, it overlaps their cache misses.
     fn prefetch_update(&self, _update: &Update<'_>) {}

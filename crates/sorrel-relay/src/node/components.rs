@@ -44,7 +44,7 @@ impl Components {
             coordinator: Coordinator::default(),
             forwarder: Forwarder::default(),
             subscriptions: Subscriptions::default(),
-            pulls: Pulls::new(options.repair_cells_per_s, now),
+            pulls: Pulls::new(options, now),
             anti_entropy: AntiEntropy::default(),
             transfers: Transfers::default(),
             heartbeats: Heartbeats::default(),
@@ -247,6 +247,7 @@ impl Components {
             self.drain_internal_events(context)?;
         }
         context.release_deferred()?;
+        self.pulls.resume_paused_pulls(context);
         self.resume_cold_reads(context)?;
         self.heartbeats.send_due_heartbeats(context)?;
         self.subscriptions.run_scans(context, &mut self.pulls)

@@ -25,6 +25,10 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a majority with mixed votes waits for the remaining replicas, which may be paused.
 const TIE_BREAK_TIMEOUT: Duration = Duration::from_millis(200);
 
+/// An append that busy replicas keep from a quorum fails after this time. It is retried once, and
+/// answered before a gateway hedges it to the same replicas.
+const BUSY_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// Memory for pending writes. Beyond it appends fail as overloaded. Other requests free space or
 /// save uploads, so they may use twice as much.
 const MAX_PENDING_BYTES: usize = 64 << 20;
@@ -234,6 +238,7 @@ impl PendingWrite {
                 Some(_) => self.advance_proposal(context),
                 None => self.find_response(context),
             };
+            let has_failed = is_expired || self.is_overloaded(context);
             let counters = &mut context.counters;
             *match &response {
                 Some(WriteResponse::Confirmed { .. }) => &mut counters.confirmed_updates,
@@ -241,7 +246,7 @@ impl PendingWrite {
                 Some(WriteResponse::Probed(_)) => &mut counters.answered_probes,
                 Some(WriteResponse::Sealed) => &mut counters.sealed_writes,
                 Some(WriteResponse::Slot(_)) => &mut counters.answered_slot_requests,
-                None if is_expired => &mut counters.failed_writes,
+                None if has_failed => &mut counters.failed_writes,
                 None => return false,
             } += 1;
             let event = match response {
@@ -257,6 +262,20 @@ impl PendingWrite {
         is_expired
             || pending_bytes > MAX_RETAINED_BYTES
             || !self.has_reachable(context, |reply| matches!(reply, Reply::Unsent))
+    }
+
+    fn is_overloaded(&self, context: &Context) -> bool {
+        let entry = context.map.get_shard(self.shard);
+        let is_available = |(node_id, reply): &(&NodeId, &Reply)| {
+            !matches!(reply, Reply::Voted(Vote::Busy)) && !context.peers.is_down(**node_id)
+        };
+        context.now >= self.started_at + BUSY_TIMEOUT
+            && !self.write.operation.get_changes().0.is_empty()
+            && self.list_votes().any(|vote| *vote == Vote::Busy)
+            && std::iter::zip(&entry.replicas, &self.replies)
+                .filter(is_available)
+                .count()
+                < entry.get_quorum_size()
     }
 
     /// Starts the next phase if the votes allow it. Returns the response once there is one.

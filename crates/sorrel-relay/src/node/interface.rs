@@ -27,8 +27,10 @@ pub struct NodeOptions {
     pub mailbox_quota_cells: u64,
     /// Most live cells on this node, besides the limit of its disk.
     pub capacity_cells: Option<u64>,
-    /// Cells per second that repair may fetch, and separately that shard moves may copy.
+    /// Cells per second that repair and joins may fetch.
     pub repair_cells_per_s: u64,
+    /// Cells per second that shard moves may copy, if that is less.
+    pub move_cells_per_s: u64,
     /// Cells per second that the scrub verifies.
     pub scrub_cells_per_s: u64,
     /// Least lifetime of a tombstone.

@@ -163,6 +163,10 @@ fn apply_update(
             },
         )),
         Err(StoreError::DiskFull) => Ok(Vote::Refused(RefusalReason::RelayFull)),
+        Err(StoreError::Busy) => {
+            subscriptions.push_unstored_cells(context, update)?;
+            Ok(Vote::Busy)
+        }
         Err(error) => Err(error),
     }
 }

@@ -84,6 +84,7 @@ pub fn build_options() -> NodeOptions {
         mailbox_quota_cells: 1 << 16,
         capacity_cells: None,
         repair_cells_per_s: 1 << 20,
+        move_cells_per_s: 1 << 20,
         scrub_cells_per_s: 640,
         tombstone_retention: RETENTION,
     }

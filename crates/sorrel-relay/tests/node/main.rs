@@ -1,5 +1,6 @@
 //! Directed tests of the node's state machine, in virtual time.
 
+mod busy;
 mod cluster;
 mod cold_reads;
 mod gossip;

@@ -115,6 +115,7 @@ impl ClusterOptions {
             mailbox_quota_cells: self.mailbox_quota_cells,
             capacity_cells: self.capacity_cells,
             repair_cells_per_s: self.repair_cells_per_s,
+            move_cells_per_s: self.repair_cells_per_s,
             scrub_cells_per_s: 640,
             tombstone_retention: self.tombstone_retention,
         }

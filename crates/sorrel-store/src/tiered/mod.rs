@@ -72,6 +72,12 @@ use crate::{
 /// the cells of a refused ack stay until their owner subscribes again.
 const REMOVAL_RESERVE_DIVISOR: u64 = 8;
 
+/// A bulk copy pauses at this share of each buffer limit, and of [`MAX_LAYER_COUNT`].
+const BULK_SHARE: f64 = 0.65;
+
+/// It also pauses at this much unwritten log, which the next commit would have to wait for.
+const MAX_BULK_PENDING_BYTES: usize = 2 << 20;
+
 /// A [`Store`] whose files hold no sequence number, time or arrival order outside a short log.
 ///
 /// Dropping it without [`Store::write_checkpoint`] is as safe as a crash.
@@ -255,6 +261,21 @@ impl Store for TieredStore {
             }
         }
         Ok(self.plan.to_applied(self.log.get_position()))
+    }
+
+    fn has_bulk_capacity(&self, shard: ShardId) -> bool {
+        let has_room = |used: usize, limit: usize| (used as f64) < BULK_SHARE * limit as f64;
+        let layers = self.state.shards[usize::from(shard.0)].get_visible_layers();
+        self.log.get_pending_bytes() < MAX_BULK_PENDING_BYTES
+            && has_room(
+                self.state.active_bytes + self.frozen_bytes,
+                self.options.memory_tier_bytes,
+            )
+            && has_room(
+                self.count_epoch_bytes() as usize / 2,
+                self.options.log_bytes as usize,
+            )
+            && has_room(layers.len(), MAX_LAYER_COUNT)
     }
 
     fn prefetch_update(&self, update: &Update<'_>) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_store::executor::Lane;
-use sorrel_store::{Store, StoreError, StoreOptions, Update};
+use sorrel_store::{ShardId, Store, StoreError, StoreOptions, Update};
 
 use crate::common::{create_cell, create_mailbox_id};
 use crate::node::{Node, create_small_options};
@@ -127,5 +127,23 @@ fn removals_have_a_bounded_reserve_after_appends_have_filled_the_buffers() {
         let mut indexes = mailbox_count.unwrap()..10_000;
         let error = indexes.find_map(|index| node.remove_cells(index, 0..100).err());
         assert!(matches!(error, Some(StoreError::Busy)));
+    }
+}
+
+#[test]
+fn bulk_copy_pauses_before_appends_are_refused_and_resumes() {
+    // The memory tier fills first with the small options, and the log buffer with the defaults.
+    for options in [create_small_options(), StoreOptions::default()] {
+        let mut node = Node::create(options);
+        let mut mailbox_count = 0;
+        while node.store.has_bulk_capacity(ShardId(0)) {
+            node.append_cells(mailbox_count, 0..8).unwrap();
+            mailbox_count += 1;
+        }
+        for index in 0..mailbox_count / 3 {
+            node.append_cells(index, 8..16).unwrap();
+        }
+        node.run_seconds(3);
+        assert!(node.store.has_bulk_capacity(ShardId(0)));
     }
 }

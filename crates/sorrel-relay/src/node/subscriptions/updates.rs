@@ -1,9 +1,9 @@
 //! Every change of a mailbox passes here, so that its subscriptions learn of it.
 
-use sorrel_store::{Applied, StoreError, Update};
-use sorrel_wire::{CellId, MailboxId};
+use sorrel_store::{Applied, EntryState, StoreError, Update};
+use sorrel_wire::{Cell, CellId, MailboxId};
 
-use super::{MAX_QUEUED_LIVE_CELLS, Subscriptions};
+use super::{GatewayQueue, MAX_QUEUED_LIVE_CELLS, Subscription, Subscriptions};
 use crate::node::context::Context;
 use crate::node::record::RecordState;
 
@@ -23,13 +23,46 @@ impl Subscriptions {
             subscription.forget_cells(update.remove);
             if applied.inserted_mask != 0 {
                 let queue = self.gateways.entry(subscription.id.0).or_default();
-                let room = MAX_QUEUED_LIVE_CELLS.saturating_sub(queue.queued_cell_count);
-                let cells = applied.select_inserted(update.append);
-                queue.queued_cell_count += subscription.push_new_cells(context, cells, room);
-                queue.schedule_scan(subscription);
+                queue.push_cells(
+                    context,
+                    subscription,
+                    applied.select_inserted(update.append),
+                );
             }
         });
         Ok(applied)
+    }
+
+    /// Pushes the new cells of an update that the store was too busy for. The other replicas may
+    /// confirm it, and the subscribers would otherwise wait for anti-entropy.
+    pub fn push_unstored_cells(
+        &mut self,
+        context: &mut Context,
+        update: Update<'_>,
+    ) -> Result<(), StoreError> {
+        let mailbox_id = &update.mailbox_id;
+        if self
+            .subscriptions
+            .select_mailbox(mailbox_id)
+            .next()
+            .is_none()
+        {
+            return Ok(());
+        }
+        let mut cells: Vec<&Cell> = Vec::new();
+        for cell in update.append {
+            if context.store.get_state(mailbox_id, &cell.id)? == EntryState::Absent
+                && !update.remove.contains(&cell.id)
+                && cells.iter().all(|other| other.id != cell.id)
+            {
+                cells.push(cell);
+            }
+        }
+        self.subscriptions.edit_mailbox(mailbox_id, |subscription| {
+            let queue = self.gateways.entry(subscription.id.0).or_default();
+            queue.push_cells(context, subscription, cells.iter().copied());
+        });
+        Ok(())
     }
 
     /// Replaces the stored record `previous` and removes `acked_ids`, atomically. Reports the new
@@ -68,5 +101,18 @@ impl Subscriptions {
             ..previous.clone()
         };
         self.replace_record(context, mailbox_id, &previous, &record, &[])
+    }
+}
+
+impl GatewayQueue {
+    fn push_cells<'a>(
+        &mut self,
+        context: &mut Context,
+        subscription: &mut Subscription,
+        cells: impl Iterator<Item = &'a Cell>,
+    ) {
+        let room = MAX_QUEUED_LIVE_CELLS.saturating_sub(self.queued_cell_count);
+        self.queued_cell_count += subscription.push_new_cells(context, cells, room);
+        self.schedule_scan(subscription);
     }
 }

@@ -1,6 +1,6 @@
 //! The requesting side of pulls: request windows, timeouts and rate limits.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use sorrel_store::{ShardId, StoreError, Update};
@@ -15,6 +15,7 @@ use crate::message::{
     SyncRequest, SyncResponse,
 };
 use crate::node::context::Context;
+use crate::node::interface::NodeOptions;
 use crate::node::rate_limit::RateLimit;
 use crate::node::subscriptions::{SubscriptionId, Subscriptions};
 
@@ -65,6 +66,8 @@ pub struct Pulls {
     finished: VecDeque<PullOutcome>,
     repair_limit: RateLimit,
     copy_limit: RateLimit,
+    /// The shards in which a pull waits for the store.
+    paused_shards: BTreeSet<ShardId>,
 }
 
 struct Pull {
@@ -82,13 +85,15 @@ struct OpenRequest {
 }
 
 impl Pulls {
-    pub fn new(cells_per_s: u64, now: Duration) -> Self {
+    pub fn new(options: &NodeOptions, now: Duration) -> Self {
+        let move_cells_per_s = options.move_cells_per_s.min(options.repair_cells_per_s);
         Self {
             pulls: BTreeMap::new(),
             requests: BTreeMap::new(),
             finished: VecDeque::new(),
-            repair_limit: RateLimit::new(cells_per_s, now),
-            copy_limit: RateLimit::new(cells_per_s, now),
+            repair_limit: RateLimit::new(options.repair_cells_per_s, now),
+            copy_limit: RateLimit::new(move_cells_per_s, now),
+            paused_shards: BTreeSet::new(),
         }
     }
 
@@ -181,6 +186,19 @@ impl Pulls {
         }
         self.repair_limit.refill(context.now);
         self.copy_limit.refill(context.now);
+        self.advance_pulls(context);
+    }
+
+    /// Resumes the pulls that wait for the store. Waiting for the tick would leave the disk idle.
+    pub fn resume_paused_pulls(&mut self, context: &mut Context) {
+        let mut shards = self.paused_shards.iter();
+        if shards.any(|shard| context.store.has_bulk_capacity(*shard)) {
+            self.advance_pulls(context);
+        }
+    }
+
+    fn advance_pulls(&mut self, context: &mut Context) {
+        self.paused_shards.clear();
         for (pull_id, pull) in std::mem::take(&mut self.pulls) {
             self.advance_pull(context, pull_id, pull);
         }
@@ -244,6 +262,12 @@ impl Pulls {
             SyncQuery::Cells(..) => 0,
             SyncQuery::Mailboxes(..) | SyncQuery::Seal(..) => return true,
         };
+        let is_bulk = cell_count > 0 && !matches!(outcome.purpose, Purpose::Subscription(..));
+        if is_bulk && !context.store.has_bulk_capacity(outcome.shard) {
+            context.store.request_sync();
+            self.paused_shards.insert(outcome.shard);
+            return false;
+        }
         let Some(rate_limit) = self.find_rate_limit(outcome.purpose) else {
             return true;
         };
