@@ -3,7 +3,7 @@
 //! The model is a node with 6 TB, 32 GiB of memory, a disk of 500 MB/s and 555 sends per second.
 //! Sizes shrink by `--scale`. The disk's speed and the sends shrink by the same factor, and then they
 //! and the merge schedule are sped up by `--speedup`. With both equal, the default, requests see the
-//! real disk and load, and a merge cycle of ten days takes minutes.
+//! real disk and load, and a merge cycle of a week takes minutes.
 
 mod disk;
 mod load;
@@ -17,8 +17,8 @@ use clap::Parser;
 use sorrel_store::executor::ThreadExecutor;
 use sorrel_store::fs::{DiskFileSystem, FileSystem};
 use sorrel_store::{
-    DigestKey, Environment, Notifier, StorageKey, Store, StoreConfig, StoreError, StoreOptions,
-    TieredStore, Update,
+    DigestKey, Environment, Notifier, ShardLayout, StorageKey, Store, StoreConfig, StoreError,
+    StoreOptions, TieredStore, Update,
 };
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
@@ -32,14 +32,17 @@ const MEMORY_BYTES: f64 = (32_u64 << 30) as f64;
 const DISK_BYTES_PER_SECOND: f64 = 500e6;
 const SENDS_PER_SECOND: f64 = 555.0;
 
+/// A node of a production cluster has about as many.
+const SHARD_COUNT: u32 = 16;
+
 /// The share of the bytes that is in mailboxes at their quota.
 const FULL_SHARE: f64 = 0.875;
 
 /// The mean time for which such a mailbox stays full.
 const SLEEP_DURATION: Duration = Duration::from_hours(270 * 24);
 
-/// The period of the top level of merges, rounded up.
-const MERGE_CYCLE: Duration = Duration::from_hours(10 * 24);
+/// About the time in which garbage makes each shard rewrite itself.
+const MERGE_CYCLE: Duration = Duration::from_hours(7 * 24);
 
 /// Mailboxes are not scaled, and a slice holds at least one.
 const MIN_SLICE_BYTES: u64 = QUOTA_CELLS as u64 * CELL_BYTES as u64;
@@ -65,7 +68,8 @@ struct Arguments {
     /// The default is one merge cycle.
     #[arg(long)]
     seconds: Option<u64>,
-    /// Also limits each merge thread's reads to this many MB/s.
+    /// Also limits each merge thread's reads to this many MB/s, and starts with so much garbage in
+    /// the largest shard that it is rewritten.
     #[arg(long)]
     merge_mb_per_s: Option<f64>,
 }
@@ -93,7 +97,7 @@ fn main() -> Result<()> {
     options.merge_interval = options.merge_interval.div_f64(speedup);
     options.checkpoint_interval =
         (options.checkpoint_interval.div_f64(speedup)).max(MIN_CHECKPOINT_INTERVAL);
-    let mailboxes = list_mailboxes(store_bytes);
+    let mut mailboxes = list_mailboxes(store_bytes);
     let full_count = mailboxes
         .iter()
         .filter(|mailbox| !mailbox.is_released)
@@ -118,6 +122,9 @@ fn main() -> Result<()> {
         rates.duration.as_secs()
     );
     build_store(directory.path(), &mailboxes, options.slice_bytes)?;
+    if arguments.merge_mb_per_s.is_some() {
+        create_garbage(directory.path(), &mut mailboxes)?;
+    }
     let file_system = ThrottledFileSystem {
         inner: Box::new(DiskFileSystem::open_exclusive(directory.path())?),
         disk: disk.clone(),
@@ -185,9 +192,8 @@ fn open_store(file_system: Arc<dyn FileSystem>, options: StoreOptions) -> Result
         seed: rand::random(),
         start_time: Duration::ZERO,
     };
-    // A node of a production cluster has about as many shards.
     let config = StoreConfig {
-        layout: 16.try_into()?,
+        layout: SHARD_COUNT.try_into()?,
         digest_key: DigestKey([1; 16]),
     };
     Ok(TieredStore::open_in(
@@ -198,7 +204,7 @@ fn open_store(file_system: Arc<dyn FileSystem>, options: StoreOptions) -> Result
     )?)
 }
 
-/// Fills the store at full speed, and merges each shard into one layer of the top level.
+/// Fills the store at full speed, and finishes its merges.
 fn build_store(directory: &Path, mailboxes: &[Mailbox], slice_bytes: u64) -> Result<()> {
     let options = StoreOptions {
         slice_bytes,
@@ -219,14 +225,30 @@ fn build_store(directory: &Path, mailboxes: &[Mailbox], slice_bytes: u64) -> Res
         }
     }
     store.write_checkpoint()?;
-    let mut now = Duration::ZERO;
-    while now.is_zero()
-        || store.get_usage().merges.max_layer_count > 1
-        || store.has_background_work()
-    {
-        now += MERGE_CYCLE;
+    for now in [Duration::ZERO, MERGE_CYCLE, 2 * MERGE_CYCLE] {
         store.run_maintenance(now)?;
-        std::thread::sleep(Duration::from_millis(10));
+        while store.has_background_work() {
+            std::thread::park_timeout(Duration::from_millis(1));
+            store.run_maintenance(now)?;
+        }
     }
     Ok(())
+}
+
+/// Removes a fifth of the cells of the largest shard.
+fn create_garbage(directory: &Path, mailboxes: &mut [Mailbox]) -> Result<()> {
+    let file_system = Arc::new(DiskFileSystem::open_exclusive(directory)?);
+    let mut store = open_store(file_system, StoreOptions::default())?;
+    let layout = ShardLayout::try_from(SHARD_COUNT)?;
+    let ranges = layout.list_shards().map(|shard| layout.get_range(shard));
+    let largest = ranges.max_by_key(|range| store.summarize_range(*range).cell_count);
+    for mailbox in mailboxes {
+        if largest.is_some_and(|range| range.contains(&mailbox.id)) {
+            mailbox.cell_numbers.start = mailbox.cell_numbers.end / 5;
+            let cells = create_cells(0..mailbox.cell_numbers.start);
+            let cell_ids: Vec<_> = cells.iter().map(|cell| cell.id).collect();
+            store.apply_update(Update::from_removals(mailbox.id, &cell_ids))?;
+        }
+    }
+    Ok(store.write_checkpoint()?)
 }

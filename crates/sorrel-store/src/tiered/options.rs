@@ -54,7 +54,7 @@ impl Default for StoreOptions {
             directory_bytes: 64 << 20,
             log_bytes: 512 << 20,
             checkpoint_interval: Duration::from_secs(10),
-            merge_interval: Duration::from_secs(170),
+            merge_interval: Duration::from_secs(180),
             slice_bytes: 1 << 30,
             commit_interval: Duration::from_millis(4),
         }

@@ -15,11 +15,15 @@ use crate::{ShardId, StoreConfig, StoreOptions};
 
 /// A merge into level `n + 1` happens once for this many merges into level `n`, from level 1 on. It
 /// is odd, so that the phases of a power of two of shards are distinct at every level.
-const LEVEL_RATIO: u32 = 17;
+const LEVEL_RATIO: u32 = 27;
 
 /// Level 0 is merged after every flush. With the default interval, the others are merged every
-/// 170 s, 48 minutes, 14 hours and 9.7 days.
-const MAX_LEVEL: u8 = 4;
+/// 3 minutes, 81 minutes and 36 hours.
+const MAX_LEVEL: u8 = 3;
+
+/// A layer of the top level is rewritten only if it is at most this many times the newer ones, so the
+/// writes per cell stop growing with the shard.
+const MAX_TOP_SIZE_RATIO: u64 = 16;
 
 /// The scheduled merges of one level read at most this much per second on a node; larger layers wait
 /// for a higher level. This bounds the cost of the schedule under a burst or a bulk copy.
@@ -183,7 +187,9 @@ impl MergeSchedule {
         // A layer that is alone in its level is promoted too, or later flushes would keep joining it.
         let is_promoted = newest.level < level && newest.disk_bytes <= max_bytes;
         select_start(layers, |layer, newer_bytes| {
-            layer.level <= level && layer.disk_bytes + newer_bytes <= max_bytes
+            let is_oversize =
+                layer.level == MAX_LEVEL && layer.disk_bytes > MAX_TOP_SIZE_RATIO * newer_bytes;
+            layer.level <= level && layer.disk_bytes + newer_bytes <= max_bytes && !is_oversize
         })
         .or(is_promoted.then_some(layers.len() - 1))
     }

@@ -141,14 +141,16 @@ fn assert_directory_opens(version: u32) {
         store.write_checkpoint().unwrap();
     }
 
-    // A week later, merges have rewritten every stored run.
+    // Scheduled merges then rewrite the stored runs.
     let mut store = open_store(directory.path()).unwrap();
-    let mut now = Duration::ZERO;
-    while now.is_zero() || store.get_usage().merges.max_layer_count > 1 {
+    for now in [0, 1, 2].map(|week_count| Duration::from_hours(week_count * 7 * 24)) {
         store.run_maintenance(now).unwrap();
-        now += Duration::from_hours(7 * 24);
-        std::thread::sleep(Duration::from_millis(1));
+        while store.has_background_work() {
+            std::thread::sleep(Duration::from_millis(1));
+            store.run_maintenance(now).unwrap();
+        }
     }
+    assert!(store.get_usage().merges.written_bytes > 0);
     assert_same_contents(&mut store, &mut expected);
 }
 

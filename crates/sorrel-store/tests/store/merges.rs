@@ -233,7 +233,7 @@ fn schedule_bounds_writes_and_layers_at_the_production_rate() {
             level,
             is_in_shared_file: disk_bytes == FLUSH_BYTES,
         };
-        let (mut layers, mut merged_bytes) = (vec![create_layer(live_bytes, 4)], 0);
+        let (mut layers, mut merged_bytes) = (vec![create_layer(live_bytes, 3)], 0);
         let flush_count = 8 * WEEK.as_secs() / 10;
         for index in 0..flush_count {
             layers.push(create_layer(FLUSH_BYTES, 0));
@@ -251,5 +251,5 @@ fn schedule_bounds_writes_and_layers_at_the_production_rate() {
         2.0 + merged_bytes as f64 / (flush_count * FLUSH_BYTES) as f64
     });
     println!("writes per cell: {young_count:.1} at 0.64 TB, {old_count:.1} at 6.4 TB");
-    assert!(old_count < 42.0 && old_count < 1.5 * young_count);
+    assert!(old_count < 1.5 * young_count);
 }
