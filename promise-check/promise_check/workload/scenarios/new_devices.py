@@ -55,14 +55,17 @@ async def run_early_removal(group: Group) -> None:
 async def run_removal_without_history(group: Group) -> None:
     """A new device removes a member while it waits for a sleeper, for history that all pruned."""
     adder, sleeper = members = await group.create_devices(2, WEEK_S)
-    await send_traffic(group, members, 1)
+    await send_blobs(group, sleeper, 70)
     await converge_group(group)
     for member in members:
         await member.prune()
+    for member in members:
+        await send_blobs(group, member, 5)
+    await group.wait_until_complete(members)
     await sleeper.close()
-    await send_blobs(group, adder, 5)
-    new_device = await group.add_device(await group.add_device(adder))
-    await group.try_remove_member(new_device, adder.device_id)
+    target = await group.add_device(adder)
+    send_burst(group, adder, 30)
+    await group.try_remove_member(await group.add_device(target), target.device_id)
 
 
 async def run_handover(group: Group) -> None:
