@@ -2,12 +2,18 @@
 
 mod cluster;
 mod cold_reads;
+mod drains;
 mod gossip;
 mod malformed;
 mod map;
 mod membership;
 mod pods;
 mod quota;
+mod records;
 mod repair;
+mod seals;
+mod session;
+mod slots;
 mod subscriptions;
+mod tokens;
 mod writes;
