@@ -91,3 +91,35 @@ write-ahead log, which a graceful stop empties. And it collected the histories, 
   pair never tests `send` with two recipients, so the third device is back, asleep.
 - The rule for skipped history accepted any skip three times `release_after` after the addition, even with a holder online. That
   timeout is gone from the product and from the rule. The binary that had it fails `lost_history` in 3 of 3 groups.
+
+## Judging by the membership invariants
+
+The check passed the first release, although ordinary commands lost notes there. It had twelve exemptions and aids,
+each copied from a limit in the manual: no `synced` rule for any device that was ever copied, blobs `sent` during their
+author's removal not owed, a clone restarted at the end, a member made to write to an isolated backup, and no removal
+unless the founder was complete. All of them are gone. It is still written without reading the device or the oracle.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who is a recipient | Every device whose `add` had returned, and for history every later one | The members that the author had listed: that excused stale authors. |
+| When a loss is permitted | Once, at any time, no intact directory held the blob and the relay did not have to. The cause is stored and counted. | The holders at the time of the report: it is read long after the device decided it. Any loss after any destruction: it hides a release with one holder. |
+| An unforced removal | Makes the remover the holder of all that its target had | Treating it as a lost holder, which is the bug to find. |
+| Dead members | A forced removal at the end, only if `waiting` names one and the device lacks a permitted loss or has no synced peer | Removing every dead member, which ends stalls that are bugs. |
+| Backups | `SIGSTOP` and a copy of the running directory | Only closed directories, which hides the first finding below. |
+
+On e374a68, through a wrapper that drops `--force`, without relay faults:
+
+| Scenario | Groups with a violation |
+|---|---|
+| `stale_remover`, `counter_removal`, `mutual_removal`, `double_replacement`, `blobs_behind_loss`, `early_removal` | 5 of 5 each |
+| `restore_without_peers`, `restore_after_prune`, `restore_after_removal`, `backup_without_members`, `two_restores`, `connected_clone` | 5 of 5 each |
+| `pruned_adder`, `reused_link_code` | 5 of 5 each |
+| `handover` | 5 of 5, since the command is new. Its `status` also counts history as delivered to a device that never ran. |
+| `removal_with_backlog` | 4 of 5 |
+| `family_replacements`, `family_copies`, `family_mixed` | 1, 5 and 5 of 5. A copy now also has to get its original's later blobs, which that release never put in the inbox. |
+| `stale_sender` | 0 of 5. The race that it aims at was seen once. |
+| `absent_sender` with the fault `roll_back_machine`, 3 nodes | 51 of 66 |
+
+Three of these first passed on that release. `connected_clone` needed its connection reset, since the socket of a
+suspended process buffers the pushes, and a large burst instead left a visible gap. `early_removal` needed a longer
+transfer. `roll_back_machine` needed the lagging node to stop before the snapshot, not after it had seen the next start.

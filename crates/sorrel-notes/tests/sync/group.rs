@@ -74,6 +74,22 @@ impl Group {
         notes
     }
 
+    /// Syncs until every device has acknowledged every change, and then prunes `devices`.
+    pub fn prune_devices(&self, devices: &[&Device]) {
+        self.converge();
+        self.converge();
+        self.runtime.block_on(async {
+            for device in devices {
+                let opening = Client::open(&device.device, ClientOptions::default());
+                let client = opening.await.unwrap();
+                let last_entry = client.read_inbox(None, 100).await.unwrap().pop();
+                let pruning = client.prune(last_entry.map(|entry| entry.cursor));
+                assert!(pruning.await.unwrap() > 0);
+                client.close().await;
+            }
+        });
+    }
+
     pub fn assert_converges_to(&self, expected: &[(&str, &str)]) {
         let expected = expected
             .iter()

@@ -308,16 +308,13 @@ fn syncs_past_malformed_blob_without_standard_error(group: &Group) {
     assert_eq!(laptop.read_notes(), phone.read_notes());
 }
 
-/// The history exceeds the new device's mailbox, so it arrives in several runs.
+/// The phone has pruned the laptop's note, and the laptop stays offline.
 fn applies_changes_while_one_is_missing(group: &Group) {
-    let [phone, ..] = &group.devices;
-    for round in 0..3 {
-        for index in 0..10 {
-            let content = "x".repeat(MAILBOX_QUOTA_BYTES / 20);
-            phone.write_note(&format!("{round}-{index}.md"), &content);
-        }
-        group.converge();
-    }
+    let [phone, laptop, _] = &group.devices;
+    laptop.write_note("missing.md", "text");
+    group.prune_devices(&[phone]);
+    phone.write_note("available.md", "text");
+    phone.sync_notes();
     let desktop = Device::new(group.directory.path(), "desktop");
     group.runtime.block_on(group.add_device(&desktop)).unwrap();
 
@@ -325,32 +322,19 @@ fn applies_changes_while_one_is_missing(group: &Group) {
     while desktop.read_notes().is_empty() {
         assert!(Instant::now() < deadline, "no note arrived");
         phone.sync_notes();
-        let output = desktop.build_command().arg("--timeout=1s").output();
-        assert_eq!(output.unwrap().status.code(), Some(1));
+        let errors = desktop.sync_with_failure();
+        assert!(errors.contains("must come from a peer"), "{errors}");
     }
-    assert!(desktop.read_notes().len() < 30);
+    assert_eq!(
+        Vec::from_iter(desktop.read_notes().into_keys()),
+        ["available.md"]
+    );
 }
 
 fn fails_once_for_lost_changes(group: &Group) {
     let [phone, ..] = &group.devices;
     phone.write_note("pruned.md", "text");
-    group.converge();
-    group.converge();
-    for device in &group.devices {
-        group.runtime.block_on(async {
-            let opening = Client::open(&device.device, ClientOptions::default());
-            let client = opening.await.unwrap();
-            let last_entry = client.read_inbox(None, 100).await.unwrap().pop();
-            assert!(
-                client
-                    .prune(last_entry.map(|entry| entry.cursor))
-                    .await
-                    .unwrap()
-                    > 0
-            );
-            client.close().await;
-        });
-    }
+    group.prune_devices(&group.devices.each_ref());
     let desktop = Device::new(group.directory.path(), "desktop");
     group.runtime.block_on(group.add_device(&desktop)).unwrap();
     phone.write_note("later.md", "text");
