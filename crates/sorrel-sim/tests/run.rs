@@ -239,7 +239,7 @@ fn checker_detects_faults_injected_into_real_history() {
     );
     let text = fs::read_to_string(harness.get_path("history.jsonl")).unwrap();
     let records: Vec<Record> = text
-        .strip_prefix("{\"version\":1}\n")
+        .strip_prefix("{\"version\":2}\n")
         .unwrap()
         .lines()
         .map(|line| serde_json::from_str(line).unwrap())
@@ -337,7 +337,8 @@ fn leaves_backlog_and_ground_truth_without_drain() {
     let groups = GroundTruth::load(&harness.get_path("cluster"))
         .unwrap()
         .groups;
-    assert_eq!(groups.iter().map(Vec::len).collect::<Vec<_>>(), [2; 6]);
+    // The founder's epoch has one mailbox and the pair's two. Each has a slot.
+    assert_eq!(groups.iter().map(Vec::len).collect::<Vec<_>>(), [5; 6]);
     let metrics = fs::read_to_string(harness.get_path("cluster/node-0.prom")).unwrap();
     assert!(metrics.contains("sorrel_node_"));
     harness.expect_failure(arguments, "already holds a cluster");
@@ -448,11 +449,10 @@ fn runs_storm_on_two_hosts_and_plots_merged_report() {
     runtime.block_on(cluster.stop()).unwrap();
     let summary_path = harness.get_path("cluster/cluster.toml");
     let summary = fs::read_to_string(&summary_path).unwrap();
-    fs::write(
-        summary_path,
-        summary.replace("://127.0.0.1", "://localhost"),
-    )
-    .unwrap();
+    let summary = summary.replace("://127.0.0.1", "://localhost");
+    let (start, gateways) = summary.split_once("[[gateways]]").unwrap();
+    let gateways = gateways.replacen("127.0.0.1", "localhost", 1);
+    fs::write(summary_path, format!("{start}[[gateways]]{gateways}")).unwrap();
 
     let run = "host workload.toml --dir cluster --generators 2 --threads 1 --start-file start";
     harness.expect_failure(
