@@ -133,9 +133,10 @@ fn classify_rejection(rejection: &Rejection) -> ErrorKind {
         Rejection::ExclusiveBlobs { .. } => ErrorKind::ExclusiveBlobs,
         Rejection::LinkCodeUsed => ErrorKind::LinkCodeUsed,
         Rejection::Removed => ErrorKind::Removed,
-        Rejection::GroupFull | Rejection::DeviceWasRemoved | Rejection::LastMember => {
-            ErrorKind::MembershipRejected
-        }
+        Rejection::GroupFull
+        | Rejection::DeviceWasRemoved
+        | Rejection::LastMember
+        | Rejection::Restored => ErrorKind::MembershipRejected,
     }
 }
 

@@ -262,8 +262,7 @@ impl Simulation {
                     self.oracle.record_ack(mailbox_id, &cell_ids);
                 }
                 RelayAction::Probed(mailbox_id, cell_ids) => {
-                    self.oracle
-                        .record_probe(mailbox_id, &cell_ids);
+                    self.oracle.record_probe(mailbox_id, &cell_ids);
                 }
                 RelayAction::Released(mailbox_id, cell_ids, epoch) => {
                     self.log_cells("release", mailbox_id, &cell_ids);
