@@ -246,6 +246,8 @@ mod tests {
             synced_shard_count: 0,
             incoming_shard_count: 0,
             silent_peers: Vec::new(),
+            witness_count: 0,
+            awaited_witnesses: Vec::new(),
             space_level: Default::default(),
             used_percent: 0,
             cell_count: 0,

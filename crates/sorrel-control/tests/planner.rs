@@ -71,6 +71,8 @@ impl Model {
 
     fn build_survey(&self) -> Survey {
         let status = NodeStatus {
+            witness_count: 0,
+            awaited_witnesses: Vec::new(),
             map_version: self.map.get_version(),
             incarnation: Incarnation::INITIAL,
             log_position: Default::default(),

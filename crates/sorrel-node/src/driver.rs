@@ -23,6 +23,9 @@ use sorrel_relay::{
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Nodes that start together reach each other within this time.
+const WITNESS_WARNING_DELAY: Duration = Duration::from_secs(3);
+
 /// How long a stopping node keeps answering the writes that it has accepted.
 const DRAIN_PERIOD: Duration = Duration::from_millis(200);
 
@@ -251,6 +254,22 @@ fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
     }
     if status.space_level != previous.space_level {
         tracing::warn!(space_level = ?status.space_level, "space level changed");
+    }
+    let list_absent_witnesses = |status: &NodeStatus| -> Vec<u32> {
+        let silent_peers = status.silent_peers.iter();
+        silent_peers
+            .filter(|(id, silence)| {
+                *silence >= WITNESS_WARNING_DELAY && status.awaited_witnesses.contains(id)
+            })
+            .map(|(node_id, _)| node_id.0)
+            .collect()
+    };
+    let node_ids = list_absent_witnesses(status);
+    if !node_ids.is_empty() && node_ids != list_absent_witnesses(previous) {
+        tracing::warn!(
+            ?node_ids,
+            "not voting until witnesses confirm that the disk was not rolled back; start these nodes, or declare them lost with `sorrel cluster recover`"
+        );
     }
     let get_counts = |status: &NodeStatus| {
         let silent_peer_count = status.silent_peers.len();

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use sorrel_net::Role;
 use sorrel_net::relay_url::HostPort;
@@ -81,7 +81,9 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
     to_cells("store_memory", config.store_memory)?;
     Ok(NodeOptions {
         node_id: config.node_id,
-        directory_id: read_birth_time(&config.data_directory),
+        directory_id: read_birth_time(&config.data_directory)
+            .unwrap_or_default()
+            .as_nanos() as u64,
         noted_position: position_file::read_position(&config.credentials_directory)?,
         digest_key: derive_digest_key(secrets),
         mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,
@@ -96,12 +98,33 @@ fn derive_digest_key(secrets: &NodeSecrets) -> DigestKey {
     DigestKey(derive_bytes("digest key", &[&secrets.cluster_secret.0]))
 }
 
-/// Returns nanoseconds since 1970, or 0 if the directory is missing or its file system keeps no
+/// Returns the time since 1970, or `None` if the directory is missing or its file system keeps no
 /// birth times. Inode numbers would serve there, but some file systems change them at each mount.
-fn read_birth_time(directory: &Path) -> u64 {
-    let birth_time = directory.metadata().and_then(|metadata| metadata.created());
-    let age = birth_time
-        .ok()
-        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    age.unwrap_or_default().as_nanos() as u64
+///
+/// `Metadata::created` is unsupported with musl.
+#[cfg(target_os = "linux")]
+fn read_birth_time(directory: &Path) -> Option<Duration> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    let status = statx(CWD, directory, AtFlags::empty(), StatxFlags::BTIME).ok()?;
+    let seconds = status.stx_btime.tv_sec.try_into().ok()?;
+    (status.stx_mask & StatxFlags::BTIME.bits() != 0)
+        .then(|| Duration::new(seconds, status.stx_btime.tv_nsec))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_birth_time(directory: &Path) -> Option<Duration> {
+    let birth_time = directory.metadata().ok()?.created().ok()?;
+    birth_time.duration_since(std::time::UNIX_EPOCH).ok()
+}
+
+#[cfg(all(test, target_env = "gnu"))]
+mod tests {
+    /// Stored directory IDs came from the standard library, and another value would mean a copy.
+    #[test]
+    fn birth_time_equals_that_of_the_standard_library() {
+        let directory = tempfile::tempdir().unwrap();
+        let expected = directory.path().metadata().unwrap().created().ok();
+        let birth_time = super::read_birth_time(directory.path());
+        assert_eq!(birth_time.map(|age| std::time::UNIX_EPOCH + age), expected);
+    }
 }

@@ -48,6 +48,10 @@ pub enum PeerMessage {
     Tunnel(Box<TunnelMessage>),
     /// Asks for the complete map, because a `Map` did not continue the history of the sender's.
     MapRequest,
+    /// Asks the receiver to record the sender's history durably.
+    WitnessRequest(Box<WitnessRequest>),
+    /// The history of a `WitnessRequest` is durable, and contradicts nothing that was recorded.
+    WitnessReceipt(DiskHistory),
 }
 
 /// The effect of an ack, which a replica applies entirely or not at all.
@@ -124,6 +128,24 @@ pub struct DiskHistory {
     /// Random for each process.
     pub boot_id: u64,
     /// A durable log position.
+    pub position: LogPosition,
+}
+
+/// Asks a neighbor to witness a start, or a change of the sender's witnesses.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessRequest {
+    /// What to record.
+    pub history: DiskHistory,
+    /// The disk's unconfirmed starts in order. The last is that of the sending process.
+    pub starts: Vec<ProcessStart>,
+}
+
+/// The start of one process on a disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessStart {
+    /// As in [`DiskHistory`].
+    pub boot_id: u64,
+    /// Where the log ended.
     pub position: LogPosition,
 }
 
@@ -323,10 +345,11 @@ pub enum SyncAnswer {
 }
 
 impl PeerMessage {
-    /// Returns whether this is a heartbeat, a map or a ping, which also flow without any request.
+    /// Returns whether this is a message that also flows without any request of a device.
     pub fn is_control(&self) -> bool {
         match self {
             Self::Heartbeat(_) | Self::Map(_) | Self::MapRequest => true,
+            Self::WitnessRequest(_) | Self::WitnessReceipt(_) => true,
             Self::Tunnel(message) => matches!(
                 **message,
                 TunnelMessage::Request {

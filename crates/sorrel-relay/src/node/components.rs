@@ -73,6 +73,7 @@ impl Components {
             Input::PeerConnected(node_id) => {
                 context.peers.get_peer(node_id).record_connection();
                 heartbeats::send_heartbeat(context, node_id);
+                context.witnesses.handle_new_link();
                 self.handle_link_change(context, node_id);
             }
             Input::PeerDisconnected(node_id) => self.handle_disconnection(context, node_id),
@@ -204,6 +205,12 @@ impl Components {
                 context.peers.get_peer(node_id).map_version = Some(MapVersion::NONE);
                 context.share_map(node_id);
             }
+            PeerMessage::WitnessRequest(request) => {
+                context.handle_witness_request(node_id, &request)?
+            }
+            PeerMessage::WitnessReceipt(history) => {
+                context.handle_witness_receipt(node_id, history)?
+            }
             PeerMessage::Heartbeat(heartbeat) => {
                 match heartbeats::handle_heartbeat(context, node_id, &heartbeat) {
                     Finding::Nothing => {}
@@ -249,6 +256,7 @@ impl Components {
         context.release_deferred()?;
         self.resume_cold_reads(context)?;
         self.heartbeats.send_due_heartbeats(context)?;
+        context.send_witness_requests();
         self.subscriptions.run_scans(context, &mut self.pulls)
     }
 
@@ -264,6 +272,7 @@ impl Components {
             context.share_map(node_id);
         }
         context.verify_shards()?;
+        context.select_witnesses()?;
         if context.now >= self.next_registration_at
             && let Some(incarnation) = context.find_unregistered_incarnation()
         {

@@ -19,6 +19,7 @@ use super::peers::Peers;
 use super::releases::ReleaseCounts;
 use super::shares::Shares;
 use super::space::Space;
+use super::witnesses::Witnesses;
 use crate::map::{ClusterMap, ShardEntry, Topology};
 use crate::message::{PeerMessage, RequestId};
 
@@ -40,6 +41,7 @@ pub struct State<S: ?Sized> {
     pub map_position: LogPosition,
     pub durable_position: LogPosition,
     pub identity: Identity,
+    pub witnesses: Witnesses,
     /// Per shard, whether this node holds everything that it has voted for.
     pub is_source: Vec<bool>,
     pub damage: Damage,

@@ -65,7 +65,7 @@ fn loads_version_1_metadata() {
 
     let identity = Identity::load(store, DIRECTORY_ID, 0, Duration::ZERO).unwrap();
     assert_eq!(identity.get_incarnation(), Incarnation(2));
-    assert_eq!(identity.get_start_position(), LogPosition(40));
+    assert_eq!(identity.get_start().position, LogPosition(40));
     assert_eq!(
         identity.find_observed_history(NodeId(5)),
         Some(OBSERVED_HISTORY)
@@ -95,4 +95,5 @@ fn decodes_stored_metadata_values() {
     fixtures.assert_samples::<Record>("identity.txt");
     fixtures.assert_samples_with::<ClusterMap>("map.txt", &[build_fixed_map()]);
     fixtures.assert_samples::<MapDelta>("map-entries.txt");
+    Fixtures::new("node-witnesses", 1).assert_samples::<super::witnesses::Record>("record.txt");
 }

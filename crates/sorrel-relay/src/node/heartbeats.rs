@@ -60,10 +60,15 @@ impl Heartbeats {
 
 /// Returns whether the link is open.
 pub fn send_heartbeat(context: &mut Context, node_id: NodeId) -> bool {
+    // Until its start is confirmed, a disk must not overwrite the evidence of its rollback.
+    let position = match context.witnesses.is_start_confirmed() {
+        true => context.durable_position,
+        false => LogPosition(0),
+    };
     let heartbeat = Heartbeat {
         map_version: context.map.get_version(),
-        history: context.identity.get_history(context.durable_position),
-        start_position: context.identity.get_start_position(),
+        history: context.identity.get_history(position),
+        start_position: context.identity.get_start().position,
         observed_history: context.identity.find_observed_history(node_id),
         is_receiving: context.peers.get_peer(node_id).is_heard(),
         space_level: context.space.get_level(),
@@ -85,11 +90,11 @@ pub fn handle_heartbeat(context: &mut Context, node_id: NodeId, heartbeat: &Hear
     if needs_answer {
         send_heartbeat(context, node_id);
     }
-    if context.identity.is_contradicted_by(heartbeat) {
+    if context.is_contradicted_by(heartbeat) {
         return Finding::LostData;
     }
     // A newer map may have registered an incarnation that this disk has forgotten.
-    if heartbeat.map_version <= version && context.identity.add_witness(node_id) {
+    if heartbeat.map_version <= version && context.identity.add_checked_peer(node_id) {
         return Finding::NewWitness;
     }
     Finding::Nothing

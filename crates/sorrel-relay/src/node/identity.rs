@@ -2,6 +2,7 @@
 //!
 //! A disk cannot tell that it has been rolled back, so each node remembers how far its neighbors'
 //! disks had advanced. A restarted node compares their memory with its own disk before it votes.
+//! [`super::witnesses`] ensures that one of them remembers every earlier start.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,26 +15,25 @@ use sorrel_wire::frame::NodeId;
 use super::context::Context;
 use super::metadata::{load_value, save_value};
 use crate::map::{Incarnation, NodeState, ShardEntry};
-use crate::message::{DiskHistory, Heartbeat};
+use crate::message::{DiskHistory, Heartbeat, ProcessStart};
 
 const RECORD_KEY: &str = "relay/identity";
 const OBSERVED_KEY: &str = "relay/observed";
 
-/// How long a restarted node waits for the witnesses beyond a majority.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a restarted node waits for the replicas beyond a majority.
+pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Identity {
     record: Record,
     /// The log position that makes `record` durable.
     record_position: LogPosition,
-    boot_id: u64,
+    start: ProcessStart,
     start_time: Duration,
-    start_position: LogPosition,
     /// The last mutation of cells or epochs. Saving `observed` does not advance it, or two idle
     /// nodes would record each other's writes forever.
     written_position: LogPosition,
     /// Peers whose memory of this node has been checked since the process started.
-    witnesses: BTreeSet<NodeId>,
+    checked_peers: BTreeSet<NodeId>,
     observed: BTreeMap<NodeId, DiskHistory>,
     is_observed_saved: bool,
 }
@@ -70,11 +70,13 @@ impl Identity {
         Ok(Self {
             record,
             record_position: store.get_applied_position(),
-            boot_id,
+            start: ProcessStart {
+                boot_id,
+                position: start_position,
+            },
             start_time: now,
-            start_position,
             written_position: start_position,
-            witnesses: BTreeSet::new(),
+            checked_peers: BTreeSet::new(),
             observed: load_value(store, OBSERVED_KEY)?.unwrap_or_default(),
             is_observed_saved: true,
         })
@@ -84,14 +86,18 @@ impl Identity {
         self.record.incarnation
     }
 
-    pub fn get_start_position(&self) -> LogPosition {
-        self.start_position
+    pub fn get_start(&self) -> ProcessStart {
+        self.start
+    }
+
+    pub fn get_start_time(&self) -> Duration {
+        self.start_time
     }
 
     pub fn get_history(&self, durable_position: LogPosition) -> DiskHistory {
         DiskHistory {
             incarnation: self.record.incarnation,
-            boot_id: self.boot_id,
+            boot_id: self.start.boot_id,
             position: self.written_position.min(durable_position),
         }
     }
@@ -104,25 +110,17 @@ impl Identity {
         self.written_position = position;
     }
 
-    /// Returns whether `heartbeat` proves that this node's disk has lost durable writes.
-    pub fn is_contradicted_by(&self, heartbeat: &Heartbeat) -> bool {
-        let history = self.get_history(self.start_position);
-        heartbeat
-            .observed_history
-            .is_some_and(|observed| is_rollback(observed, history, self.start_position))
-    }
-
     /// Returns whether the disk lacks writes that this node has noted elsewhere. An unverified one
     /// waits for every witness anyway.
     pub fn is_behind(&self, (incarnation, position): (Incarnation, LogPosition)) -> bool {
         self.is_verified()
             && incarnation == self.record.incarnation
-            && position > self.start_position
+            && position > self.start.position
     }
 
-    /// Returns whether `node_id` is a new witness.
-    pub fn add_witness(&mut self, node_id: NodeId) -> bool {
-        self.witnesses.insert(node_id)
+    /// Returns whether `node_id` was not checked before.
+    pub fn add_checked_peer(&mut self, node_id: NodeId) -> bool {
+        self.checked_peers.insert(node_id)
     }
 
     /// Remembers the history of a neighbor. Returns false, and keeps the evidence, if the peer's
@@ -135,23 +133,28 @@ impl Identity {
         is_neighbor: bool,
     ) -> bool {
         let history = heartbeat.history;
-        if registered != Some(history.incarnation) {
-            return false;
+        let starts = [ProcessStart {
+            boot_id: history.boot_id,
+            position: heartbeat.start_position,
+        }];
+        let observed = self.find_observed_history(node_id);
+        let is_intact = registered == Some(history.incarnation)
+            && !observed
+                .is_some_and(|observed| is_rollback(observed, history.incarnation, &starts));
+        if is_intact && is_neighbor {
+            self.record_history(node_id, history);
         }
-        if let Some(observed) = self.find_observed_history(node_id) {
-            if is_rollback(observed, history, heartbeat.start_position) {
-                return false;
-            }
-            if observed.incarnation == history.incarnation && observed.position >= history.position
-            {
-                return true;
-            }
-        }
-        if is_neighbor {
+        is_intact
+    }
+
+    /// Keeps `history` unless a further one of its incarnation is known.
+    pub fn record_history(&mut self, node_id: NodeId, history: DiskHistory) {
+        if self.find_observed_history(node_id).is_none_or(|observed| {
+            observed.incarnation != history.incarnation || observed.position < history.position
+        }) {
             self.observed.insert(node_id, history);
             self.is_observed_saved = false;
         }
-        true
     }
 
     pub fn save_observed(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
@@ -189,7 +192,22 @@ impl Context {
         self.identity.save_verified(&mut self.store, incarnation)?;
         self.is_source.fill(false);
         self.deferred.clear();
-        Ok(())
+        self.reset_witnesses()
+    }
+
+    /// Returns the disk's unconfirmed starts, or else the start of this process.
+    pub fn list_starts(&self) -> &[ProcessStart] {
+        match self.witnesses.list_unconfirmed_starts() {
+            [] => std::slice::from_ref(&self.identity.start),
+            starts => starts,
+        }
+    }
+
+    /// Returns whether `heartbeat` proves that this node's disk has lost durable writes.
+    pub fn is_contradicted_by(&self, heartbeat: &Heartbeat) -> bool {
+        let incarnation = self.identity.get_incarnation();
+        (heartbeat.observed_history)
+            .is_some_and(|observed| is_rollback(observed, incarnation, self.list_starts()))
     }
 
     /// Returns whether the map has this disk's incarnation.
@@ -217,6 +235,7 @@ impl Context {
             // Every empty disk has the initial incarnation, so it cannot be registered again.
             return self.start_incarnation();
         }
+        self.confirm_witness_record()?;
         let is_registered = self.is_registered();
         for shard in &self.held_shards {
             let (index, entry) = (usize::from(shard.0), self.map.get_shard(*shard));
@@ -238,8 +257,8 @@ impl Context {
             && shards.all(|(shard, entry)| self.is_voter(shard) || entry.joining.contains(&node_id))
     }
 
-    /// An empty or copied disk needs every other replica as a witness. A used one needs a majority,
-    /// which a quorum needs anyway, and briefly waits for the replicas not known to be down.
+    /// Besides a confirmed start, an empty or copied disk needs every other replica's check. A used
+    /// one needs a majority, and briefly waits for the replicas not known to be down.
     fn has_enough_witnesses(&self, entry: &ShardEntry) -> bool {
         let identity = &self.identity;
         let list_missing = || {
@@ -247,19 +266,27 @@ impl Context {
                 .replicas
                 .iter()
                 .filter(|id| **id != self.get_node_id());
-            others.filter(|node_id| !identity.witnesses.contains(node_id))
+            others.filter(|node_id| !identity.checked_peers.contains(node_id))
         };
         let missing_count = list_missing().count();
         let is_waiting = self.now < identity.start_time + WITNESS_TIMEOUT
             && list_missing().any(|node_id| !self.peers.is_down(*node_id));
-        missing_count == 0
-            || (identity.is_verified() && missing_count < entry.get_quorum_size() && !is_waiting)
+        let is_checked = missing_count == 0
+            || (identity.is_verified() && missing_count < entry.get_quorum_size() && !is_waiting);
+        // A single replica has nothing to rejoin from.
+        is_checked && (self.witnesses.is_start_confirmed() || entry.replicas.len() == 1)
     }
 }
 
-/// Returns whether a process started behind a position that an earlier one had made durable.
-fn is_rollback(observed: DiskHistory, current: DiskHistory, start_position: LogPosition) -> bool {
-    observed.incarnation == current.incarnation
-        && observed.boot_id != current.boot_id
-        && observed.position > start_position
+/// Returns whether `observed` lies beyond the position from which the disk continued after that
+/// process. A process that is not among `starts` must precede them all.
+pub fn is_rollback(
+    observed: DiskHistory,
+    incarnation: Incarnation,
+    starts: &[ProcessStart],
+) -> bool {
+    let index = (starts.iter()).position(|start| start.boot_id == observed.boot_id);
+    let next_start = starts.get(index.map_or(0, |index| index + 1));
+    observed.incarnation == incarnation
+        && next_start.is_some_and(|start| observed.position > start.position)
 }

@@ -137,6 +137,10 @@ pub struct NodeStatus {
     pub incoming_shard_count: usize,
     /// Neighbors without a recent heartbeat, each with the duration of its silence.
     pub silent_peers: Vec<(NodeId, Duration)>,
+    /// The neighbors of which the next start needs more than half.
+    pub witness_count: usize,
+    /// The witnesses that have not recorded this start, while that keeps the node from voting.
+    pub awaited_witnesses: Vec<NodeId>,
     /// How full it is.
     pub space_level: SpaceLevel,
     /// The used share of its disk or of its capacity, whichever is larger. It determines `space_level`.

@@ -28,6 +28,7 @@ mod space;
 mod subscriptions;
 mod sync;
 mod transfers;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -49,6 +50,7 @@ use self::damage::Damage;
 use self::identity::Identity;
 use self::releases::ReleaseCounts;
 use self::space::Space;
+use self::witnesses::Witnesses;
 use crate::map::{ClusterMap, Topology};
 use crate::message::RequestId;
 
@@ -84,6 +86,8 @@ impl<S: Store + 'static> Node<S> {
         let map = stored_map
             .filter(|map| map.get_version() >= initial_map.get_version())
             .unwrap_or(initial_map);
+        let identity = Identity::load(&mut store, options.directory_id, rng.random(), now)?;
+        let damage = Damage::load(&store)?;
         let mut state = State {
             options,
             now,
@@ -93,8 +97,9 @@ impl<S: Store + 'static> Node<S> {
             held_shards: Vec::new(),
             map_position: Default::default(),
             durable_position: Default::default(),
-            identity: Identity::load(&mut store, options.directory_id, rng.random(), now)?,
-            damage: Damage::load(&store)?,
+            witnesses: Witnesses::load(&mut store, identity.get_start())?,
+            identity,
+            damage,
             cold_reads: Default::default(),
             peers: Default::default(),
             incoming_tunnels: Default::default(),
@@ -169,6 +174,8 @@ impl<S: Store + 'static> Node<S> {
             synced_shard_count: self.components.anti_entropy.count_synced_shards(context),
             incoming_shard_count: self.components.transfers.count_transfers(),
             silent_peers: context.peers.list_silent_neighbors(context.now),
+            witness_count: context.count_witnesses(),
+            awaited_witnesses: context.list_awaited_witnesses(),
             space_level: context.space.get_level(),
             used_percent: context.space.get_used_percent(),
             cell_count: usage.cell_count,

@@ -103,6 +103,10 @@ impl Transfers {
 
     /// Starts the pulls that are due, and proposes the end of the transfers that are durable.
     pub fn advance_transfers(&mut self, context: &mut Context, pulls: &mut Pulls) {
+        // No witness would notice the loss of what an unconfirmed start has copied.
+        if !context.witnesses.is_start_confirmed() {
+            return;
+        }
         for purpose in [Purpose::Join, Purpose::Copy] {
             let transfers = self.transfers.iter_mut();
             let (pulling, idle): (Vec<_>, Vec<_>) = transfers

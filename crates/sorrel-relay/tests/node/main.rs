@@ -10,4 +10,5 @@ mod pods;
 mod quota;
 mod repair;
 mod subscriptions;
+mod witnesses;
 mod writes;

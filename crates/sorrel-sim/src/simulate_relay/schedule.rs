@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use enum_map::Enum;
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use sorrel_relay::ControlConfig;
 use sorrel_relay::map::MapChange;
 use sorrel_wire::frame::NodeId;
@@ -78,6 +78,8 @@ pub enum FaultKind {
     Growth,
     /// A node is drained and removed.
     Shrinkage,
+    /// A disk is restored to before a restart, and the nodes that were down and up change roles.
+    HiddenRollback,
 }
 
 /// Selects one schedule.
@@ -106,7 +108,7 @@ struct Schedule {
 
 enum Step {
     InjectFault,
-    EndFault(Box<dyn FnOnce(&mut Cluster)>),
+    ContinueFault(Box<dyn FnOnce(&mut Schedule)>),
 }
 
 /// Runs one schedule. At most a minority of a shard's disks is lost between two moments at which
@@ -215,7 +217,7 @@ impl Schedule {
                     let interval = self.cluster.world.draw_duration(FAULT_INTERVAL);
                     self.steps.schedule(interval, Step::InjectFault);
                 }
-                Some(Step::EndFault(end_fault)) => end_fault(&mut self.cluster),
+                Some(Step::ContinueFault(continue_fault)) => continue_fault(self),
                 None => return Ok(()),
             }
         }
@@ -233,7 +235,7 @@ impl Schedule {
 
     /// Returns `None` if the fault is not possible now.
     fn inject_fault(&mut self, kind: FaultKind, node_id: NodeId) -> Option<()> {
-        let has_loss_budget = self.has_loss_budget(node_id);
+        let has_loss_budget = self.cluster.has_loss_budget(node_id);
         let cluster = &mut self.cluster;
         let latency = cluster.world.draw_duration(EXTRA_LATENCY);
         let rng = &mut cluster.world.rng;
@@ -296,6 +298,7 @@ impl Schedule {
             FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback | FaultKind::Destruction => {
                 return None;
             }
+            FaultKind::HiddenRollback => self.start_hidden_rollback(node_id),
             FaultKind::MapOutage => self.start_fault(|cluster, is_active| {
                 cluster.set_map_service_available(!is_active);
             }),
@@ -319,11 +322,39 @@ impl Schedule {
         Some(())
     }
 
-    /// Returns whether losing the disk of `node_id` keeps the lost disks a minority of each shard.
-    fn has_loss_budget(&self, node_id: NodeId) -> bool {
-        let cluster = &self.cluster;
-        cluster.hosts[&node_id].damage >= Damage::Unrepaired
-            || cluster.count_damaged_disks() < cluster.world.options.replica_count / 2
+    /// Stops a minority before or after the snapshot. At the rollback it returns, and others stop.
+    fn start_hidden_rollback(&mut self, node_id: NodeId) {
+        let cluster = &mut self.cluster;
+        let mut others: Vec<_> = cluster
+            .hosts
+            .keys()
+            .copied()
+            .filter(|id| *id != node_id)
+            .collect();
+        others.shuffle(&mut cluster.world.rng);
+        let minority_count = cluster.world.options.replica_count / 2;
+        let mut minorities = others.chunks(minority_count).map(<[_]>::to_vec);
+        let lagging = minorities.next().unwrap_or_default();
+        let current = minorities.next().unwrap_or_default();
+        lagging.iter().for_each(|id| cluster.kill_node(*id));
+        let restart = move |schedule: &mut Self| {
+            let cluster = &mut schedule.cluster;
+            if !cluster.hosts.contains_key(&node_id) {
+                return;
+            }
+            cluster.cut_power(node_id);
+            let snapshot = cluster.take_snapshot(node_id);
+            cluster.start_node(node_id);
+            schedule.schedule_step(SECOND..5 * SECOND, move |schedule| {
+                let cluster = &mut schedule.cluster;
+                if cluster.has_loss_budget(node_id) {
+                    cluster.roll_back_disk(node_id, &snapshot);
+                }
+                (lagging.iter().chain([&node_id])).for_each(|id| cluster.start_node(*id));
+                (current.iter()).for_each(|id| schedule.interrupt_node(*id, Cluster::kill_node));
+            });
+        };
+        self.schedule_step(SECOND / 100..SECOND, restart);
     }
 
     fn interrupt_node(&mut self, node_id: NodeId, stop_node: fn(&mut Cluster, NodeId)) {
@@ -396,7 +427,20 @@ impl Schedule {
     }
 
     fn schedule_end(&mut self, end_fault: impl FnOnce(&mut Cluster) + 'static) {
-        let duration = self.cluster.world.draw_duration(FAULT_DURATION);
-        (self.steps).schedule(duration, Step::EndFault(Box::new(end_fault)));
+        self.schedule_step(FAULT_DURATION, |schedule| end_fault(&mut schedule.cluster));
+    }
+
+    fn schedule_step(&mut self, delays: Range<Duration>, step: impl FnOnce(&mut Self) + 'static) {
+        let delay = self.cluster.world.draw_duration(delays);
+        self.steps
+            .schedule(delay, Step::ContinueFault(Box::new(step)));
+    }
+}
+
+impl Cluster {
+    /// Returns whether losing the disk of `node_id` keeps the lost disks a minority of each shard.
+    fn has_loss_budget(&self, node_id: NodeId) -> bool {
+        (self.hosts.get(&node_id)).is_some_and(|host| host.damage >= Damage::Unrepaired)
+            || self.count_damaged_disks() < self.world.options.replica_count / 2
     }
 }

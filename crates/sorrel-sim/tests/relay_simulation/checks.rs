@@ -203,16 +203,20 @@ fn assert_false_rollback_is_reported(mut cluster: Cluster, node_id: NodeId) {
     assert_violation!(cluster.run_for(MINUTE), Violation::NeedlessIncarnation(id) if id == node_id);
 }
 
-#[test]
-fn random_schedules_find_a_node_that_votes_with_an_empty_disk() {
+/// Asserts that `fault_kinds` cause a false `caught_up` when no node contradicts another.
+fn assert_undetected_loss_is_found(fault_kinds: &[FaultKind]) {
     let mut results = (0..40).map(|seed| {
         run_schedule(&ScheduleOptions {
             seed,
-            fault_kinds: vec![FaultKind::Wipe, FaultKind::Kill, FaultKind::Partition],
+            fault_kinds: fault_kinds.to_vec(),
             message_filter: Some(|_, _, message| {
-                if let PeerMessage::Heartbeat(heartbeat) = message {
-                    heartbeat.observed_history = None;
-                    heartbeat.start_position.0 = u64::MAX;
+                match message {
+                    PeerMessage::Heartbeat(heartbeat) => {
+                        heartbeat.observed_history = None;
+                        heartbeat.start_position.0 = u64::MAX;
+                    }
+                    PeerMessage::WitnessRequest(request) => request.starts.clear(),
+                    _ => {}
                 }
                 true
             }),
@@ -220,6 +224,16 @@ fn random_schedules_find_a_node_that_votes_with_an_empty_disk() {
         })
     });
     assert!(results.any(|result| matches!(result, Err(Violation::PrematureCaughtUp(..)))));
+}
+
+#[test]
+fn random_schedules_find_a_node_that_votes_with_an_empty_disk() {
+    assert_undetected_loss_is_found(&[FaultKind::Wipe, FaultKind::Kill, FaultKind::Partition]);
+}
+
+#[test]
+fn random_schedules_find_a_node_that_votes_with_a_rolled_back_disk() {
+    assert_undetected_loss_is_found(&[FaultKind::HiddenRollback]);
 }
 
 #[test]

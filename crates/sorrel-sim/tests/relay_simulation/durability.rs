@@ -118,34 +118,41 @@ fn rolled_back_replica_does_not_vote_with_a_lagging_peer() -> TestResult {
     Ok(())
 }
 
-/// Rolls `B` back past cells that only `A` and `B` have, and subscribes while `A` is down.
+/// Rolls `B` back within one start, past cells that only `A` and `B` have, and subscribes before `C`
+/// can fetch them. No heartbeat reports the position of those writes.
 fn subscribe_after_hidden_rollback(has_position_file: bool) -> TestResult {
     let mut cluster = Cluster::start(ClusterOptions {
         has_position_file,
         ..ClusterOptions::default()
     })?;
     cluster.run_for(3 * SECOND)?;
-    cluster.kill_node(C);
     let snapshot = cluster.take_snapshot(B);
+    cluster.set_message_filter(Some(|_, to, message| match message {
+        PeerMessage::Heartbeat(_) | PeerMessage::SyncRequest(_) => false,
+        PeerMessage::Write { .. } => to != C,
+        _ => true,
+    }));
     let expected = cluster.store_cells(A, MAILBOX, 5)?;
     cluster.run_for(SECOND)?;
-    cluster.kill_node(A);
+    cluster.set_message_filter(Some(|_, to, message| {
+        to != A || !matches!(message, PeerMessage::SyncRequest(_))
+    }));
     cluster.roll_back_disk(B, &snapshot);
     cluster.start_node(B);
-    cluster.start_node(C);
     cluster.run_for(10 * SECOND)?;
     for node_id in [B, C] {
         cluster.open_subscription(node_id, MAILBOX, ReadMode::Observe);
     }
     cluster.run_for(5 * SECOND)?;
 
-    cluster.stop_faults();
+    cluster.set_message_filter(None);
+    cluster.wait_until_healthy()?;
     assert_eq!(cluster.read_mailbox(B, MAILBOX)?, expected);
     Ok(())
 }
 
 #[test]
-fn position_file_reveals_a_rollback_that_no_reachable_peer_has_witnessed() {
+fn position_file_reveals_a_rollback_that_no_peer_has_witnessed() {
     assert_eq!(subscribe_after_hidden_rollback(true), Ok(()));
     let result = subscribe_after_hidden_rollback(false);
     assert!(

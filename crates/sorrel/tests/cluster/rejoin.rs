@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use sorrel::cluster::{ClusterOptions, ClusterStatus, LocalCluster, ProcessId};
 use sorrel_relay::map::{GroupId, Incarnation};
+use sorrel_wire::frame::NodeId;
 use tempfile::TempDir;
 
 use crate::checked_client::{Client, MAILBOX_COUNT};
@@ -125,13 +126,7 @@ async fn node_detects_a_restore_into_its_directory_without_any_peer() {
     for index in 0..3 {
         cluster.kill(ProcessId::Node(index)).await.unwrap();
     }
-    for entry in fs::read_dir(&data_directory).unwrap() {
-        let path = entry.unwrap().path();
-        fs::rename(&path, directory.path().join(path.file_name().unwrap())).unwrap();
-    }
-    for entry in fs::read_dir(&backup_directory).unwrap().map(Result::unwrap) {
-        fs::rename(entry.path(), data_directory.join(entry.file_name())).unwrap();
-    }
+    restore_in_place(&backup_directory, &data_directory);
     cluster.restart(id).await.unwrap();
     assert_ne!(
         get_incarnation(&cluster.get_status().await.unwrap(), 1),
@@ -139,6 +134,65 @@ async fn node_detects_a_restore_into_its_directory_without_any_peer() {
     );
     let log = read_log(&cluster, 1);
     assert_eq!(log.matches("the disk has lost data").count(), 1, "{log}");
+}
+
+/// Replaces the contents of `directory` and keeps its birth time, as a machine's snapshot does.
+fn restore_in_place(backup_directory: &Path, directory: &Path) {
+    for entry in fs::read_dir(directory).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    for entry in fs::read_dir(backup_directory).unwrap().map(Result::unwrap) {
+        fs::rename(entry.path(), directory.join(entry.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn machine_snapshot_does_not_vote_with_a_replica_that_was_down() {
+    let (directory, mut cluster, mut client) = start_cluster(3).await;
+    wait_for_replicas(&cluster, 1).await;
+    let node_directories = [
+        get_data_directory(&cluster, 0),
+        directory.path().join("node-0/credentials"),
+    ];
+    let backups = ["data-backup", "credentials-backup"].map(|name| directory.path().join(name));
+    let [rolled_back, current, lagging] = [0, 1, 2].map(ProcessId::Node);
+    cluster.kill(lagging).await.unwrap();
+    wait_until(async || {
+        let status = cluster.get_status().await.unwrap();
+        status.nodes[..2].iter().all(|node| {
+            node.status
+                .as_ref()
+                .is_some_and(|status| status.witness_count == 1)
+        })
+    })
+    .await;
+    // These writes need an fsync of both nodes, which covers their new witnesses.
+    client.append_everywhere().await;
+    cluster.kill(rolled_back).await.unwrap();
+    for (source, backup) in std::iter::zip(&node_directories, &backups) {
+        copy_directory(source, backup);
+    }
+    cluster.restart(rolled_back).await.unwrap();
+    client.append_everywhere().await;
+
+    cluster.kill(rolled_back).await.unwrap();
+    cluster.kill(current).await.unwrap();
+    for (target, backup) in std::iter::zip(&node_directories, &backups) {
+        restore_in_place(backup, target);
+    }
+    let log_bytes = read_log(&cluster, 0).len();
+    cluster.restart(lagging).await.unwrap();
+    cluster.restart(rolled_back).await.unwrap();
+    wait_until(async || read_log(&cluster, 0)[log_bytes..].contains("node_ids=[1]")).await;
+    let status = cluster.get_status().await.unwrap();
+    let node_status = status.nodes[0].status.as_ref().unwrap();
+    assert_eq!(node_status.awaited_witnesses, [NodeId(1)]);
+    assert_eq!(node_status.voting_shard_count, 0);
+
+    cluster.restart(current).await.unwrap();
+    let status = wait_for_replicas(&cluster, 3).await;
+    assert_ne!(get_incarnation(&status, 0), Incarnation::INITIAL);
+    client.assert_delivery(&cluster).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,213 @@
+//! Rollbacks that keep the directory's birth time and restore `log-position` too, as a snapshot of
+//! a whole machine does.
+
+use sorrel_relay::map::{Incarnation, MapChange};
+use sorrel_relay::message::PeerMessage;
+use sorrel_store::MemoryStore;
+use sorrel_wire::frame::NodeId;
+
+use crate::cluster::*;
+
+/// The step of [`roll_back_behind_node_2`] before which node 2 goes down.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Outage {
+    BeforeSnapshot,
+    BeforeRestart,
+    BeforeWrites,
+}
+
+fn start_settled(node_count: u32, shard_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(&build_config(node_count, 3, shard_count), |_| {});
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+fn restart_node(cluster: &mut Cluster, index: u32) {
+    let store = cluster.kill_node(index);
+    cluster.start_node(index, store);
+    cluster.run_for(2 * SECOND);
+}
+
+fn take_snapshot(cluster: &mut Cluster, index: u32) -> MemoryStore {
+    let mut snapshot = cluster.get_node(index).get_store().clone();
+    snapshot.crash(0);
+    snapshot
+}
+
+fn is_voting(cluster: &Cluster, index: u32) -> bool {
+    cluster.get_status(index).voting_shard_count == 1
+}
+
+/// Confirms cells on nodes 0 and 1 only, rolls node 0 back to an earlier start, and leaves it alone
+/// with node 2. Returns the disk of node 1.
+fn roll_back_behind_node_2(cluster: &mut Cluster, outage: Outage, is_killed: bool) -> MemoryStore {
+    let mut store_2 = None;
+    let mut start_outage = |cluster: &mut Cluster, step| {
+        if outage == step {
+            match is_killed {
+                true => store_2 = Some(cluster.kill_node(2)),
+                false => cluster.isolate_node(2),
+            }
+            cluster.run_for(5 * SECOND);
+        }
+    };
+    start_outage(cluster, Outage::BeforeSnapshot);
+    let snapshot = take_snapshot(cluster, 0);
+    start_outage(cluster, Outage::BeforeRestart);
+    restart_node(cluster, 0);
+    start_outage(cluster, Outage::BeforeWrites);
+    cluster.store_cells(0, MAILBOX, 0..10);
+
+    cluster.kill_node(0);
+    let store_1 = cluster.kill_node(1);
+    cluster.blocked.clear();
+    if let Some(store) = store_2 {
+        cluster.start_node(2, store);
+    }
+    cluster.start_node(0, snapshot);
+    cluster.run_for(5 * SECOND);
+    store_1
+}
+
+#[test]
+fn disk_of_an_earlier_start_does_not_vote_with_a_replica_that_was_down() {
+    for outage in [
+        Outage::BeforeSnapshot,
+        Outage::BeforeRestart,
+        Outage::BeforeWrites,
+    ] {
+        for is_killed in [true, false] {
+            let mut cluster = start_settled(3, 1);
+            let store_1 = roll_back_behind_node_2(&mut cluster, outage, is_killed);
+            let tags = [0, 2].map(|index| cluster.subscribe(index, MAILBOX, 100));
+            cluster.run_for(5 * SECOND);
+            assert!(!is_voting(&cluster, 0), "{outage:?} is_killed={is_killed}");
+            assert!(!tags.iter().any(|tag| cluster.is_caught_up(*tag)));
+
+            cluster.start_node(1, store_1);
+            cluster.wait_until_healthy();
+            assert_ne!(cluster.get_status(0).incarnation, Incarnation::INITIAL);
+            assert_eq!(cluster.read_mailbox(0), build_ids(0..10));
+        }
+    }
+}
+
+/// Each start writes to the log, so the position alone would pass the one that node 1 remembers.
+#[test]
+fn repeated_starts_do_not_hide_a_rollback() {
+    let mut cluster = start_settled(3, 1);
+    let store_1 = roll_back_behind_node_2(&mut cluster, Outage::BeforeSnapshot, true);
+    (0..100).for_each(|_| restart_node(&mut cluster, 0));
+    assert_eq!(cluster.get_status(0).awaited_witnesses, [NodeId(1)]);
+    cluster.start_node(1, store_1);
+    cluster.wait_until_healthy();
+    assert_ne!(cluster.get_status(0).incarnation, Incarnation::INITIAL);
+}
+
+/// Either start could be the one after a rollback, so they must not both vote.
+#[test]
+fn start_from_a_snapshot_needs_the_witnesses_that_went_down_after_it() {
+    let mut cluster = start_settled(3, 1);
+    let stores = [0, 1, 2].map(|index| cluster.kill_node(index));
+    for index in [0, 1] {
+        cluster.start_node(index, stores[index as usize].clone());
+    }
+    cluster.run_for(10 * SECOND);
+    assert!(!is_voting(&cluster, 0));
+    assert_eq!(cluster.get_status(0).awaited_witnesses, [NodeId(2)]);
+
+    cluster.commit_change(&MapChange::SetIncarnation {
+        node_id: NodeId(2),
+        incarnation: Incarnation::LOST,
+    });
+    cluster.run_for(SECOND);
+    cluster.store_cells(0, MAILBOX, 0..1);
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation::INITIAL);
+}
+
+#[test]
+fn nodes_restart_while_another_replica_stays_down() {
+    let mut cluster = start_settled(3, 1);
+    for down_index in 0..3 {
+        let store = cluster.kill_node(down_index);
+        cluster.run_for(SECOND / 4);
+        let others = [1, 2].map(|distance| (down_index + distance) % 3);
+        for index in others {
+            restart_node(&mut cluster, index);
+            cluster.store_cells(index, MAILBOX, 0..1);
+        }
+        let stores = others.map(|index| cluster.kill_node(index));
+        std::iter::zip(others, stores).for_each(|(index, store)| cluster.start_node(index, store));
+        cluster.run_for(SECOND);
+        cluster.store_cells(others[0], MAILBOX, 1..2);
+        cluster.start_node(down_index, store);
+        cluster.run_for(2 * SECOND);
+    }
+    assert!((0..3).all(|index| cluster.get_status(index).incarnation == Incarnation::INITIAL));
+}
+
+#[test]
+fn four_nodes_restart_together_without_any_one_of_them() {
+    for down_index in 0..4 {
+        let mut cluster = start_settled(4, 8);
+        let stores = [0, 1, 2, 3].map(|index| (index, cluster.kill_node(index)));
+        for (index, store) in stores.into_iter().filter(|(index, _)| *index != down_index) {
+            cluster.start_node(index, store);
+        }
+        cluster.run_for(2 * SECOND);
+        cluster.store_cells((down_index + 1) % 4, MAILBOX, 0..1);
+    }
+}
+
+#[test]
+fn start_is_confirmed_only_by_durable_records() {
+    for slow_index in [0, 1] {
+        let mut cluster = start_settled(3, 1);
+        let store = cluster.kill_node(0);
+        cluster.run_for(SECOND);
+        cluster.start_node(0, store);
+        for is_sync_manual in [true, false] {
+            (cluster.get_node(slow_index).get_store_mut()).set_manual_sync(is_sync_manual);
+            cluster.run_for(5 * SECOND);
+            assert_eq!(is_voting(&cluster, 0), !is_sync_manual);
+        }
+    }
+}
+
+#[test]
+fn crash_between_two_receipts_is_no_rollback() {
+    let mut cluster = start_settled(3, 1);
+    cluster.block_link(0, 2);
+    (0..3).for_each(|_| restart_node(&mut cluster, 0));
+    assert_eq!(cluster.get_status(0).awaited_witnesses, [NodeId(2)]);
+    cluster.blocked.clear();
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation::INITIAL);
+}
+
+/// The snapshot names only node 1. If node 0 replaced it by node 2 without its receipt, node 1 would
+/// later confirm the snapshot.
+#[test]
+fn witness_is_not_replaced_while_it_is_down() {
+    let mut cluster = start_settled(3, 1);
+    let store_2 = cluster.kill_node(2);
+    cluster.run_for(SECOND);
+    cluster.kill_node(1);
+    cluster.start_node(2, store_2);
+    cluster.run_for(5 * SECOND);
+    restart_node(&mut cluster, 0);
+    assert_eq!(cluster.get_status(0).awaited_witnesses, [NodeId(1)]);
+}
+
+#[test]
+fn unconfirmed_start_finishes_no_join() {
+    let mut cluster = start_settled(3, 1);
+    cluster.drop_filter = |message| matches!(message, PeerMessage::WitnessReceipt(_));
+    cluster.add_node(3);
+    let (shard, from, to) = (SHARD, NodeId(2), NodeId(3));
+    cluster.commit_change(&MapChange::StartMove { shard, from, to });
+    cluster.run_for(10 * SECOND);
+    assert!(!cluster.map.get_shard(SHARD).is_stable());
+    cluster.drop_filter = |_| false;
+    cluster.wait_until_healthy();
+}
