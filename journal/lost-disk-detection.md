@@ -29,3 +29,38 @@ used once the map has no voting role for it that is unverified.
 
 **Known gap.** Peers learn a position from heartbeats, every 300 ms under load. A shorter rollback is not detected.
 Sending the position with each vote would not close the gap, because a coordinator is usually not a witness.
+
+## A snapshot of the whole machine
+
+**Problem.** Node 2 is down, nodes 0 and 1 confirm 20 blobs, node 0 is restored in place, node 1 goes down and node 2
+returns. Nodes 0 and 2 were a majority that contradicted nothing, and a device was `synced` with 0 of 20. With slots,
+the same run can give a roster two successors.
+
+Two starts from one disk state look the same from inside. So the nodes that the first start needs must intersect
+those that the second needs, and the disk state must fix them in advance.
+
+| Option | Verdict |
+|---|---|
+| A majority, counting the node, records each start | Unsafe with 3 replicas: {0, 1} and {0, 2} meet only in the disk that is rolled back. |
+| All other replicas record each start | Safe, but no node could restart while another is down. |
+| A start counter in the control group | The same majority of three, and a restart would need the control plane. |
+| One designated witness | It cannot be replaced while it is down, so half of the ordinary restarts would wait. |
+| More than half of a stored set that follows the live neighbors | Chosen. Changes use joint consensus: both sets apply until half of the old one has recorded the change. |
+| That, and a witness that never stopped may vouch alone | Wrong if it was cut off during the first start. |
+| The same, only if all its dials to the node were refused | Wrong behind a firewall that rejects in both directions, and it depends on timing. Not built. |
+
+**The cost.** With three nodes the set has two members, and a start needs both. So node 0 waits if node 1 stops
+after it, or within about 0.2 s before it. That run cannot be told from the one in which node 0 had started with
+node 1 while node 2 was down or cut off, and was then restored. Safety wins, because the wait ends with node 1's
+return or with `recover --lost`, while a false `synced` or a forked roster is permanent. Five existing tests
+restarted a node in that state. They now let the first outage be noticed, or cut the node off instead of stopping
+it; their assertions are unchanged.
+
+**Found while building.**
+
+- Each start writes to the log, so a restored node that restarts often enough passes the position that its witness
+  remembers. The disk therefore lists its unconfirmed starts, and their heartbeats report position 0.
+- With position 0, a join by an unconfirmed process would be witnessed by nobody. Transfers now wait too.
+
+`simulate-relay` has the fault `hidden-rollback`. 600 seeds with all faults and 400 with it and six others pass, and
+it finds a false `caught_up` once the witnesses' evidence is filtered out.
