@@ -10,10 +10,10 @@ use crate::cluster::*;
 
 /// The step of [`roll_back_behind_node_2`] before which node 2 goes down.
 #[derive(Debug, Clone, Copy, PartialEq)]
-enum Outage {
-    BeforeSnapshot,
-    BeforeRestart,
-    BeforeWrites,
+enum Step {
+    Snapshot,
+    Restart,
+    Writes,
 }
 
 fn start_settled(node_count: u32, shard_count: u32) -> Cluster {
@@ -40,7 +40,7 @@ fn is_voting(cluster: &Cluster, index: u32) -> bool {
 
 /// Confirms cells on nodes 0 and 1 only, rolls node 0 back to an earlier start, and leaves it alone
 /// with node 2. Returns the disk of node 1.
-fn roll_back_behind_node_2(cluster: &mut Cluster, outage: Outage, is_killed: bool) -> MemoryStore {
+fn roll_back_behind_node_2(cluster: &mut Cluster, outage: Step, is_killed: bool) -> MemoryStore {
     let mut store_2 = None;
     let mut start_outage = |cluster: &mut Cluster, step| {
         if outage == step {
@@ -51,11 +51,11 @@ fn roll_back_behind_node_2(cluster: &mut Cluster, outage: Outage, is_killed: boo
             cluster.run_for(5 * SECOND);
         }
     };
-    start_outage(cluster, Outage::BeforeSnapshot);
+    start_outage(cluster, Step::Snapshot);
     let snapshot = take_snapshot(cluster, 0);
-    start_outage(cluster, Outage::BeforeRestart);
+    start_outage(cluster, Step::Restart);
     restart_node(cluster, 0);
-    start_outage(cluster, Outage::BeforeWrites);
+    start_outage(cluster, Step::Writes);
     cluster.store_cells(0, MAILBOX, 0..10);
 
     cluster.kill_node(0);
@@ -71,11 +71,7 @@ fn roll_back_behind_node_2(cluster: &mut Cluster, outage: Outage, is_killed: boo
 
 #[test]
 fn disk_of_an_earlier_start_does_not_vote_with_a_replica_that_was_down() {
-    for outage in [
-        Outage::BeforeSnapshot,
-        Outage::BeforeRestart,
-        Outage::BeforeWrites,
-    ] {
+    for outage in [Step::Snapshot, Step::Restart, Step::Writes] {
         for is_killed in [true, false] {
             let mut cluster = start_settled(3, 1);
             let store_1 = roll_back_behind_node_2(&mut cluster, outage, is_killed);
@@ -96,7 +92,7 @@ fn disk_of_an_earlier_start_does_not_vote_with_a_replica_that_was_down() {
 #[test]
 fn repeated_starts_do_not_hide_a_rollback() {
     let mut cluster = start_settled(3, 1);
-    let store_1 = roll_back_behind_node_2(&mut cluster, Outage::BeforeSnapshot, true);
+    let store_1 = roll_back_behind_node_2(&mut cluster, Step::Snapshot, true);
     (0..100).for_each(|_| restart_node(&mut cluster, 0));
     assert_eq!(cluster.get_status(0).awaited_witnesses, [NodeId(1)]);
     cluster.start_node(1, store_1);
