@@ -54,7 +54,8 @@ pub enum DeviceCommand {
     /// Input: {"op": "send", "key": "IDEMPOTENCY KEY", "data": "BASE64"}
     ///
     /// Output: one object a line, whose "event" is queued, sent, delivered, refused, blob, lost,
-    /// waiting, synced, member_added, member_removed, change_rejected, restored, removed, forked or error.
+    /// waiting, synced, member_added, member_removed, change_rejected, restored, removed, forked,
+    /// upgrade_conflict or error.
     Run(RunArguments),
     /// Delete old inbox entries, and the blobs that every member has acknowledged.
     ///
@@ -155,9 +156,9 @@ pub struct SendArguments {
     /// An idempotency key: repeating the command with it sends nothing new.
     #[arg(long)]
     pub key: Option<String>,
-    /// How long to wait for the relay without any progress. Default: 20s, plus 20s for each MiB.
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    pub timeout: Option<Duration>,
+    /// How long to wait for the relay without any progress.
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
+    pub timeout: Duration,
 }
 
 #[derive(Debug, Args)]

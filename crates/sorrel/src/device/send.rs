@@ -10,11 +10,10 @@ use bytes::Bytes;
 use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES};
 
 use super::arguments::SendArguments;
-use super::syncing::{ProgressDisplay, flush_before_exit, flush_device, run_until_stall};
+use super::syncing::{
+    ProgressDisplay, flush_before_exit, flush_device, run_until_interrupt, run_until_stall,
+};
 use crate::output::print_line;
-
-/// The default timeout, and its increase per MiB, which allows for one copy at 0.5 Mbit/s.
-const TIMEOUT_STEP: Duration = Duration::from_secs(20);
 
 pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
     let command = async |client: &Client| {
@@ -22,8 +21,7 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
             Some(path) => read_file(path).with_context(|| format!("cannot send {path:?}"))?,
             None => read_blob(io::stdin()).context("cannot send standard input")?,
         };
-        let default_timeout = TIMEOUT_STEP * (1 + (data.len() >> 20) as u32);
-        let timeout = arguments.timeout.unwrap_or(default_timeout);
+        let timeout = arguments.timeout;
 
         // The addition may have happened since this device last connected.
         if client.get_link_code().is_some() {
@@ -54,11 +52,14 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
 
 async fn wait_until_sent(client: &Client, seq: u64, timeout: Duration) -> anyhow::Result<()> {
     let wait = client.wait_until_sent(seq);
-    tokio::select! {
-        result = run_until_stall(client, timeout, ConnectError::is_permanent, wait) => result,
-        // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
-        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-    }
+    // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
+    run_until_interrupt(run_until_stall(
+        client,
+        timeout,
+        ConnectError::is_permanent,
+        wait,
+    ))
+    .await
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Bytes> {

@@ -31,9 +31,15 @@ async def run_family_mixed(group: Group) -> None:
 async def _run_family(group: Group, weights: dict[Operation, int]) -> None:
     generator = group.random
     await group.create_devices(generator.randint(1, 4), generator.choice([2, 2, WEEK_S]))
+    has_copies = _restore in weights
     weights = COMMON_WEIGHTS | weights
     for _ in range(generator.randint(6, 20)):
-        devices = group.list_live_devices()
+        # A device that knows of its removal can only fail, so it acts less often.
+        devices = [
+            device
+            for device in group.list_live_devices()
+            if not group.state.devices[device.name].has_reported_removal or generator.random() < 0.2
+        ]
         actors = generator.sample(devices, min(len(devices), generator.choice([1, 1, 2, 3])))
         operations = generator.choices(list(weights), list(weights.values()), k=len(actors))
         senders = [device for device in devices if device.is_running and device not in actors]
@@ -41,9 +47,19 @@ async def _run_family(group: Group, weights: dict[Operation, int]) -> None:
             *(operation(group, actor) for operation, actor in zip(operations, actors, strict=True)),
             send_traffic(group, senders, 0.4 if senders else 0, crash_probability=0.05),
         )
-        if generator.random() < 0.1:
+        if generator.random() < 0.15:
             # Long enough for the running devices to release the copies of the others.
             await asyncio.sleep(ACKNOWLEDGMENT_DELAY_S + 3)
+            await _fail_holders(group, has_copies)
+
+
+async def _fail_holders(group: Group, has_copies: bool) -> None:
+    """After an eviction, all running devices may prune, be restored or be destroyed at once."""
+    operations: list[Operation | None] = [None, _prune, _prune]
+    operation = group.random.choice([*operations, _restore if has_copies else _lose_holder])
+    for device in group.list_live_devices():
+        if operation and device.is_running:
+            await operation(group, device)
 
 
 async def _send(group: Group, device: Device) -> None:
@@ -89,6 +105,11 @@ async def _destroy(group: Group, device: Device) -> None:
         await group.destroy_device(device)
 
 
+async def _lose_holder(group: Group, device: Device) -> None:
+    if group.list_remaining_devices() != [device]:
+        await group.destroy_device(device)
+
+
 async def _back_up(group: Group, device: Device) -> None:
     if _can_back_up(group, device):
         group.unused_backups.append(await group.back_up_device(device))
@@ -114,15 +135,9 @@ async def _remove_previous_id(group: Group, device: Device) -> None:
 
 
 async def _try_addition(group: Group, adder: Device) -> Device | None:
-    """Repeats a command that was killed, as its user would."""
     if len(group.devices) >= MAX_DIRECTORY_COUNT:
         return None
-    device = await group.link_device()
-    for kill_after_s in (_choose_kill_time(group), COMMAND_TIMEOUT_S):
-        if await group.try_add_device(adder, device, kill_after_s=kill_after_s):
-            return device
-    await group.destroy_device(device)
-    return None
+    return await group.try_add_new_device(adder, _choose_kill_time(group))
 
 
 def _can_back_up(group: Group, device: Device) -> bool:
