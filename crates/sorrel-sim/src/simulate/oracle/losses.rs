@@ -154,8 +154,12 @@ impl Oracle {
     }
 
     /// Returns the permitted way, if any, in which `device_id` has ceased to be a holder of `blob`.
+    /// A confirmed copy in its mailbox makes it one, since only its own keys open that copy.
     fn find_holder_loss(&mut self, device_id: DeviceId, blob: BlobId) -> Option<LossReason> {
-        if !self.has_received(device_id, blob) {
+        let record_id = self.blobs[blob.0].record_id;
+        if !self.has_received(device_id, blob)
+            && self.cells.count_replicated_cells(device_id, record_id) == 0
+        {
             return None;
         }
         let devices = self.list_installations_of(device_id);
@@ -166,7 +170,7 @@ impl Oracle {
         if devices.iter().any(has_pruned) {
             return Some(LossReason::Pruned);
         }
-        if devices.iter().any(|&device| !self.holds_blob(device, blob)) {
+        if devices.len() > 1 && devices.iter().any(|&device| !self.holds_blob(device, blob)) {
             return Some(LossReason::Restored);
         }
         let removal = self.log.get_removal(device_id)?;

@@ -44,7 +44,6 @@ struct Request {
     target_id: DeviceId,
     author_id: DeviceId,
     time: Duration,
-    is_rejected: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -147,7 +146,6 @@ impl Oracle {
             target_id,
             author_id,
             time: self.now,
-            is_rejected: false,
         });
         let changes = &mut self.installations[device.0].app.changes;
         changes.insert(change_id, None);
@@ -167,12 +165,9 @@ impl Oracle {
             _ => return Ok(()),
         }
         let own_ids = self.list_device_ids(device);
-        let index = (self.log.requests.iter())
-            .rposition(|request| {
-                request.change_id == change_id && own_ids.contains(&request.author_id)
-            })
+        let request = *(self.log.requests.iter())
+            .rfind(|request| request.change_id == change_id && own_ids.contains(&request.author_id))
             .expect("the app has requested the change");
-        let request = self.log.requests[index];
         let (target_id, author_id) = (request.target_id, request.author_id);
         let is_addition = matches!(request.kind, RosterRequest::Add { .. });
         if is_committed && target_id == author_id {
@@ -206,8 +201,6 @@ impl Oracle {
             {
                 removal.returned_at.get_or_insert(self.now);
             }
-        } else {
-            self.log.requests[index].is_rejected = is_only_request;
         }
         Ok(())
     }
@@ -253,6 +246,16 @@ impl Oracle {
         }
     }
 
+    /// Returns whether every app that has `request` was told that it is rejected.
+    fn is_rejected(&self, request: &Request) -> bool {
+        let apps = self
+            .installations
+            .iter()
+            .map(|installation| &installation.app);
+        let mut results = apps.filter_map(|app| app.changes.get(&request.change_id));
+        results.all(|result| matches!(result, Some(Err(_))))
+    }
+
     /// A pending departure of a copy applies to its new ID.
     fn inherit_departures(&mut self, device: DeviceHandle, previous_id: DeviceId) {
         let (device_id, changes) = (self.get_device_id(device), &self.get_app(device).changes);
@@ -262,7 +265,6 @@ impl Oracle {
             .map(|&request| Request {
                 target_id: device_id,
                 author_id: device_id,
-                is_rejected: false,
                 ..request
             })
             .collect();
@@ -317,7 +319,7 @@ impl Oracle {
             let is_copy = self.identities[&target_id].origin_id != target_id;
             has_new_copy |= is_copy;
             if self.log.get_removal(target_id).is_some()
-                || !is_copy && requests.all(|request| request.is_rejected)
+                || !is_copy && requests.all(|request| self.is_rejected(request))
             {
                 return Err(Violation::UnrequestedChange { target_id, epoch });
             }
@@ -337,7 +339,7 @@ impl Oracle {
     fn check_removal(&mut self, target_id: DeviceId, epoch: u64) -> Result<(), Violation> {
         let mut result = Err(Violation::UnrequestedChange { target_id, epoch });
         let requests = self.log.iterate_requests(target_id, false);
-        let requests: Vec<Request> = requests.filter(|r| !r.is_rejected).copied().collect();
+        let requests: Vec<Request> = requests.filter(|r| !self.is_rejected(r)).copied().collect();
         for Request {
             change_id,
             kind,
@@ -370,7 +372,7 @@ impl Oracle {
 
     fn record_removal(&mut self, device_id: DeviceId, epoch: Option<u64>) {
         let is_forced = (self.log.iterate_requests(device_id, false)).any(|request| {
-            !request.is_rejected && request.kind == RosterRequest::Remove { is_forced: true }
+            !self.is_rejected(request) && request.kind == RosterRequest::Remove { is_forced: true }
         });
         let new_removal = Removal {
             is_forced,
