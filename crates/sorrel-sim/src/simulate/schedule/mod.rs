@@ -18,7 +18,7 @@ use super::oracle::{DeviceHandle, LossCounts};
 use super::query::RelayTraffic;
 use super::script::Backup;
 use super::simulation::{Presence, Simulation, SimulationConfig};
-use crate::engine::time::{DAY, HOUR, MINUTE};
+use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 use crate::workload::{SeededRng, derive_rng};
 
 /// About a hundred times those of a typical run.
@@ -31,7 +31,7 @@ pub enum Profile {
     Delivery,
     /// The same, and roster changes, backups, restores, clones and a second process per device.
     Lifecycle,
-    /// The relay loses everything, which the invariants exclude. No device is destroyed or copied.
+    /// The relay loses everything, which the invariants exclude. Devices are only added.
     RelayWipe,
 }
 
@@ -85,7 +85,7 @@ struct Schedule {
 pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
     let mut rng = derive_rng(options.seed, "schedule", 0);
     let mut simulation = Simulation::new(SimulationConfig {
-        release_after: choose(&mut rng, &[10 * MINUTE, 2 * HOUR, 7 * DAY]),
+        release_after: sample_release_after(&mut rng),
         // A channel per request triples the time of a run.
         channel_lifetime: match rng.random_range(0..20) {
             0 => Duration::ZERO,
@@ -184,6 +184,17 @@ impl Schedule {
             traffic: simulation.get_relay_traffic(),
             trace_digest: simulation.get_trace_digest(),
         }
+    }
+}
+
+/// The shortest costs the most, since its timers expire throughout a run.
+fn sample_release_after(rng: &mut SeededRng) -> Duration {
+    match rng.random_range(0..20) {
+        0 => 2 * SECOND,
+        1..7 => 10 * MINUTE,
+        7..12 => 2 * HOUR,
+        12..18 => 7 * DAY,
+        _ => 365 * DAY,
     }
 }
 

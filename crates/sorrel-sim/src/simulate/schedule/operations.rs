@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use sorrel_sync::DeviceError;
 
-use super::{Profile, Schedule, choose};
+use super::{Profile, Schedule, choose, sample_release_after};
 use crate::engine::time::{HOUR, MINUTE, SECOND};
 use crate::simulate::network::LinkProperties;
 use crate::simulate::oracle::DeviceHandle;
@@ -101,7 +101,7 @@ impl Operation {
         let profile_weights = match profile {
             Profile::Delivery => &[(Self::Destroy, 1)][..],
             Profile::Lifecycle => LIFECYCLE_WEIGHTS,
-            Profile::RelayWipe => &[(Self::WipeRelay, 4)],
+            Profile::RelayWipe => &[(Self::WipeRelay, 4), (Self::Add, 3)],
         };
         let mut weights = [FAULT_WEIGHTS, profile_weights].concat();
         weights.retain(|_| rng.random_ratio(2, 3));
@@ -251,6 +251,10 @@ impl Schedule {
             return Ok(());
         }
         let (simulation, rng) = (&mut self.simulation, &mut self.rng);
+        // Members need not agree on it.
+        if rng.random_ratio(1, 5) {
+            simulation.config.release_after = sample_release_after(rng);
+        }
         let (device, link_code) = simulation.link_device();
         if rng.random_ratio(1, 3) {
             simulation.set_presence(device, sample_presence(rng));
