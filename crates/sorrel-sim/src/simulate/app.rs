@@ -38,10 +38,9 @@ impl Simulation {
                 let result = (self.oracle).check_change_result(device, *change_id, result.clone());
                 self.enforce(result);
             }
-            Event::Forked if !self.oracle.has_recent_relay_loss() => {
-                self.fail(format_args!(
-                    "false fork: {device:?} reports one on an intact relay"
-                ));
+            Event::Forked => {
+                let result = self.oracle.check_fork(device);
+                self.enforce(result);
             }
             _ => {}
         }

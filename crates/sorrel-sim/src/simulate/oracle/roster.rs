@@ -108,6 +108,12 @@ impl Oracle {
         self.log.is_forked
     }
 
+    /// Only a relay that has lost its slots can fork the log.
+    pub fn check_fork(&mut self, device: DeviceHandle) -> Result<(), Violation> {
+        self.log.is_forked = true;
+        (self.has_recent_relay_loss.then_some(())).ok_or(Violation::FalseFork { device })
+    }
+
     /// Returns the members of the epoch of `device`.
     pub fn list_roster(&self, device: DeviceHandle) -> Vec<DeviceId> {
         let epoch = self.get_epoch(device);

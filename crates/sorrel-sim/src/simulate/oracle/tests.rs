@@ -327,7 +327,7 @@ fn rejects_a_removal_that_no_app_has_requested() {
 }
 
 #[test]
-fn rejects_a_new_id_for_a_device_that_was_never_copied() {
+fn rejects_a_new_id_without_a_copy_and_a_fork_on_an_intact_relay() {
     let mut simulation = Simulation::from_seed(1);
     let [device, peer] = simulation.create_group();
     let view = EpochView {
@@ -335,4 +335,5 @@ fn rejects_a_new_id_for_a_device_that_was_never_copied() {
         epoch: simulation.get_epoch(peer),
     };
     assert_violation!(simulation.oracle.check_epoch(device, view, None), FalseCopy);
+    assert_violation!(simulation.oracle.check_fork(device), FalseFork);
 }

@@ -115,6 +115,8 @@ pub enum Violation {
 
     #[error("roster fork: {device:?} has another entry for epoch={epoch}")]
     RosterFork { device: DeviceHandle, epoch: u64 },
+    #[error("false fork: {device:?} reports one, and the relay has lost nothing")]
+    FalseFork { device: DeviceHandle },
     #[error("unrequested change: epoch={epoch} adds or removes {target_id}")]
     UnrequestedChange { target_id: DeviceId, epoch: u64 },
     #[error("unpermitted change: {device:?} accepted one without the right to change the roster")]
