@@ -1,5 +1,6 @@
 //! Directed tests of the node's state machine, in virtual time.
 
+mod busy;
 mod cluster;
 mod cold_reads;
 mod drains;
@@ -16,4 +17,5 @@ mod session;
 mod slots;
 mod subscriptions;
 mod tokens;
+mod witnesses;
 mod writes;
