@@ -134,7 +134,16 @@ fn first_push_has_a_confirmed_token_that_its_replica_missed() {
     assert!(is_confirmed(&add_token(&mut cluster, 0, 1)));
     cluster.blocked.clear();
     let tag = cluster.subscribe(2, MAILBOX, 10);
-    cluster.start_append(2, MAILBOX, 0..1);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+    assert_eq!(cluster.list_pushes(tag)[0].tokens, build_tokens([1]));
+}
+
+#[test]
+fn cell_that_arrives_before_the_first_scan_does_not_precede_the_tokens() {
+    let mut cluster = Cluster::start(&build_config(1, 1, 1), |_| {});
+    assert!(is_confirmed(&add_token(&mut cluster, 0, 1)));
+    let tag = cluster.subscribe(0, MAILBOX, 10);
+    cluster.start_append(0, MAILBOX, 0..1);
     cluster.wait_until(|cluster| cluster.is_caught_up(tag));
     assert_eq!(cluster.list_pushes(tag)[0].tokens, build_tokens([1]));
 }

@@ -16,11 +16,12 @@ use super::run::records::{MAX_INLINE_BYTES, PageEntry, RECORD_OVERHEAD_BYTES, re
 use super::shard::Shard;
 use super::summaries::ShardTotals;
 use crate::{
-    Digest, DigestKey, MailboxRange, Prefetch, ReadMode, Record, ShardLayout, StoreError, Summary,
+    Digest, DigestKey, MailboxRange, Prefetch, ReadMode, Record, ShardLayout, StoreError,
+    StoreOptions, Summary,
 };
 
-/// The cache is emptied at this size, which is about 12 MiB.
-const MAX_CACHED_RECORDS: usize = 100_000;
+/// The cache has one entry per this many bytes of the memory tier, and takes about a sixth of its size.
+const TIER_BYTES_PER_CACHED_RECORD: usize = 600;
 
 /// A new record, and what the totals must forget of the previous one, so that replay reads no run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,9 +40,12 @@ pub(super) struct RecordTotals {
 }
 
 /// The small records that were last used, and absent ones. It spares a subscriber's acks a page read
-/// after each checkpoint.
-#[derive(Default)]
-pub(super) struct RecordCache(HashMap<MailboxId, Option<Record>>);
+/// after each checkpoint, so it should hold the mailboxes of all online devices.
+pub(super) struct RecordCache {
+    records: HashMap<MailboxId, Option<Record>>,
+    /// The cache is emptied at this size.
+    max_count: usize,
+}
 
 impl RecordChange {
     pub fn new(
@@ -84,15 +88,26 @@ impl RecordTotals {
 }
 
 impl RecordCache {
+    pub fn new(options: &StoreOptions) -> Self {
+        Self {
+            records: HashMap::default(),
+            max_count: options.memory_tier_bytes / TIER_BYTES_PER_CACHED_RECORD,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.records.clear();
+    }
+
     pub fn replace_record(&mut self, mailbox_id: &MailboxId, record: Option<&Record>) {
         if record.is_some_and(|record| record.value.len() > MAX_INLINE_BYTES) {
-            self.0.remove(mailbox_id);
+            self.records.remove(mailbox_id);
             return;
         }
-        if self.0.len() >= MAX_CACHED_RECORDS {
-            self.0.clear();
+        if self.records.len() >= self.max_count {
+            self.records.clear();
         }
-        self.0.insert(*mailbox_id, record.cloned());
+        self.records.insert(*mailbox_id, record.cloned());
     }
 }
 
@@ -101,7 +116,7 @@ impl TieredStore {
         &mut self,
         mailbox_id: &MailboxId,
     ) -> Result<Option<Record>, StoreError> {
-        if let Some(record) = self.state.record_cache.0.get(mailbox_id) {
+        if let Some(record) = self.state.record_cache.records.get(mailbox_id) {
             return Ok(record.clone());
         }
         let (shard, read_mode) = (self.state.get_shard(mailbox_id), self.page_cache.read_mode);
@@ -122,7 +137,7 @@ impl TieredStore {
     pub(super) fn prefetch_record_entries(&self, mailbox_id: &MailboxId) {
         let shard = self.state.get_shard(mailbox_id);
         (shard.record_totals.summaries).prefetch_bucket(u128::from_be_bytes(mailbox_id.0));
-        if let Some(record) = self.state.record_cache.0.get(mailbox_id) {
+        if let Some(record) = self.state.record_cache.records.get(mailbox_id) {
             prefetch_index(std::slice::from_ref(record), 1);
         }
         if let Some(record) = shard.active.records.get(mailbox_id) {

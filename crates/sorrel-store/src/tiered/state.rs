@@ -37,7 +37,7 @@ impl State {
                 .map(|id| Shard::new(context, id, options))
                 .collect(),
             metadata: BTreeMap::new(),
-            record_cache: RecordCache::default(),
+            record_cache: RecordCache::new(options),
             active_bytes: 0,
             spare_bodies: Vec::new(),
         }
@@ -141,7 +141,7 @@ impl State {
                 self.edit_shard(id, |shard, _, _| shard.generations.rotate())
             }
             Control::DeleteShard(id) => {
-                self.record_cache = RecordCache::default();
+                self.record_cache.clear();
                 self.edit_shard(id, |shard, _, _| shard.delete_contents(layout))
             }
             Control::SetMetadata(key, Some(value)) => drop(self.metadata.insert(key, value)),
