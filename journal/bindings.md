@@ -70,3 +70,14 @@ taken the event. So waiting and taking are two calls, and only the first is `asy
 
 Maturin's `strip` removes the symbols from which UniFFI reads the interface, so it stays off. Maturin
 also passes `uniffi.toml` with `--config`, which UniFFI 0.33 warns about; the file has no Python settings.
+
+## Time limits
+
+The first section's reason, that a wait must be cancellable, does not hold in Swift: UniFFI's generated code has no
+cancellation handler. So every wait takes an optional `time_limit`.
+
+## Building the wheel
+
+`pip wheel` took 36 CPU-minutes for a library of 58 MB, because maturin runs the generator with `cargo run`, which built
+the whole client a second time. With the generator in a package of its own and no debug information, one run took 15
+CPU-minutes for 13.5 MB. Maturin's `strip` failed: it strips before the generator reads the symbols.

@@ -246,6 +246,25 @@ async def test_continues_backup_as_new_device(tmp_path):
 
 
 @run_async
+async def test_reports_loss_of_unknown_size(tmp_path):
+    async with create_pair(tmp_path) as (phone, laptop):
+        await laptop.sync_once(TIMEOUT)
+        await phone.shutdown()
+        shutil.copytree(tmp_path / "phone", tmp_path / "backup")
+        original = await Client.open(str(tmp_path / "phone"))
+        await original.wait_until_sent((await original.send(b"after the backup")).seq)
+        await original.shutdown()
+
+        backup = await Client.open(str(tmp_path / "backup"))
+        assert (await backup.sync_once(TIMEOUT)).is_waiting()
+        for member in [phone, laptop]:
+            await backup.remove_device(member.get_device_id(), force=True)
+        assert await backup.sync_once(TIMEOUT) == SyncOutcome.SYNCED()
+        assert [(entry.sender, entry.data) for entry in await backup.read_inbox()] == [(None, None)]
+        await backup.shutdown()
+
+
+@run_async
 async def test_ends_waits_at_their_time_limit(tmp_path):
     async with create_pair(tmp_path) as (phone, laptop):
         time_limit = timedelta(milliseconds=50)

@@ -61,6 +61,9 @@ impl Client {
             self.call_device(SqliteDevice::request_acknowledgments)
                 .await?;
             self.check_after_each_commit(move |device, _| {
+                if device.get_sync_state() == SyncState::NotInGroup {
+                    return Err(DeviceError::NotInGroup.into());
+                }
                 let status = device.get_status()?;
                 let blob_count = match successor {
                     None => status.exclusive_count,

@@ -206,6 +206,9 @@ async fn accepts_link_code_for_one_group_only() {
     let [first] = relay.create_closed_group(["a"], LONG_RELEASE_AFTER).await;
     let [second] = relay.create_closed_group(["b"], LONG_RELEASE_AFTER).await;
     let (laptop, code) = relay.run_link_command("laptop").await;
+    run_command("handover", &laptop, &[])
+        .await
+        .expect_failure("not in a group");
 
     // The repetition is what a user does after an interrupted command.
     for _ in 0..2 {
@@ -289,4 +292,54 @@ async fn rejects_removal_by_stale_device_that_was_removed() {
         find_member(&get_status(&tablet).await, "phone")["id"],
         phone_id
     );
+}
+
+#[tokio::test]
+async fn reports_loss_of_unknown_size_when_backup_outlives_every_other_member() {
+    let relay = TestRelay::start().await;
+    let [peer, device] = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    let backup = relay.get_path("backup");
+    copy_device(&device, &backup);
+    send_text(&peer, "read after the backup").await;
+    receive_events(&device, &[]).await;
+    let output = run_command("recv", &backup, &["--timeout", "3s"]).await;
+    output.expect_failure("waiting for the group's history");
+
+    for directory in [&peer, &device] {
+        let arguments = [&*get_device_id(directory).await, "--force"];
+        run_command("remove", &backup, &arguments)
+            .await
+            .expect_success();
+    }
+
+    let [event] = &receive_events(&backup, &[]).await[..] else {
+        panic!("expected one entry");
+    };
+    assert_event_keys(event);
+    assert_eq!(
+        (&event["event"], &event["sender"]),
+        (&json!("lost"), &Value::Null)
+    );
+}
+
+#[tokio::test]
+async fn leaves_with_exclusive_blobs_only_when_forced() {
+    let relay = TestRelay::start().await;
+    let [peer, device] = relay
+        .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
+        .await;
+    send_text(&device, "unacknowledged").await;
+
+    run_command("leave", &device, &[])
+        .await
+        .expect_failure("--force");
+    run_command("leave", &device, &["--force"])
+        .await
+        .expect_success();
+
+    let events = receive_events(&peer, &[]).await;
+    assert_blobs_equal(&decode_blobs(&events), &["unacknowledged".into()]);
+    assert_eq!(get_status(&peer).await["members"][1], Value::Null);
 }

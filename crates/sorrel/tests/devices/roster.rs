@@ -7,6 +7,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use futures_util::future::join_all;
 use serde_json::json;
+use sorrel::cluster::ProcessId;
 use sorrel_client::{
     ChangeId, Client, DeviceConfig, DeviceError, DeviceId, MAX_GROUP_DEVICES, SqliteStorage,
     SyncPhase,
@@ -281,5 +282,28 @@ async fn changes_roster_while_mailbox_of_sleeper_is_full() {
     let mut sleeper = DeviceProcess::start(&sleeper);
     sleeper
         .wait_for_event(json!({"event": "synced", "members": 2}))
+        .await;
+}
+
+#[tokio::test]
+async fn says_that_change_stays_pending_and_makes_it_at_next_connection() {
+    let mut relay = TestRelay::start().await;
+    let [owner, lost] = relay
+        .create_closed_group(["owner", "lost"], LONG_RELEASE_AFTER)
+        .await;
+    let lost_id = get_device_id(&lost).await;
+    store_change(&relay, "owner", |device| {
+        device.remove_device(lost_id.parse().unwrap(), false)
+    });
+    relay.cluster.kill(ProcessId::Gateway(0)).await.unwrap();
+
+    let output = run_command("remove", &owner, &[&lost_id, "--timeout", "300ms"]).await;
+    output.expect_failure("stays pending");
+    assert_eq!(get_status(&owner).await["pending_changes"], 1);
+
+    relay.cluster.restart(ProcessId::Gateway(0)).await.unwrap();
+    let mut process = DeviceProcess::start(&owner);
+    process
+        .wait_for_event(json!({"event": "member_removed", "id": lost_id}))
         .await;
 }

@@ -1,0 +1,54 @@
+# What a waiting call may report
+
+`sync_once` answered `Synced` in 0.4 ms over a dead connection, from the cached state. A revoked token showed only after
+the whole time limit, and so did `Waiting`.
+
+## A fresh answer
+
+| Option | Result |
+|---|---|
+| Ping, then use the cached state | Rejected on paper: it proves the gateway alive, not that the subscription is complete. |
+| Always reconnect | Rejected on paper: a TLS handshake for every refresh, and uploads in flight start again. |
+| Drain again on the same connection | Truthful, but a dead connection takes 20 s to time out, more than many background tasks have. |
+| The same, and replace the connection after a quarter of the time limit in silence (chosen) | Between 1 and 10 s. |
+
+The first version stopped watching at the first sign of life. Its test failed: a proxy acknowledges the request's bytes,
+and that counts as progress. It now watches until the drain ends.
+
+## `Waiting`
+
+Returning at the end of the drain would make a new device's first `sync_once` report `Waiting` although its adder is
+online and answers within milliseconds. So the call stays until 2 s pass without data.
+
+## Time limits
+
+A parameter on each Rust call would have broken every program, and Rust can cancel a future anyway. `with_time_limit`
+returns a handle, which the bindings' parameter maps to.
+
+The command line's timeout counts from the last progress. Counting every completed write made `recv` wait for ever in a
+test with a `release_after` of 2 s, because a waiting device repeats its requests. Idle time between writes now adds up.
+
+## Roster changes
+
+Each call drains before it stores its change. Storing first would leave a change pending whenever the relay is
+unreachable, and a user whose `remove` failed would not expect it to happen a week later.
+
+## Loss reports
+
+A second call for losses would have kept `InboxEntry` as it was, and let an app skip blobs without knowing. Rust has an
+enum instead. The bindings keep their flat record with optional `data`, so a Python program works until its first loss,
+and then fails visibly.
+
+## Measurements
+
+One run each of the tests in `crates/sorrel/tests/devices`, development build, on a shared machine.
+
+| Case | Before | After |
+|---|---|---|
+| Peak anonymous memory of a sync with `with_low_memory`: 4 MiB blob, 16 MiB blob, 20,000 of 512 B | 19, 66, 21 MiB | 8.2, 10.5, 6.6 MiB |
+| 7 bytes behind another sender's 8 MiB at 1 Mbit/s: live, from a backlog | 46 to 88 s, 72 s | 6.9 s, 0.7 to 2.3 s |
+| Wake-ups a second of an idle `device run`, over 100 s | 61 | 0.6 |
+| The same while it waits to be added, and reads its welcome slot every 2 s on average | | 6 |
+
+The live test first ran at 16 Mbit/s with the byte limit of 1 Mbit/s. That was wrong: the credit is a few seconds of the
+link, whatever its rate.
