@@ -36,6 +36,8 @@ mod roster;
 mod session;
 mod shares;
 mod storage;
+#[cfg(test)]
+mod test_support;
 mod time;
 mod timers;
 mod timing;

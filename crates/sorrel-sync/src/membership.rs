@@ -120,7 +120,8 @@ impl Membership {
     ) -> StorageResult {
         let read = |slot: Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
         let Some(epoch) = roster.get_epoch() else {
-            if self.welcome_backoff.is_ready(&context.timers) {
+            // A device that was removed in format version 1 has no epoch either.
+            if !roster.has_removed(identities) && self.welcome_backoff.is_ready(&context.timers) {
                 let slot = Slot::for_welcome(&identities.get_current().card);
                 self.start_step(Step::ReadWelcome, read(slot));
             }

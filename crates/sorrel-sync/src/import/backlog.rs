@@ -1,28 +1,27 @@
 //! Applies what the mailboxes of version 1 held, under that version's rules: first the roster, then
 //! the records that it leaves valid.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sorrel_wire::{Cell, codec};
+use sorrel_wire::Cell;
 
-use super::formats::{self as v1, PayloadCopy, decode_prefix};
+use super::formats::{self as v1, Standing, decode_prefix};
+use super::records::{Claims, ImportedRecord, apply_records};
 use super::roster::{Candidate, Entry, Membership, Roster as OldRoster};
 use crate::context::Context;
 use crate::database::{Database, Key, PagedScan, Table};
 use crate::envelope::{CellKey, Fragment, MessageKind};
-use crate::history::{History, Marks, Origin, StoredRecord, take_record};
+use crate::history::History;
 use crate::identity::{Card, DeviceId, Identity, Secret};
-use crate::message::RecordCopy;
 use crate::reassembly::{FragmentGroups, Fragments, MessageId, insert_fragment};
 use crate::record::RecordId;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
-/// Cells that are opened, and blob bytes that are stored, at a time.
+/// Cells that are opened at a time.
 const BATCH_CELLS: usize = 1024;
-const BATCH_BYTES: usize = 1024 * 1024;
 
 /// Version 1's kind of an introduction has the number of this one.
 const INTRODUCTION_KIND: MessageKind = MessageKind::Transfer;
@@ -33,54 +32,57 @@ pub(super) struct Backlog {
     pub entries: Vec<Entry>,
     /// Entries that have arrived, each with the sender of its status.
     arrived_entries: Vec<(Entry, Option<DeviceId>)>,
-    /// Positions that a peer has named, each with whether that acknowledges it.
-    pub claims: Vec<(DeviceId, RecordId, bool)>,
-    full_status_sender_ids: BTreeSet<DeviceId>,
-    pub link_secrets: BTreeMap<DeviceId, Vec<Secret>>,
-    /// Members whose removal this device has decided and not written.
-    pub removed_ids: BTreeSet<DeviceId>,
-    /// Removed devices whose cells are no longer decrypted.
-    pub retired_ids: BTreeSet<DeviceId>,
+    pub peers: BTreeMap<DeviceId, Peer>,
+    pub claims: Claims,
+    /// The device has had all its history.
+    has_joined: bool,
+    has_full_status: bool,
     /// Makes the keys of cells and of fragments unique.
     pub next_index: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct ImportedRecord {
-    pub record: StoredRecord,
-    pub payload: Bytes,
-    /// It had arrived before any removal of its author, so it stays valid.
-    pub is_accepted: bool,
+/// Another device that the roster has admitted.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Peer {
+    /// As of before the drain, unless this device has to remove it.
+    pub standing: Standing,
+    pub link_secrets: Vec<Secret>,
+    pub has_sent_status: bool,
 }
 
 impl Backlog {
-    pub fn new(next_index: u64) -> Self {
+    pub fn new(core: &v1::Core) -> Self {
         Self {
-            next_index,
+            has_joined: core.progress == v1::JoinProgress::Joined,
+            next_index: core.next_cell_index,
             ..Self::default()
         }
     }
 
     /// Lists the devices of the roster, each with whether this device counts it as a member.
-    pub fn list_devices(&self) -> Vec<(Card, bool)> {
-        let roster = OldRoster::from_stored(self.entries.clone());
-        let devices = roster
-            .iterate_devices()
-            .filter_map(|(device_id, membership)| {
-                let is_member =
-                    membership == Membership::Member && !self.removed_ids.contains(&device_id);
-                Some((roster.get_card(device_id)?.clone(), is_member))
-            });
-        devices.collect()
+    ///
+    /// A peer that only void entries add is left out: a member that had accepted them may add it again.
+    pub fn list_devices(&self, own_id: DeviceId) -> impl Iterator<Item = (Card, bool)> {
+        let (roster, mut devices) = (OldRoster::from_stored(self.entries.clone()), Vec::new());
+        for (device_id, membership) in roster.iterate_devices() {
+            let is_leaving = self.get_standing(device_id) == Some(Standing::Leaving);
+            if membership != Membership::Void || is_leaving || device_id == own_id {
+                let is_member = membership == Membership::Member && !is_leaving;
+                let card = roster.get_card(device_id);
+                devices.extend(card.map(|card| (card.clone(), is_member)));
+            }
+        }
+        devices.into_iter()
+    }
+
+    /// Returns whether `device_id` is a peer that may not know of its addition.
+    pub fn may_be_waiting(&self, device_id: DeviceId) -> bool {
+        let peer = self.peers.get(&device_id);
+        peer.is_some_and(|peer| !peer.has_sent_status && peer.standing != Standing::Leaving)
     }
 
     pub fn add_deferred(&mut self, deferred: v1::Deferred) {
-        self.arrived_entries.extend(
-            deferred
-                .introduced_entries
-                .into_iter()
-                .map(|entry| (entry, None)),
-        );
+        self.add_introduction(deferred.introduced_entries);
         for (sender, status) in deferred.statuses {
             self.add_status(sender, status);
         }
@@ -110,59 +112,96 @@ impl Backlog {
         context: &mut Context,
     ) -> StorageResult {
         let mut old_roster = OldRoster::from_stored(std::mem::take(&mut self.entries));
-        loop {
-            let device_count = old_roster.iterate_devices().count();
-            self.open_cells(identity, &old_roster, &mut context.database)?;
-            self.open_messages(identity.device_id, &mut context.database)?;
-            let candidates = self.take_candidates(&old_roster);
-            self.removed_ids
-                .extend(old_roster.merge_backlog(identity, candidates));
-            // New devices may have sent some of the remaining cells.
-            if old_roster.iterate_devices().count() == device_count {
-                break;
-            }
-        }
+        self.merge_entries(identity, &mut old_roster, &mut context.database)?;
         self.entries = old_roster.get_entries().to_vec();
-        self.link_secrets.clear();
-        roster.list_imported_devices(self.list_devices().into_iter());
+        roster.list_imported_devices(self.list_devices(identity.device_id));
+        for peer in self.peers.values_mut() {
+            peer.link_secrets.clear();
+        }
         for table in [Table::ImportedCell, Table::Fragment] {
             context.database.delete_table(table)?;
         }
-        let valid_seqs = self.store_records(&old_roster, roster, history, context)?;
-        self.record_claims(
-            &old_roster,
-            &valid_seqs,
-            roster,
-            history,
-            &mut context.database,
+        if self.has_full_status {
+            history.accept_heads(false, &mut context.database)?;
+        }
+        let claims = std::mem::take(&mut self.claims);
+        apply_records(claims, (&old_roster, roster), history, context)
+    }
+
+    /// Merges the arrived roster entries, with those in the cells that they make readable.
+    fn merge_entries(
+        &mut self,
+        identity: &Identity,
+        roster: &mut OldRoster,
+        database: &mut Database,
+    ) -> StorageResult {
+        // An entry that a removal in the same backlog voids is never accepted.
+        let (own_id, accepted_ids) = (identity.device_id, roster.list_valid_ids());
+        let (mut leaving_ids, mut opened_peer_count) = (Vec::new(), None);
+        while opened_peer_count.replace(self.peers.len()) != Some(self.peers.len()) {
+            self.open_cells(identity, roster, database)?;
+            self.open_messages(own_id, database)?;
+            let candidates = self.take_candidates(roster);
+            leaving_ids.extend(roster.merge_backlog(identity, candidates));
+            for (device_id, membership) in roster.iterate_devices() {
+                if membership != Membership::Void && device_id != own_id {
+                    self.peers.entry(device_id).or_default();
+                }
+            }
+        }
+        roster.keep_accepted_entries(identity, &accepted_ids);
+        leaving_ids.extend(roster.list_targets_of_void_removals(own_id));
+        for (device_id, peer) in &mut self.peers {
+            if leaving_ids.contains(device_id) {
+                peer.standing = Standing::Leaving;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_standing(&self, device_id: DeviceId) -> Option<Standing> {
+        Some(self.peers.get(&device_id)?.standing)
+    }
+
+    /// Returns false for a device whose removal was known before the drain. It can still write to the
+    /// old mailboxes, and could name records that do not exist.
+    fn accepts_heads_of(&self, sender: DeviceId) -> bool {
+        matches!(
+            self.get_standing(sender),
+            Some(Standing::New | Standing::Member | Standing::Leaving)
         )
     }
 
+    fn add_introduction(&mut self, entries: Vec<Entry>) {
+        (self.arrived_entries).extend(entries.into_iter().map(|entry| (entry, None)));
+    }
+
     fn add_status(&mut self, sender: DeviceId, status: v1::Status) {
-        self.arrived_entries.extend(
-            status
-                .roster_entries
-                .into_iter()
-                .map(|entry| (entry, Some(sender))),
-        );
-        self.claims.extend(
-            status
-                .history_heads
-                .into_iter()
-                .map(|head| (sender, head, false)),
-        );
-        self.full_status_sender_ids
-            .extend(status.is_full.then_some(sender));
+        let entries = status.roster_entries.into_iter();
+        (self.arrived_entries).extend(entries.map(|entry| (entry, Some(sender))));
+        (self.peers.entry(sender)).and_modify(|peer| peer.has_sent_status = true);
+        if !self.accepts_heads_of(sender) {
+            return;
+        }
+        self.has_full_status |= status.is_full;
+        let mut heads = status.history_heads;
+        // A member hears first-hand of each blob that was `sent` to it, but not of history.
+        for (author, positions) in status.missing_heads {
+            let positions = positions.into_iter().filter(|_| !self.has_joined);
+            heads.extend(positions.map(|position| RecordId { author, position }));
+        }
+        for head in heads {
+            self.claims.insert(head, sender, false);
+        }
         self.add_report(sender, status.report);
     }
 
     fn add_report(&mut self, sender: DeviceId, report: v1::Report) {
-        self.claims.extend(
-            report
-                .summaries
-                .into_iter()
-                .map(|(head, _)| (sender, head, true)),
-        );
+        if self.accepts_heads_of(sender) {
+            for (head, _) in report.summaries {
+                self.claims.insert(head, sender, true);
+            }
+        }
     }
 
     /// Replaces each cell that a known key opens by its fragment.
@@ -178,20 +217,14 @@ impl Backlog {
             own_id,
             CellKey::new(&identity.card.introduction_secret, own_id),
         )];
-        for (peer_id, _) in roster
-            .iterate_devices()
-            .filter(|(id, _)| *id != own_id && !self.retired_ids.contains(id))
-        {
-            let identity_secret = roster
-                .get_card(peer_id)
-                .map(|card| identity.derive_shared_secret(card));
-            let secrets = self
-                .link_secrets
-                .get(&peer_id)
-                .into_iter()
-                .flatten()
-                .chain(&identity_secret);
-            keys.extend(secrets.map(|secret| (peer_id, CellKey::new(secret, own_id))));
+        for (&peer_id, peer) in &self.peers {
+            if let Some(card) = roster.get_card(peer_id)
+                && peer.standing != Standing::Retired
+            {
+                let identity_secret = identity.derive_shared_secret(card);
+                let secrets = peer.link_secrets.iter().chain([&identity_secret]);
+                keys.extend(secrets.map(|secret| (peer_id, CellKey::new(secret, own_id))));
+            }
         }
         let mut cells = PagedScan::<Cell>::with_prefix(Key::new(Table::ImportedCell));
         let (mut groups, mut cell_count) = (FragmentGroups::new(), 0);
@@ -244,18 +277,12 @@ impl Backlog {
             keys.into_iter().try_for_each(|key| database.delete(key))?;
             let content = Bytes::from(Vec::from_iter(fragments.into_values()).concat());
             match id.kind {
-                MessageKind::Original => {
-                    for record in parse_records(content, own_id).unwrap_or_default() {
-                        record.save(database)?;
-                    }
-                }
+                MessageKind::Original => ImportedRecord::save_message(content, own_id, database)?,
                 MessageKind::Status => decode_prefix(&content)
                     .into_iter()
                     .for_each(|status| self.add_status(id.sender, status)),
                 INTRODUCTION_KIND => {
-                    let entries: Vec<Entry> = decode_prefix(&content).unwrap_or_default();
-                    self.arrived_entries
-                        .extend(entries.into_iter().map(|entry| (entry, None)));
+                    self.add_introduction(decode_prefix(&content).unwrap_or_default())
                 }
             }
         }
@@ -265,15 +292,17 @@ impl Backlog {
     /// A member passes on every entry. From anyone else, the only entry taken of a device that is known
     /// to be removed is a timely removal of its own.
     fn take_candidates(&mut self, roster: &OldRoster) -> Vec<Candidate> {
+        let arrived_entries = std::mem::take(&mut self.arrived_entries);
         let is_admissible = |entry: &Entry| match roster.get_membership(entry.author) {
             None | Some(Membership::Member) => true,
             Some(_) => {
-                entry.get_removed_id().is_some() && !self.retired_ids.contains(&entry.author)
+                let standing = self.get_standing(entry.author);
+                entry.get_removed_id().is_some()
+                    && standing.is_some_and(|standing| standing != Standing::Retired)
             }
         };
-        let candidates = self
-            .arrived_entries
-            .drain(..)
+        let candidates = arrived_entries
+            .into_iter()
             .map(|(entry, sender)| Candidate {
                 entry,
                 member_id: sender.filter(|&sender| roster.is_member(sender)),
@@ -281,108 +310,6 @@ impl Backlog {
         candidates
             .filter(|candidate| candidate.member_id.is_some() || is_admissible(&candidate.entry))
             .collect()
-    }
-
-    /// Stores the valid records. Returns the last valid one of each device that is no member.
-    fn store_records(
-        &self,
-        old_roster: &OldRoster,
-        roster: &Roster,
-        history: &mut History,
-        context: &mut Context,
-    ) -> StorageResult<BTreeMap<DeviceId, u64>> {
-        let mut valid_seqs = BTreeMap::new();
-        for (author, _) in old_roster
-            .iterate_devices()
-            .filter(|&(id, _)| !old_roster.is_member(id))
-        {
-            let heads = old_roster
-                .iterate_cutoffs(author)
-                .flat_map(|cutoff| &cutoff.heads);
-            valid_seqs.insert(author, heads.map(|head| head.seq).max().unwrap_or(0));
-        }
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while let Some((_, imported)) = context
-            .database
-            .take_first::<ImportedRecord>(Key::new(Table::ImportedRecord))?
-        {
-            let RecordId { author, position } = imported.record.id;
-            let is_valid = old_roster.get_card(author).is_some()
-                && valid_seqs
-                    .get(&author)
-                    .is_none_or(|&seq| position.seq <= seq);
-            if is_valid || imported.is_accepted {
-                batch_bytes += imported.payload.len() + size_of::<StoredRecord>();
-                batch.push((imported.record, imported.payload));
-            }
-            if batch_bytes >= BATCH_BYTES {
-                history.store_records(std::mem::take(&mut batch), roster, context)?;
-                batch_bytes = 0;
-            }
-        }
-        history.store_records(batch, roster, context)?;
-        Ok(valid_seqs)
-    }
-
-    /// Makes the device wait for what the statuses and the removals have named.
-    fn record_claims(
-        &mut self,
-        old_roster: &OldRoster,
-        valid_seqs: &BTreeMap<DeviceId, u64>,
-        roster: &Roster,
-        history: &mut History,
-        database: &mut Database,
-    ) -> StorageResult {
-        for (_, entry) in old_roster.iterate_valid_entries() {
-            if let Some(cutoff) = entry.get_cutoff() {
-                let heads = cutoff
-                    .heads
-                    .iter()
-                    .filter(|head| head.seq <= cutoff.awaited_seq);
-                self.claims.extend(heads.map(|&position| {
-                    (
-                        entry.author,
-                        RecordId {
-                            author: cutoff.target,
-                            position,
-                        },
-                        false,
-                    )
-                }));
-            }
-        }
-        for (sender, id, is_acknowledged) in std::mem::take(&mut self.claims) {
-            let is_valid = old_roster.get_card(id.author).is_some()
-                && valid_seqs
-                    .get(&id.author)
-                    .is_none_or(|&seq| id.position.seq <= seq);
-            if is_valid
-                && let Some(branch_id) =
-                    history.record_claim(id, sender, is_acknowledged, database)?
-                && is_acknowledged
-                && roster.is_member(sender)
-            {
-                history.raise_marks(branch_id, sender, Marks::from_acknowledged(id.position.seq));
-            }
-        }
-        let has_heads = self
-            .full_status_sender_ids
-            .iter()
-            .any(|&id| old_roster.get_membership(id) != Some(Membership::Void));
-        if has_heads && !history.has_heads() {
-            history.accept_heads(false, database)?;
-        }
-        Ok(())
-    }
-}
-
-impl ImportedRecord {
-    pub fn save(&self, database: &mut Database) -> StorageResult {
-        let key = self.record.get_key(Table::ImportedRecord);
-        if self.is_accepted || database.storage.get(&key)?.is_none() {
-            database.put(key, self)?;
-        }
-        Ok(())
     }
 }
 
@@ -400,28 +327,4 @@ pub(super) fn store_fragments(
         *next_index += 1;
     }
     Ok(())
-}
-
-/// A header without its blob is dropped: the gap ends in a repair or in a loss report.
-fn parse_records(mut content: Bytes, own_id: DeviceId) -> Option<Vec<ImportedRecord>> {
-    let mut payloads = &content[..];
-    let batch: v1::RecordBatch = codec::decode_next(&mut payloads).ok()?;
-    content.advance(content.len() - payloads.len());
-    let mut records = Vec::new();
-    for (header, payload, share) in batch.records {
-        if let PayloadCopy::Attached(payload_salt) = payload {
-            let copy = RecordCopy {
-                header,
-                payload_salt,
-                share,
-            };
-            let (record, payload) = take_record(copy, &mut content, Origin::Holder, own_id)?;
-            records.push(ImportedRecord {
-                record,
-                payload,
-                is_accepted: false,
-            });
-        }
-    }
-    Some(records)
 }

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use super::backlog::{Backlog, ImportedRecord, store_fragments};
+use super::Import;
+use super::backlog::{Backlog, Peer, store_fragments};
 use super::formats::{self as v1, JoinProgress, Standing, decode_prefix};
-use super::{Import, StoredImport};
+use super::records::ImportedRecord;
 use crate::database::{Database, Direction, Key, PagedScan, Singleton, Table};
 use crate::history::{
     Branch, Cursor, History, InboxBounds, Origin, StoredContent, StoredRecord, Stream,
@@ -36,22 +37,17 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         release_after,
     }
     .save(database)?;
-    // A device that has never committed a change has no core, which is then all zeros.
-    let core = take_table::<v1::Core>(v1::CORE_TABLE, database)?
-        .pop()
-        .map(|(_, core)| core);
-    let mut core = core
-        .or_else(|| decode_prefix(&[0; 64]))
-        .expect("zeros are a valid core");
+    let core_key = Key::from_table_number(v1::CORE_TABLE);
+    let core = decode_prefix::<v1::Core>(&database.get_required_bytes(core_key)?);
+    let mut core = core.ok_or_else(|| describe_corruption(v1::CORE_TABLE))?;
+    // A process of version 1 that is still running cannot decode this, so it stops writing.
+    database.put(core_key, &())?;
     database.put(Singleton::Clock.into(), &core.clock)?;
     database.put(Singleton::RelayKey.into(), &core.relay_key)?;
 
-    let mut backlog = Backlog::new(core.next_cell_index);
+    let mut backlog = Backlog::new(&core);
     if let Some((_, entries)) = take_table(v1::ROSTER_TABLE, database)?.pop() {
         backlog.entries = entries;
-    }
-    if let Some((_, deferred)) = take_table(v1::DEFERRED_TABLE, database)?.pop() {
-        backlog.add_deferred(deferred);
     }
     let mut confirmed_seqs = BTreeMap::new();
     for (key, peer) in take_table::<v1::Peer>(v1::PEER_TABLE, database)? {
@@ -60,16 +56,19 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
                 .try_into()
                 .map_err(|_| describe_corruption(v1::PEER_TABLE))?,
         );
-        let secrets = peer.link_keys.into_iter().map(|(_, secret, _, _)| secret);
-        backlog.link_secrets.insert(peer_id, secrets.collect());
-        match peer.standing {
-            Standing::New | Standing::Member => {
-                confirmed_seqs.insert(peer_id, peer.confirmed_seq);
-            }
-            Standing::Leaving => drop(backlog.removed_ids.insert(peer_id)),
-            Standing::Retired => drop(backlog.retired_ids.insert(peer_id)),
-            Standing::Removed { .. } => {}
+        if peer.standing == Standing::Member {
+            confirmed_seqs.insert(peer_id, peer.confirmed_seq);
         }
+        let secrets = peer.link.keys.into_iter().map(|(_, secret, _, _)| secret);
+        let peer = Peer {
+            standing: peer.standing,
+            link_secrets: secrets.collect(),
+            has_sent_status: peer.seen_counter > 0,
+        };
+        backlog.peers.insert(peer_id, peer);
+    }
+    if let Some((_, deferred)) = take_table(v1::DEFERRED_TABLE, database)?.pop() {
+        backlog.add_deferred(deferred);
     }
 
     convert_indexes(identity.device_id, database)?;
@@ -95,7 +94,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
     History::from_imported(core.inbox, has_heads, streams.into_values())
         .transfer(database, Direction::Save)?;
     let mut roster = Roster::default();
-    roster.list_imported_devices(backlog.list_devices().into_iter());
+    roster.list_imported_devices(backlog.list_devices(identity.device_id));
     roster.transfer(database, Direction::Save)?;
 
     let recent = core.generation.saturating_sub(RETAINED_GENERATION_COUNT)..=core.generation;
@@ -104,7 +103,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
             .chain(core.previous_generations.into_keys())
             .chain([0]),
     );
-    Import::new(StoredImport::new(backlog, generations)).transfer(database, Direction::Save)
+    Import::new(backlog, generations).transfer(database, Direction::Save)
 }
 
 /// Converts the inbox entries and the idempotency keys.
@@ -140,6 +139,9 @@ fn convert_streams(
     is_inbox_empty: bool,
     database: &mut Database,
 ) -> StorageResult<BTreeMap<DeviceId, Stream>> {
+    let peers = backlog.peers.iter();
+    let members = peers.filter(|(_, peer)| peer.standing == Standing::Member);
+    let member_ids = BTreeSet::from_iter(members.map(|(&peer_id, _)| peer_id));
     let convert_branch = |branch: v1::Branch| Branch {
         parent_index: branch.fork.map(|(parent_index, _)| parent_index),
         base: Default::default(),
@@ -147,6 +149,7 @@ fn convert_streams(
         marks: branch
             .marks
             .into_iter()
+            .filter(|(id, _)| member_ids.contains(id))
             .map(|(id, marks)| (id, marks.marks))
             .collect(),
         consumed_seq: if is_inbox_empty {
@@ -160,13 +163,12 @@ fn convert_streams(
     for (_, old) in take_table::<v1::Stream>(v1::STREAM_TABLE, database)? {
         let mut stream = Stream::new(old.author);
         stream.branches = old.branches.into_iter().map(convert_branch).collect();
-        let claims = old
-            .claims
-            .into_iter()
-            .filter(|(_, position)| position.seq <= old.awaited_seq);
-        backlog.claims.extend(
-            claims.map(|(holder_id, position)| (holder_id, stream.get_id(position), false)),
-        );
+        let claims = old.claims.into_iter();
+        let claims = claims.filter(|(_, position)| position.seq <= old.awaited_seq);
+        let history_heads = old.history_heads.into_iter();
+        for (holder_id, position) in claims.chain(history_heads.map(|head| (old.author, head))) {
+            (backlog.claims).insert(stream.get_id(position), holder_id, false);
+        }
         streams.insert(old.author, stream);
     }
     Ok(streams)
@@ -238,9 +240,7 @@ fn convert_pending(
         }
     }
     let record_spool = Key::from_table_number(v1::RECORD_SPOOL_TABLE);
-    while let Some((_, records)) =
-        database.take_first::<Vec<(v1::StoredRecord, Option<Bytes>)>>(record_spool)?
-    {
+    while let Some((_, records)) = database.take_first::<v1::SpooledRecords>(record_spool)? {
         for (record, payload) in records {
             payload
                 .map(|payload| store_pending_record(record, payload, database))

@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
-use sorrel_wire::mailbox::RefusalReason;
 use sorrel_wire::relay_key::SignedRelayKey;
 
 use super::roster::Entry;
@@ -59,7 +58,7 @@ pub(super) struct Core {
     pub progress: JoinProgress,
 }
 
-#[derive(PartialEq, Eq, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Deserialize)]
 pub(super) enum JoinProgress {
     AwaitingHeads,
     FetchingHistory,
@@ -67,7 +66,7 @@ pub(super) enum JoinProgress {
 }
 
 /// Control messages that waited for the end of a drain.
-#[derive(Default, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Deferred {
     pub introduced_entries: Vec<Entry>,
     pub statuses: Vec<(DeviceId, Status)>,
@@ -78,42 +77,39 @@ pub(super) struct Deferred {
 #[derive(Deserialize)]
 pub(super) struct Peer {
     pub standing: Standing,
-    _identity_secret: Secret,
-    /// Each has an ID, a secret, a creation time and a retention.
-    pub link_keys: Vec<LinkKey>,
-    _key_choice: (Vec<KeyId>, Option<KeyId>, Option<(Duration, Instant)>),
-    _key_exchange: (Option<(Secret, Bytes)>, Timer, Option<LinkAnswer>, bool),
+    pub link: Link,
     _mailbox: (u32, Secret),
-    _counters: (
-        u64,
-        u64,
-        usize,
-        Option<u64>,
-        Flag,
-        u32,
-        u32,
-        Flag,
-        Flag,
-        u32,
-    ),
+    _sent_counter: u64,
+    pub seen_counter: u64,
+    _roster_and_mailbox_move: (usize, Option<u64>, Flag, u32, u32),
+    _polls: (Flag, Flag, u32),
     _statuses: ([Timer; 3], Vec<(u64, Secret, usize)>, [bool; 3]),
     _liveness: (Instant, [Timer; 2], u32, u32, bool, u64),
     _owed_after_seq: u64,
     pub confirmed_seq: u64,
-    _refusal: (Option<(u64, usize)>, Option<RefusalReason>),
 }
 
+#[derive(Deserialize)]
+pub(super) struct Link {
+    _identity_secret: Secret,
+    pub keys: Vec<LinkKey>,
+    _key_choice: (Vec<KeyId>, Option<KeyId>, Option<(Duration, Instant)>),
+    _key_exchange: (Option<(Secret, Bytes)>, Timer, Option<LinkAnswer>, bool),
+}
+
+/// An ID, a secret, a creation time and a retention.
 type LinkKey = (KeyId, Secret, Instant, Option<(Instant, u32)>);
 type LinkAnswer = (KeyId, Bytes);
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Standing {
+    #[default]
     New,
     Member,
     /// The app has removed it, and the entry is not written yet.
     Leaving,
     Removed {
-        _since: Instant,
+        since: Instant,
     },
     /// Its cells are no longer decrypted.
     Retired,
@@ -133,7 +129,9 @@ pub(super) struct Stream {
     _orphans: (u64, u64, bool),
     /// Later records may exist nowhere.
     pub awaited_seq: u64,
-    _skipped_history: (Vec<Position>, Vec<Position>, u64),
+    /// The ends of history that the device lacks.
+    pub history_heads: Vec<Position>,
+    _skipped_history: (Vec<Position>, u64),
     pub claims: Vec<(DeviceId, Position)>,
 }
 
@@ -168,6 +166,9 @@ pub(super) struct StoredRecord {
     pub is_delivered_or_skipped: bool,
 }
 
+/// Each record with its blob, unless that is pruned.
+pub(super) type SpooledRecords = Vec<(StoredRecord, Option<Bytes>)>;
+
 #[derive(Deserialize)]
 pub(super) enum Origin {
     Local(Option<String>),
@@ -200,7 +201,7 @@ pub(super) struct Report {
 }
 
 type Lag = (usize, u64, u64);
-type LinkSummary = (
+pub(super) type LinkSummary = (
     Vec<KeyId>,
     Duration,
     Option<KeyId>,
@@ -214,7 +215,7 @@ pub(super) struct Status {
     pub is_full: bool,
     _holdings: (bool, [u8; 16]),
     pub report: Report,
-    _missing_heads: BTreeMap<DeviceId, Vec<Position>>,
+    pub missing_heads: BTreeMap<DeviceId, Vec<Position>>,
     pub history_heads: Vec<RecordId>,
     pub roster_entries: Vec<Entry>,
     _mailboxes_and_link: (u32, Secret, u32, LinkSummary),

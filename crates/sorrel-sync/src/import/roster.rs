@@ -2,6 +2,8 @@
 
 mod admission;
 mod entry;
+#[cfg(test)]
+mod tests;
 mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,7 +96,7 @@ impl Roster {
     }
 
     /// Returns the device that added `device_id`.
-    pub fn get_adder(&self, device_id: DeviceId) -> Option<DeviceId> {
+    fn get_adder(&self, device_id: DeviceId) -> Option<DeviceId> {
         Some(self.entries[self.devices.get(&device_id)?.entry_index].author)
     }
 
@@ -143,30 +145,32 @@ impl Roster {
         targets
     }
 
-    /// Merges one backlog of entries. Returns the members that `identity` must remove by itself.
+    /// Merges the admissible `candidates`. Returns a member that `identity` must remove by itself.
     pub fn merge_backlog(
         &mut self,
         identity: &Identity,
         candidates: Vec<Candidate>,
-    ) -> BTreeSet<DeviceId> {
-        let (own_id, accepted_ids) = (identity.device_id, self.list_valid_ids());
-        let admission = self.admit_entries(own_id, candidates);
+    ) -> Option<DeviceId> {
+        let admission = self.admit_entries(identity.device_id, candidates);
         if self.entries.is_empty() {
             self.join_first_group(identity, &admission.entries);
-        } else if self.merge_unordered_entries(&admission.entries) {
-            self.keep_accepted_entries(identity, &accepted_ids);
+        } else {
+            self.merge_unordered_entries(&admission.entries);
         }
-        let mut targets = self.list_targets_of_void_removals(own_id);
-        targets.extend(admission.refused_target);
-        targets
+        admission.refused_target
     }
 
-    /// Iterates over the cutoffs that say which records of the removed `author` stay valid.
-    pub fn iterate_cutoffs(&self, author: DeviceId) -> impl Iterator<Item = &Cutoff> {
-        let cutoffs = self
-            .iterate_valid_entries()
-            .filter_map(|(_, entry)| entry.get_cutoff());
-        cutoffs.filter(move |cutoff| cutoff.target == author)
+    /// Lists the addition of `device_id`, that of its adder, and so on.
+    pub fn list_additions(&self, mut device_id: DeviceId) -> Vec<Entry> {
+        let mut additions = Vec::new();
+        while let Some(device) = self.devices.get(&device_id)
+            && device.entry_index > 0
+            && additions.len() < self.devices.len()
+        {
+            additions.push(self.entries[device.entry_index].clone());
+            device_id = self.entries[device.entry_index].author;
+        }
+        additions
     }
 
     fn join_first_group(&mut self, identity: &Identity, entries: &[Entry]) {
@@ -186,7 +190,7 @@ impl Roster {
     }
 
     /// Keeps the entries of removed devices valid that this device had accepted before their removal.
-    fn keep_accepted_entries(&mut self, identity: &Identity, accepted_ids: &BTreeSet<EntryId>) {
+    pub fn keep_accepted_entries(&mut self, identity: &Identity, accepted_ids: &BTreeSet<EntryId>) {
         let (valid_ids, mut voided) = (self.list_valid_ids(), BTreeMap::<_, Vec<_>>::new());
         for (&id, entry) in self.entry_ids.iter().zip(&self.entries) {
             let may_keep = self.is_member(identity.device_id)

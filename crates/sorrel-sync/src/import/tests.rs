@@ -1,1 +1,362 @@
+//! Groups of version 1 whose members disagree when they are upgraded.
 
+pub(crate) mod builder;
+mod fixtures;
+
+use std::collections::BTreeSet;
+
+use self::builder::*;
+use super::roster::{Change, Cutoff, Entry};
+use crate::identity::Identity;
+use crate::identity::tests::create_identity;
+use crate::record::Position;
+use crate::test_support::{SharedStorage, TestDevice, TestRelay};
+use crate::{Event, InboxContent, SyncState};
+
+const START: Position = Position {
+    seq: 0,
+    hash: crate::RecordHash([0; 32]),
+};
+
+/// Opens the storage of version 1, and runs the device alone.
+fn upgrade_storage(relay: &mut TestRelay, storage: &SharedStorage) -> TestDevice {
+    let mut process = relay.open_device(storage).unwrap();
+    relay.run_devices(&mut [&mut process]);
+    process
+}
+
+fn upgrade_device(relay: &mut TestRelay, owner: &Identity, entries: &[Entry]) -> TestDevice {
+    upgrade_storage(relay, &build_storage(owner, entries, &[]))
+}
+
+/// Requires that `processes` are synced, are the only members, and get a blob from the first.
+#[track_caller]
+fn assert_one_group(relay: &mut TestRelay, processes: &mut [&mut TestDevice]) {
+    relay.run_devices(processes);
+    let sender = processes[0].device.send(None, "new".into()).unwrap().sender;
+    relay.run_devices(processes);
+    let ids = processes
+        .iter()
+        .map(|process| process.device.get_device_id());
+    let expected_ids = BTreeSet::from_iter(ids);
+    let members = expected_ids.len();
+    for (index, process) in processes.iter_mut().enumerate() {
+        assert_eq!(process.list_member_ids(), expected_ids);
+        assert_eq!(
+            process.device.get_sync_state(),
+            SyncState::Synced { members }
+        );
+        assert!(index == 0 || process.list_blobs_from(sender).ends_with(&["new".into()]));
+    }
+}
+
+fn sign_removal_with_head(author: &Identity, target: &Identity, head: Position) -> Entry {
+    let cutoff = Cutoff {
+        heads: vec![head],
+        awaited_seq: head.seq,
+        ..create_cutoff(target, &[])
+    };
+    Entry::sign(author, Change::Remove(cutoff))
+}
+
+#[test]
+fn skips_first_entry_of_removed_device() {
+    let ([first, second, removed], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let stale = found_group(&[&first, &second, &removed]);
+    let entries = [&stale[..], &[sign_remove(&first, &removed, &[])]].concat();
+    upgrade_device(relay, &removed, &stale);
+
+    let [mut first, mut second] =
+        [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
+
+    assert!(first.events.contains(&Event::UpgradeConflict));
+    assert_one_group(relay, &mut [&mut first, &mut second]);
+}
+
+#[test]
+fn sends_nothing_before_removal_that_first_entry_lacks() {
+    let ([first, second, removed], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let stale = found_group(&[&first, &second, &removed]);
+    let entries = [&stale[..], &[sign_remove(&first, &removed, &[])]].concat();
+    let [mut second, mut removed] =
+        [&second, &removed].map(|owner| upgrade_device(relay, owner, &stale));
+
+    let mut first = relay
+        .open_device(&build_storage(&first, &entries, &[]))
+        .unwrap();
+    first.device.send(None, "secret".into()).unwrap();
+    relay.run_devices(&mut [&mut first, &mut removed]);
+
+    assert_eq!(removed.device.get_sync_state(), SyncState::Removed);
+    assert_eq!(removed.list_inbox(), []);
+    assert_one_group(relay, &mut [&mut first, &mut second]);
+}
+
+#[test]
+fn follows_and_then_removes_device_whose_removal_was_only_requested() {
+    let ([first, second, leaving], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&first, &second, &leaving]);
+    let storage = build_storage(&first, &entries, &[&leaving]);
+    let [mut leaving, mut second] =
+        [&leaving, &second].map(|owner| upgrade_device(relay, owner, &entries));
+
+    let mut first = upgrade_storage(relay, &storage);
+
+    assert_one_group(relay, &mut [&mut first, &mut second]);
+    relay.run_devices(&mut [&mut leaving]);
+    assert_eq!(leaving.device.get_sync_state(), SyncState::Removed);
+}
+
+#[test]
+fn joins_two_devices_that_were_added_concurrently() {
+    let [first, second, first_added, second_added] = [1, 2, 3, 4].map(create_identity);
+    let (base, relay) = (found_group(&[&first, &second]), &mut Default::default());
+    let first_entries = [&base[..], &[sign_add(&first, &first_added)]].concat();
+    let second_entries = [&base[..], &[sign_add(&second, &second_added)]].concat();
+
+    let mut first_added = upgrade_device(relay, &first_added, &first_entries);
+    let mut second_added = upgrade_device(relay, &second_added, &second_entries);
+    assert_eq!(second_added.device.get_sync_state(), SyncState::NotInGroup);
+    let mut second = upgrade_device(relay, &second, &second_entries);
+    let mut first = upgrade_device(relay, &first, &first_entries);
+
+    let processes = &mut [&mut second_added, &mut first_added, &mut first, &mut second];
+    assert_one_group(relay, processes);
+}
+
+#[test]
+fn skips_first_entry_of_device_that_removed_one_has_added() {
+    let ([member, removed, added], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let base = found_group(&[&member, &removed]);
+    upgrade_device(
+        relay,
+        &added,
+        &[&base[..], &[sign_add(&removed, &added)]].concat(),
+    );
+
+    let entries = [&base[..], &[sign_remove(&member, &removed, &[])]].concat();
+    let mut member = upgrade_device(relay, &member, &entries);
+
+    assert_one_group(relay, &mut [&mut member]);
+}
+
+#[test]
+fn welcomes_member_whose_introduction_was_never_uploaded() {
+    let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&founder, &added]);
+    let mut added = upgrade_device(relay, &added, &[]);
+    assert_eq!(added.device.get_sync_state(), SyncState::NotInGroup);
+
+    let mut founder = upgrade_device(relay, &founder, &entries);
+
+    assert_one_group(relay, &mut [&mut founder, &mut added]);
+}
+
+#[test]
+fn stays_removed_when_stale_member_adds_it_again() {
+    let ([founder, adder, removed], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let base = found_group(&[&founder, &adder]);
+    let stale = [&base[..], &[sign_add(&adder, &removed)]].concat();
+    upload_introduction(relay, &removed, &[sign_remove(&founder, &removed, &[])]);
+    let mut removed = upgrade_device(relay, &removed, &stale);
+    assert_eq!(removed.events, [Event::Removed]);
+
+    upgrade_device(relay, &founder, &base);
+    upgrade_device(relay, &adder, &stale);
+    relay.run_devices(&mut [&mut removed]);
+
+    assert_eq!(removed.events, [Event::Removed]);
+}
+
+#[test]
+fn delivers_only_records_that_removal_keeps() {
+    let ([remover, sleeper, removed], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let route = [&removed, &sleeper];
+    let first = upload_record(relay, route, START, "first");
+    let head = upload_record(relay, route, first, "second");
+    upload_record(relay, route, head, "after the removal");
+    upload_record(relay, route, first, "with a kept number");
+    let removal = sign_removal_with_head(&remover, &removed, head);
+    upload_status(relay, [&remover, &sleeper], &[], &[removal]);
+
+    let mut sleeper = upgrade_device(
+        relay,
+        &sleeper,
+        &found_group(&[&remover, &sleeper, &removed]),
+    );
+
+    assert_eq!(
+        sleeper.list_blobs_from(removed.device_id),
+        ["first", "second"]
+    );
+    assert_eq!(
+        sleeper.device.get_sync_state(),
+        SyncState::Synced { members: 2 }
+    );
+}
+
+#[test]
+fn delivers_kept_records_around_gap_and_reports_it() {
+    let ([sleeper, remover, removed], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&sleeper, &remover, &removed]);
+    let first = upload_record(relay, [&removed, &sleeper], START, "first");
+    let (_, evicted) = sign_record(&removed, first, b"evicted");
+    let head = upload_record(relay, [&removed, &sleeper], evicted, "third");
+    let removal = sign_removal_with_head(&remover, &removed, head);
+    upload_status(relay, [&remover, &sleeper], &[], &[removal]);
+    let mut sleeper = upgrade_device(relay, &sleeper, &entries);
+    let (missing, silent_members) = (1, vec![remover.device_id]);
+    assert_eq!(
+        sleeper.device.get_sync_state(),
+        SyncState::Waiting {
+            missing,
+            silent_members
+        }
+    );
+
+    sleeper
+        .device
+        .remove_device(remover.device_id, true)
+        .unwrap();
+    relay.run_devices(&mut [&mut sleeper]);
+
+    assert_eq!(
+        sleeper.list_blobs_from(removed.device_id),
+        ["first", "third"]
+    );
+    let (sender, first_seq, last_seq) = (removed.device_id, 2, 2);
+    assert_eq!(
+        sleeper.list_inbox()[1],
+        InboxContent::Lost {
+            sender,
+            first_seq,
+            last_seq
+        }
+    );
+}
+
+#[test]
+fn waits_for_heads_of_member_and_not_of_removed_device() {
+    let [sleeper, member, removed] = [1, 2, 3].map(create_identity);
+    let mut entries = found_group(&[&sleeper, &member, &removed]);
+    entries.push(sign_remove(&sleeper, &removed, &[]));
+    let cutoff_head = Position { seq: 9, ..START };
+    let cutoff = Cutoff {
+        heads: vec![cutoff_head],
+        ..create_cutoff(&removed, &[])
+    };
+    entries.push(Entry::sign(&member, Change::Remove(cutoff)));
+    for (sender, expected_count) in [(&member, 5), (&removed, 0)] {
+        let relay = &mut TestRelay::default();
+        upload_status(
+            relay,
+            [sender, &sleeper],
+            &[Position { seq: 5, ..START }],
+            &[],
+        );
+
+        let mut sleeper = upgrade_device(relay, &sleeper, &entries);
+
+        assert_eq!(
+            sleeper.device.get_status().unwrap().missing_count,
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn accepts_no_addition_that_later_readable_cell_voids() {
+    let [sleeper, founder, removed, remover, void] = [1, 2, 3, 4, 5].map(create_identity);
+    let relay = &mut TestRelay::default();
+    upload_status(
+        relay,
+        [&removed, &sleeper],
+        &[],
+        &[sign_add(&removed, &void)],
+    );
+    upload_status(
+        relay,
+        [&founder, &sleeper],
+        &[],
+        &[sign_add(&founder, &remover)],
+    );
+    upload_status(
+        relay,
+        [&remover, &sleeper],
+        &[],
+        &[sign_remove(&remover, &removed, &[])],
+    );
+
+    let mut process = upgrade_device(
+        relay,
+        &sleeper,
+        &found_group(&[&founder, &sleeper, &removed]),
+    );
+
+    let expected_ids = [sleeper, founder, remover].map(|member| member.device_id);
+    assert_eq!(process.list_member_ids(), expected_ids.into());
+}
+
+#[test]
+fn continues_backup_of_upgraded_device_as_copy() {
+    // Without a cell, the original leaves its first token in the mailbox of the first epoch.
+    for blobs in [&["old"][..], &[]] {
+        let ([owner, peer], relay) = ([1, 2].map(create_identity), &mut Default::default());
+        let entries = found_group(&[&owner, &peer]);
+        for blob in blobs {
+            upload_record(relay, [&peer, &owner], START, blob);
+        }
+        let mut original = upgrade_device(relay, &owner, &entries);
+        original
+            .device
+            .send(None, "after the backup".into())
+            .unwrap();
+        relay.run_devices(&mut [&mut original]);
+
+        let mut copy = upgrade_device(relay, &owner, &entries);
+
+        assert!(matches!(copy.events[0], Event::Restored { .. }));
+        assert!(matches!(
+            copy.device.get_sync_state(),
+            SyncState::Waiting { .. }
+        ));
+        relay.run_devices(&mut [&mut original, &mut copy]);
+        assert_eq!(copy.list_blobs_from(peer.device_id), blobs);
+        assert_eq!(copy.list_blobs_from(owner.device_id), ["after the backup"]);
+    }
+}
+
+#[test]
+fn starts_log_of_group_that_concurrent_additions_have_overfilled() {
+    let create = |seed| {
+        Identity::new(
+            crate::identity::Secret([seed; 32]),
+            "n".repeat(crate::MAX_NAME_BYTES),
+        )
+    };
+    let (devices, relay) = (
+        Vec::from_iter((0..120).map(create)),
+        &mut Default::default(),
+    );
+    let mut entries = found_group(&[&devices[0]]);
+    entries.extend(devices.windows(2).map(|pair| sign_add(&pair[0], &pair[1])));
+    let last = &devices[119];
+    for index in 0..68 {
+        entries.push(sign_remove(
+            last,
+            &devices[index],
+            &entries[index..index + 2],
+        ));
+    }
+
+    let mut process = upgrade_device(relay, last, &entries);
+
+    assert_eq!(process.list_member_ids().len(), crate::MAX_GROUP_DEVICES);
+}

@@ -1,0 +1,181 @@
+//! The entry that starts the roster log of a group of version 1.
+//!
+//! Its slot derives from the group's first roster entry, which removed devices know too. So a device
+//! follows the first entry whose author its own roster has as a member.
+
+use serde::{Deserialize, Serialize};
+use sorrel_wire::codec;
+use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::mailbox::WriteOperation;
+use sorrel_wire::signature::Signature;
+use sorrel_wire::slot::{SLOT_BYTES, SlotValue};
+
+use super::ImportInputs;
+use super::backlog::Backlog;
+use super::roster::{Change as OldChange, Entry, Roster as OldRoster};
+use crate::context::Context;
+use crate::identity::{Card, DeviceId, Identity, MAX_NAME_BYTES, Secret};
+use crate::request::Requests;
+use crate::roster::{
+    Change, GroupId, MAX_GROUP_DEVICES, Member, Members, Roster, SealedSecret, Slot, Welcome,
+};
+use crate::storage::StorageResult;
+
+/// Most removed devices that the entry names. With them the largest group still fits a slot.
+const MAX_REMOVED_COUNT: usize = 64;
+
+/// Leaves room for the signature and the slot's encryption.
+const MAX_ENTRY_BYTES: usize = SLOT_BYTES - 128;
+
+/// Proposes the first epoch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstEntry {
+    author: DeviceId,
+    /// The additions that lead from the author back to the founder, for members that lack them.
+    additions: Vec<Entry>,
+    members: Vec<Card>,
+    removed_ids: Vec<DeviceId>,
+    secret: SealedSecret,
+}
+
+/// A [`FirstEntry`] that this device follows.
+pub(super) struct FirstEpoch {
+    members: Members,
+    removed_ids: Vec<DeviceId>,
+    /// `None` unless this device is one of `members`.
+    welcome: Option<Welcome>,
+}
+
+impl FirstEntry {
+    pub(super) fn derive_slot(backlog: &Backlog, attempt: u32) -> Slot {
+        Slot::for_entry(&derive_group_secret(backlog), attempt)
+    }
+
+    /// Returns the value with which `author` claims `slot` for the members of `roster`.
+    pub(super) fn propose(
+        author: &Identity,
+        (backlog, roster): (&Backlog, &Roster),
+        secret: &Secret,
+        slot: &Slot,
+    ) -> SlotValue {
+        // Concurrent additions could exceed the limit in version 1.
+        let (mut members, author_id) = (roster.copy_members(0), author.device_id);
+        let peer_ids = Vec::from_iter(members.keys().copied().filter(|&id| id != author_id));
+        for peer_id in peer_ids.iter().skip(MAX_GROUP_DEVICES - 1) {
+            members.remove(peer_id);
+        }
+        let mut entry = Self {
+            author: author_id,
+            additions: OldRoster::from_stored(backlog.entries.clone()).list_additions(author_id),
+            secret: SealedSecret::new(secret, &members),
+            members: members.into_values().map(|member| member.card).collect(),
+            removed_ids: (roster.iterate_listings())
+                .filter_map(|(device_id, listing)| listing.end_epoch.map(|_| device_id))
+                .take(MAX_REMOVED_COUNT)
+                .collect(),
+        };
+        while codec::get_encoded_size(&entry) > MAX_ENTRY_BYTES && entry.additions.pop().is_some() {
+        }
+        let signature = author.signing_key.sign(&slot.derive_digest(&entry));
+        slot.seal(&(entry, signature))
+    }
+}
+
+impl FirstEpoch {
+    /// Returns `None` if the device `identity` skips `value`.
+    ///
+    /// A member whose removal this device has only decided is still followed, and removed afterwards:
+    /// no other member knows of that removal.
+    pub fn open(
+        value: &SlotValue,
+        slot: &Slot,
+        identity: &Identity,
+        backlog: &Backlog,
+    ) -> Option<Self> {
+        let (mut entry, signature): (FirstEntry, Signature) = slot.open(value)?;
+        let digest = slot.derive_digest(&entry);
+        let mut old_roster = OldRoster::from_stored(backlog.entries.clone());
+        (entry.additions).retain(|addition| matches!(addition.change, OldChange::Add(_)));
+        old_roster.merge_unordered_entries(&entry.additions);
+        let author_key = old_roster.get_card(entry.author)?.verifying_key;
+        let is_valid = old_roster.is_member(entry.author)
+            && author_key.verify(&digest, &signature)
+            && entry.members.len() <= MAX_GROUP_DEVICES
+            && (entry.members.iter()).all(|card| card.name.len() <= MAX_NAME_BYTES);
+        is_valid.then_some(())?;
+
+        let cards = entry.members.into_iter();
+        let members = cards.map(|card| (card.derive_device_id(), Member::new(card, true)));
+        let (members, mut welcome) = (Members::from_iter(members), None);
+        if members.contains_key(&identity.device_id) {
+            let group_secret = derive_group_secret(backlog);
+            welcome = Some(Welcome {
+                group_id: GroupId(derive_bytes("imported group id", &[&group_secret.0])),
+                epoch: 0,
+                secret: entry.secret.open(identity, &members)?,
+                members: members.values().cloned().collect(),
+            });
+        }
+        Some(Self {
+            members,
+            removed_ids: entry.removed_ids,
+            welcome,
+        })
+    }
+
+    /// Returns the welcome of each member that has never sent this device a status. Its adder may not
+    /// have uploaded its introduction, without which it cannot find the first slot.
+    pub fn build_welcomes(&self, backlog: &Backlog) -> Requests {
+        let mut requests = Requests::default();
+        for (&device_id, Member { card, .. }) in &self.members {
+            if let Some(welcome) = &self.welcome
+                && backlog.may_be_waiting(device_id)
+            {
+                let slot = Slot::for_welcome(card);
+                let claim = WriteOperation::ClaimSlot(slot.seal(&welcome.seal(card)));
+                requests.push(&slot.get_address(), claim);
+            }
+        }
+        requests
+    }
+
+    /// Starts the log, and queues the changes of this device's roster that the entry lacks.
+    pub fn apply(
+        self,
+        own_id: DeviceId,
+        inputs: &mut ImportInputs,
+        context: &mut Context,
+    ) -> StorageResult {
+        let (mut removals, mut additions, mut devices) = (Vec::new(), Vec::new(), Vec::new());
+        for (device_id, listing) in inputs.roster.iterate_listings() {
+            let (card, is_listed) = (&listing.member.card, self.members.contains_key(&device_id));
+            let is_removed = !is_listed && self.removed_ids.contains(&device_id);
+            devices.push((card.clone(), listing.end_epoch.is_none() && !is_removed));
+            match listing.end_epoch {
+                _ if is_removed || device_id == own_id => {}
+                Some(_) => removals.push(Change::Remove(device_id)),
+                None if is_listed => {}
+                None => additions.push(Change::Add {
+                    card: card.clone(),
+                    may_change_roster: true,
+                }),
+            }
+        }
+        (inputs.changes).push_imported([removals, additions].concat(), own_id, context);
+        match self.welcome {
+            Some(welcome) => inputs.roster.start(welcome, &mut context.database),
+            // Unless it is removed, the device waits until a member that knows it adds it again. What
+            // the others send until then is its history.
+            None => {
+                inputs.roster.list_imported_devices(devices.into_iter());
+                inputs.history.forget_heads();
+                Ok(())
+            }
+        }
+    }
+}
+
+fn derive_group_secret(backlog: &Backlog) -> Secret {
+    let creation = codec::encode(&backlog.entries[0]);
+    Secret(derive_bytes("imported group", &[&creation]))
+}

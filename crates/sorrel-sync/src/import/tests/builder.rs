@@ -1,0 +1,157 @@
+//! Writes the databases and the cells of format version 1.
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::{MailboxId, codec};
+
+use crate::DEFAULT_RELEASE_AFTER;
+use crate::database::Table;
+use crate::envelope::{CellKey, CellSealer, MessageKind};
+use crate::identity::{Identity, Secret};
+use crate::import::formats::{CORE_TABLE, PEER_TABLE, ROSTER_TABLE, Standing};
+use crate::import::roster::{Change, Cutoff, Entry, Roster};
+use crate::outgoing::OutgoingMessage;
+use crate::record::{Position, RecordHeader, compute_payload_hash};
+use crate::session::Address;
+use crate::test_support::{SharedStorage, TestRelay};
+use crate::time::Instant;
+
+/// The offset of `progress` in a core whose other fields are zero, and its variant `Joined`.
+const JOINED_PROGRESS: (usize, u8) = (24, 2);
+
+/// Returns the entries with which the first of `devices` founds a group and adds the others.
+pub fn found_group(devices: &[&Identity]) -> Vec<Entry> {
+    let creation = Entry::sign(devices[0], Change::Create(devices[0].card.clone()));
+    let additions = devices[1..].iter().map(|added| sign_add(devices[0], added));
+    [creation].into_iter().chain(additions).collect()
+}
+
+pub fn sign_add(author: &Identity, device: &Identity) -> Entry {
+    Entry::sign(author, Change::Add(device.card.clone()))
+}
+
+/// Returns a cutoff that keeps `kept_entries` and no record.
+pub fn create_cutoff(target: &Identity, kept_entries: &[Entry]) -> Cutoff {
+    Cutoff {
+        target: target.device_id,
+        heads: Vec::new(),
+        contiguous_seq: 0,
+        awaited_seq: 0,
+        entry_ids: kept_entries.iter().map(Entry::compute_id).collect(),
+        roster_length: 0,
+    }
+}
+
+pub fn sign_remove(author: &Identity, target: &Identity, kept_entries: &[Entry]) -> Entry {
+    Entry::sign(author, Change::Remove(create_cutoff(target, kept_entries)))
+}
+
+/// Returns the storage of a device without records. Its app has removed `leaving_peers`.
+pub fn build_storage(
+    owner: &Identity,
+    entries: &[Entry],
+    leaving_peers: &[&Identity],
+) -> SharedStorage {
+    let profile = (owner.get_seed(), &owner.card.name, DEFAULT_RELEASE_AFTER);
+    let mut core = vec![0; JOINED_PROGRESS.0 + 3];
+    core[JOINED_PROGRESS.0] = JOINED_PROGRESS.1 * u8::from(!entries.is_empty());
+    let mut values = vec![
+        (vec![Table::Version as u8], codec::encode(&1u32)),
+        (vec![Table::Identities as u8], codec::encode(&profile)),
+        (vec![CORE_TABLE], core),
+        (vec![ROSTER_TABLE], codec::encode(entries)),
+    ];
+    let roster = Roster::from_stored(entries.to_vec());
+    for (peer_id, _) in roster.iterate_devices() {
+        let standing = if leaving_peers.iter().any(|peer| peer.device_id == peer_id) {
+            Standing::Leaving
+        } else if roster.is_member(peer_id) {
+            Standing::Member
+        } else {
+            Standing::Removed { since: Instant(0) }
+        };
+        let value = [codec::encode(&standing), vec![0; 128]].concat();
+        let key = [&[PEER_TABLE][..], &peer_id.0].concat();
+        values.extend((peer_id != owner.device_id).then_some((key, value)));
+    }
+    let values = values.into_iter().map(|(key, value)| (key, value.into()));
+    SharedStorage::from_entries(values.collect())
+}
+
+pub fn get_home_mailbox_id(owner: &Identity) -> MailboxId {
+    owner.card.home_write_key.derive_mailbox_id()
+}
+
+pub fn sign_record(author: &Identity, parent: Position, blob: &[u8]) -> (RecordHeader, Position) {
+    let payload_hash = compute_payload_hash(&[0; 16], blob);
+    let header = RecordHeader::sign(author, parent, blob.len() as u32, &payload_hash);
+    (header, header.compute_id(&payload_hash).position)
+}
+
+/// Appends the record after `parent` to the home mailbox of `recipient`, and returns its position.
+pub fn upload_record(
+    relay: &mut TestRelay,
+    [author, recipient]: [&Identity; 2],
+    parent: Position,
+    blob: &str,
+) -> Position {
+    let (header, position) = sign_record(author, parent, blob.as_bytes());
+    // No transfer part; the variant `Attached` with its salt; no share.
+    let batch = (None::<()>, vec![(header, 0u8, [0u8; 16], None::<()>)]);
+    let content = [&codec::encode(&batch), blob.as_bytes()].concat();
+    let secret = author.derive_shared_secret(&recipient.card);
+    upload_message(relay, recipient, &secret, MessageKind::Original, content);
+    position
+}
+
+pub fn upload_introduction(relay: &mut TestRelay, recipient: &Identity, entries: &[Entry]) {
+    let (secret, content) = (&recipient.card.introduction_secret, codec::encode(entries));
+    upload_message(relay, recipient, secret, MessageKind::Transfer, content);
+}
+
+/// Uploads a status with `entries`, which names `heads` of its sender's stream.
+pub fn upload_status(
+    relay: &mut TestRelay,
+    [sender, recipient]: [&Identity; 2],
+    heads: &[Position],
+    entries: &[Entry],
+) {
+    let summaries = heads
+        .iter()
+        .map(|head| (sender.device_id, head, None::<()>));
+    let content = [
+        vec![0; 37],
+        codec::encode(&Vec::from_iter(summaries)),
+        vec![0; 2],
+        codec::encode(entries),
+        vec![0; 44],
+    ];
+    let secret = sender.derive_shared_secret(&recipient.card);
+    upload_message(
+        relay,
+        recipient,
+        &secret,
+        MessageKind::Status,
+        content.concat(),
+    );
+}
+
+fn upload_message(
+    relay: &mut TestRelay,
+    recipient: &Identity,
+    secret: &Secret,
+    kind: MessageKind,
+    content: Vec<u8>,
+) {
+    let mut sealer = CellSealer::new(CellKey::new(secret, recipient.device_id));
+    sealer.version = 1;
+    let message_secret = Secret(derive_bytes("test message", &[&secret.0, &content]));
+    let message = OutgoingMessage::new(kind, message_secret, vec![Bytes::from(content)]);
+    let address = Address::new(recipient.card.home_write_key.clone(), None);
+    let rng = &mut StdRng::seed_from_u64(1);
+    let indexes = 0..message.keys.cell_count;
+    let cells = indexes.map(|index| message.seal_cell(index, &address, &sealer, rng));
+    relay.append_cells(address.mailbox_id, cells.collect());
+}

@@ -1,0 +1,344 @@
+//! Devices on a relay without faults, for the tests that need this crate's private types.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+use sorrel_wire::aead::Nonce;
+use sorrel_wire::channel::{Channel, Context, PushChain};
+use sorrel_wire::frame::{
+    DeviceFrame, DownstreamBody, DownstreamFrame, GatewayFrame, Tag, UpstreamBody, decode_frames,
+};
+use sorrel_wire::mailbox::{
+    Ack, CellState, Push, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest,
+    WriteResponse,
+};
+use sorrel_wire::relay_key::RelayPrivateKey;
+use sorrel_wire::signature::SigningKey;
+use sorrel_wire::slot::SlotValue;
+use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken, codec};
+
+use crate::storage::StorageResult;
+use crate::{
+    Device, DeviceError, DeviceId, Event, InboxContent, MemoryStorage, RuntimeConfig, Storage,
+    Timestamp,
+};
+
+pub const START_TIME: Timestamp = Timestamp(1000);
+
+/// Few, so that a drain takes several commits.
+const MAX_PUSH_CELLS: usize = 2;
+
+pub type Entries = Vec<(Vec<u8>, Bytes)>;
+
+/// A storage that several processes open. They must not overlap their transactions.
+#[derive(Clone, Default)]
+pub struct SharedStorage {
+    /// With the number of commits.
+    shared: Rc<RefCell<(MemoryStorage, u64)>>,
+    seen_commit_count: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct TestRelay {
+    mailboxes: BTreeMap<MailboxId, Mailbox>,
+    slots: BTreeMap<MailboxId, SlotValue>,
+    /// Gives each process its own random numbers.
+    process_count: u8,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Mailbox {
+    cells: BTreeMap<CellId, Cell>,
+    tokens: BTreeSet<ReaderToken>,
+    is_sealed: bool,
+}
+
+/// One process, and the relay's end of its connection.
+pub struct TestDevice {
+    pub device: Device<SharedStorage>,
+    pub events: Vec<Event>,
+    now: Timestamp,
+    rng: StdRng,
+    incoming: VecDeque<GatewayFrame>,
+    subscription: Option<Subscription>,
+}
+
+struct Subscription {
+    tag: Tag,
+    channel: Channel,
+    request_nonce: Nonce,
+    push_chain: PushChain,
+    mailbox_id: MailboxId,
+    pushed_ids: BTreeSet<CellId>,
+    /// The last push that had no cells.
+    last_report: Option<Push>,
+}
+
+impl SharedStorage {
+    pub fn from_entries(entries: Entries) -> Self {
+        let mut storage = Self::default();
+        for (key, value) in entries {
+            storage.put(&key, value).unwrap();
+        }
+        storage.commit().unwrap();
+        storage
+    }
+
+    /// Lists the committed entries.
+    pub fn list_entries(&self) -> Entries {
+        let mut backup = self.shared.borrow().0.clone();
+        backup.scan(&[], &[u8::MAX], usize::MAX).unwrap()
+    }
+}
+
+impl Storage for SharedStorage {
+    fn begin(&mut self) -> StorageResult<bool> {
+        let commit_count = self.shared.borrow().1;
+        Ok(std::mem::replace(&mut self.seen_commit_count, commit_count) != commit_count)
+    }
+
+    fn commit(&mut self) -> StorageResult {
+        let (storage, commit_count) = &mut *self.shared.borrow_mut();
+        *commit_count += 1;
+        self.seen_commit_count = *commit_count;
+        storage.commit()
+    }
+
+    fn rollback(&mut self) {
+        self.shared.borrow_mut().0.rollback();
+    }
+
+    fn get(&mut self, key: &[u8]) -> StorageResult<Option<Bytes>> {
+        self.shared.borrow_mut().0.get(key)
+    }
+
+    fn put(&mut self, key: &[u8], value: Bytes) -> StorageResult {
+        self.shared.borrow_mut().0.put(key, value)
+    }
+
+    fn delete(&mut self, key: &[u8]) -> StorageResult {
+        self.shared.borrow_mut().0.delete(key)
+    }
+
+    fn scan(&mut self, start: &[u8], end: &[u8], limit: usize) -> StorageResult<Entries> {
+        self.shared.borrow_mut().0.scan(start, end, limit)
+    }
+}
+
+impl TestRelay {
+    pub fn build_runtime_config(&mut self) -> RuntimeConfig {
+        self.process_count += 1;
+        let pinned_key = derive_pinned_key().get_verifying_key();
+        RuntimeConfig::new(pinned_key, [self.process_count; 32])
+    }
+
+    pub fn open_device(&mut self, storage: &SharedStorage) -> Result<TestDevice, DeviceError> {
+        let runtime = self.build_runtime_config();
+        Device::open(storage.clone(), runtime, START_TIME).map(TestDevice::connect)
+    }
+
+    pub fn append_cells(&mut self, mailbox_id: MailboxId, cells: Vec<Cell>) {
+        let mailbox = self.mailboxes.entry(mailbox_id).or_default();
+        (mailbox.cells).extend(cells.into_iter().map(|cell| (cell.id, cell)));
+    }
+
+    pub fn count_cells(&self, mailbox_id: MailboxId) -> usize {
+        let mailbox = self.mailboxes.get(&mailbox_id);
+        mailbox.map_or(0, |mailbox| mailbox.cells.len())
+    }
+
+    /// Runs `devices` for a simulated minute, which covers the timeouts of a repair.
+    pub fn run_devices(&mut self, devices: &mut [&mut TestDevice]) {
+        for _ in 0..30 {
+            let mut is_active = true;
+            while std::mem::take(&mut is_active) {
+                for device in &mut *devices {
+                    is_active |= self.run_commit(device);
+                }
+            }
+            for device in &mut *devices {
+                device.now.0 += 2000;
+            }
+        }
+    }
+
+    /// Commits, and applies what the device sends. Returns whether the relay has answered.
+    pub fn run_commit(&mut self, process: &mut TestDevice) -> bool {
+        process.commit();
+        while let Some(message) = process.device.poll_transmit() {
+            for frame in decode_frames(&message) {
+                match frame.unwrap() {
+                    DeviceFrame::Ping => process.incoming.push_back(GatewayFrame::Pong),
+                    DeviceFrame::Forward(frame) => self.apply_frame(frame.tag, frame.body, process),
+                }
+            }
+        }
+        self.push_cells(process);
+        !process.incoming.is_empty()
+    }
+
+    fn apply_frame(&mut self, tag: Tag, body: UpstreamBody, process: &mut TestDevice) {
+        let accept = |header| Channel::accept(header, &derive_relay_key()).unwrap();
+        match body {
+            UpstreamBody::Write(header, sealed) | UpstreamBody::ReservedWrite(header, sealed) => {
+                let (channel, request_nonce) = (accept(header), sealed.nonce);
+                let response = self.apply_write(channel.open(Context::Write, sealed).unwrap());
+                let context = Context::Response { request_nonce };
+                let sealed = channel.seal(context, &response, &mut process.rng);
+                process.queue_frame(tag, DownstreamBody::Response(sealed));
+            }
+            UpstreamBody::Subscribe(header, sealed) => {
+                let (channel, request_nonce) = (accept(header), sealed.nonce);
+                let request: SubscribeRequest = channel.open(Context::Subscribe, sealed).unwrap();
+                assert!(request.authorization.is_valid());
+                let mailbox_id = request.authorization.derive_write_key().derive_mailbox_id();
+                self.mailboxes.entry(mailbox_id).or_default().is_sealed |= request.should_seal;
+                process.subscription = Some(Subscription {
+                    tag,
+                    channel,
+                    request_nonce,
+                    push_chain: PushChain::new(request_nonce),
+                    mailbox_id,
+                    pushed_ids: BTreeSet::new(),
+                    last_report: None,
+                });
+            }
+            UpstreamBody::Ack(sealed) => {
+                let subscription = process.subscription.as_ref().unwrap();
+                let request_nonce = subscription.request_nonce;
+                let ack =
+                    (subscription.channel).open::<Ack>(Context::Ack { request_nonce }, sealed);
+                let ack = ack.unwrap();
+                let mailbox = self.mailboxes.get_mut(&subscription.mailbox_id).unwrap();
+                mailbox.cells.retain(|id, _| !ack.cell_ids.contains(id));
+                if let Some(update) = ack.token_update {
+                    mailbox.update_tokens(update);
+                }
+            }
+            UpstreamBody::Unsubscribe => process.subscription = None,
+        }
+    }
+
+    fn apply_write(&mut self, request: WriteRequest) -> WriteResponse {
+        let id = request.write_key.derive_mailbox_id();
+        let mailbox = self.mailboxes.entry(id).or_default();
+        match request.operation {
+            WriteOperation::ClaimSlot(value) => {
+                return WriteResponse::Slot(Some(self.slots.entry(id).or_insert(value).clone()));
+            }
+            WriteOperation::ReadSlot => return WriteResponse::Slot(self.slots.get(&id).cloned()),
+            WriteOperation::Seal => mailbox.is_sealed = true,
+            _ if mailbox.is_sealed => return WriteResponse::Sealed,
+            WriteOperation::AddToken(update) => mailbox.update_tokens(update),
+            WriteOperation::Probe { cell_ids } => {
+                let get_state = |id| match mailbox.cells.contains_key(id) {
+                    true => CellState::Stored,
+                    false => CellState::Removed,
+                };
+                return WriteResponse::Probed(cell_ids.iter().map(get_state).collect());
+            }
+            WriteOperation::Update { append, release } => {
+                for key in release {
+                    mailbox.cells.remove(&key.derive_cell_id(&id));
+                }
+                self.append_cells(id, append);
+            }
+        }
+        WriteResponse::Confirmed {
+            is_under_pressure: false,
+        }
+    }
+
+    fn push_cells(&mut self, process: &mut TestDevice) {
+        let Some(subscription) = &mut process.subscription else {
+            return;
+        };
+        let mailbox = &self.mailboxes[&subscription.mailbox_id];
+        let cells = mailbox.cells.values();
+        let cells = cells.filter(|cell| subscription.pushed_ids.insert(cell.id));
+        let cells = Vec::from_iter(cells.take(MAX_PUSH_CELLS).cloned());
+        let push = Push {
+            is_caught_up: cells.is_empty(),
+            cells,
+            tokens: mailbox.tokens.iter().copied().collect(),
+            is_sealed: mailbox.is_sealed,
+        };
+        if push.is_caught_up && subscription.last_report.replace(push.clone()) == Some(push.clone())
+        {
+            return;
+        }
+        let seal = |context| subscription.channel.seal(context, &push, &mut process.rng);
+        let (tag, sealed) = (subscription.tag, subscription.push_chain.seal_push(seal));
+        process.queue_frame(tag, DownstreamBody::Push(sealed));
+    }
+}
+
+impl Mailbox {
+    fn update_tokens(&mut self, update: TokenUpdate) {
+        self.tokens.retain(|token| !update.replaced.contains(token));
+        self.tokens.insert(update.token);
+    }
+}
+
+impl TestDevice {
+    pub fn connect(mut device: Device<SharedStorage>) -> Self {
+        device.handle_connected();
+        let key = derive_relay_key().get_public_key();
+        Self {
+            device,
+            events: Vec::new(),
+            now: START_TIME,
+            rng: StdRng::seed_from_u64(1),
+            incoming: [GatewayFrame::RelayKey(key.sign(&derive_pinned_key()))].into(),
+            subscription: None,
+        }
+    }
+
+    /// Processes what the relay has sent, and sends nothing.
+    pub fn commit(&mut self) {
+        for frame in self.incoming.drain(..) {
+            self.device.handle_message(&codec::encode(&frame));
+        }
+        self.device.commit(self.now).unwrap();
+        assert_eq!(self.device.poll_close(), None);
+        (self.events).extend(std::iter::from_fn(|| self.device.poll_event()));
+    }
+
+    pub fn list_inbox(&mut self) -> Vec<InboxContent> {
+        let entries = self.device.read_inbox(None, usize::MAX).unwrap();
+        self.device.finish_reads();
+        entries.into_iter().map(|entry| entry.content).collect()
+    }
+
+    pub fn list_blobs_from(&mut self, author: DeviceId) -> Vec<Bytes> {
+        let select_blob = |content| match content {
+            InboxContent::Blob { sender, data, .. } if sender == author => Some(data),
+            _ => None,
+        };
+        let contents = self.list_inbox().into_iter();
+        contents.filter_map(select_blob).collect()
+    }
+
+    pub fn list_member_ids(&mut self) -> BTreeSet<DeviceId> {
+        let members = self.device.get_status().unwrap().members;
+        self.device.finish_reads();
+        members.iter().map(|member| member.device_id).collect()
+    }
+
+    fn queue_frame(&mut self, tag: Tag, body: DownstreamBody) {
+        (self.incoming).push_back(GatewayFrame::Forward(DownstreamFrame { tag, body }));
+    }
+}
+
+pub fn derive_pinned_key() -> SigningKey {
+    SigningKey::from_seed(&[7; 32])
+}
+
+fn derive_relay_key() -> RelayPrivateKey {
+    RelayPrivateKey::from_seed(1, &[8; 32])
+}
