@@ -16,4 +16,5 @@ mod session;
 mod slots;
 mod subscriptions;
 mod tokens;
+mod witnesses;
 mod writes;
