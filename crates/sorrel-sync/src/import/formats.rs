@@ -83,7 +83,9 @@ pub(super) struct Peer {
     pub seen_counter: u64,
     _roster_and_mailbox_move: (usize, Option<u64>, Flag, u32, u32),
     _polls: (Flag, Flag, u32),
-    _statuses: ([Timer; 3], Vec<(u64, Secret, usize)>, [bool; 3]),
+    _status_timers: [Timer; 3],
+    _stored_statuses: Vec<(u64, Secret, usize)>,
+    _due_statuses: [bool; 3],
     _liveness: (Instant, [Timer; 2], u32, u32, bool, u64),
     _owed_after_seq: u64,
     pub confirmed_seq: u64,
@@ -219,7 +221,8 @@ pub(super) struct Status {
     pub history_heads: Vec<RecordId>,
     pub roster_entries: Vec<Entry>,
     _mailboxes_and_link: (u32, Secret, u32, LinkSummary),
-    _repair: (Option<(u64, Vec<RecordRange>, UnitVariant)>, Option<u64>),
+    _repair_request: Option<(u64, Vec<RecordRange>, UnitVariant)>,
+    _answered_nonce: Option<u64>,
     _shares: (Option<RecordRange>, Option<ShareBatch>),
 }
 
