@@ -157,6 +157,10 @@ fn apply_update(
         Ok(applied) => Ok(Vote::Stored {
             is_under_pressure: space::is_under_pressure(level, applied.cell_count, quota_cells),
         }),
+        Err(StoreError::Busy) => {
+            subscriptions.push_unstored_cells(context, update)?;
+            Ok(Vote::Busy)
+        }
         Err(StoreError::LimitExceeded { cell_count, .. }) if cell_count > quota_cells => {
             Ok(Vote::Refused(RefusalReason::MailboxQuota))
         }
