@@ -61,6 +61,20 @@ pub enum WriteOperation {
     ClaimSlot(SlotValue),
     /// Asks for the value of the slot of the write key.
     ReadSlot,
+    /// An update that only appends, and changes the mailbox's *markers* atomically with that. It is
+    /// answered with `Marked`, `Refused` or `Sealed`.
+    ///
+    /// Markers are a second set of tokens, which no subscription reports. With them a writer notices
+    /// that another copy of its storage has written. A set that would grow beyond
+    /// [`MAX_READER_TOKENS`] stays as it is, and the cells are still stored.
+    MarkedAppend {
+        /// Cells to store.
+        append: Vec<Cell>,
+        /// The change of the markers.
+        marker: TokenUpdate,
+    },
+    /// Seals like `Seal`, and is answered with `Markers`. Only in a reserved write.
+    ReadMarkers,
 }
 
 /// Adds a token to a mailbox's set, and removes others.
@@ -93,6 +107,16 @@ pub enum WriteResponse {
     /// The slot's value, which every later answer repeats. `None` answers only `ReadSlot`, and means
     /// that no answer before the request was sent had a value.
     Slot(Option<SlotValue>),
+    /// `Confirmed`, for a `MarkedAppend`.
+    Marked {
+        /// As in `Confirmed`.
+        is_under_pressure: bool,
+        /// The markers of the voting replicas, apart from the request's own. Usually there are none.
+        markers: Vec<ReaderToken>,
+    },
+    /// The markers of a majority, each read once that replica's seal was durable. So they include that
+    /// of every `MarkedAppend` that is ever confirmed, or one that has replaced it.
+    Markers(Vec<ReaderToken>),
 }
 
 /// The limit that refused an update. Retry after the mailbox or the relay has freed space.
@@ -192,12 +216,15 @@ impl WriteOperation {
             }
             Self::Probe { cell_ids } => cell_ids.len() <= MAX_BATCH_IDS,
             Self::AddToken(update) => update.replaced.len() <= MAX_READER_TOKENS,
-            Self::Seal | Self::ClaimSlot(_) | Self::ReadSlot => true,
+            Self::MarkedAppend { append, marker } => {
+                append.len() <= MAX_BATCH_CELLS && marker.replaced.len() <= MAX_READER_TOKENS
+            }
+            Self::Seal | Self::ClaimSlot(_) | Self::ReadSlot | Self::ReadMarkers => true,
         }
     }
 
     /// Returns whether a node accepts this operation only in a reserved write.
     pub fn needs_reserved_write(&self) -> bool {
-        matches!(self, Self::Seal | Self::ClaimSlot(_))
+        matches!(self, Self::Seal | Self::ClaimSlot(_) | Self::ReadMarkers)
     }
 }
