@@ -73,8 +73,12 @@ pub enum WriteOperation {
         /// The change of the markers.
         marker: TokenUpdate,
     },
-    /// Seals like `Seal`, and is answered with `Markers`. Only in a reserved write.
-    ReadMarkers,
+    /// Asks a majority for the markers, and is answered with `Markers`.
+    ReadMarkers {
+        /// Each replica first seals like `Seal`. Otherwise nothing is stored, and a seal may be
+        /// answered with `Sealed`.
+        should_seal: bool,
+    },
 }
 
 /// Adds a token to a mailbox's set, and removes others.
@@ -114,8 +118,8 @@ pub enum WriteResponse {
         /// The markers of the voting replicas, apart from the request's own. Usually there are none.
         markers: Vec<ReaderToken>,
     },
-    /// The markers of a majority, each read once that replica's seal was durable. So they include that
-    /// of every `MarkedAppend` that is ever confirmed, or one that has replaced it.
+    /// The markers of a majority. They include that of every `MarkedAppend` that was confirmed before
+    /// the request or, with `should_seal`, is ever confirmed, or one that has replaced it.
     Markers(Vec<ReaderToken>),
 }
 
@@ -219,12 +223,12 @@ impl WriteOperation {
             Self::MarkedAppend { append, marker } => {
                 append.len() <= MAX_BATCH_CELLS && marker.replaced.len() <= MAX_READER_TOKENS
             }
-            Self::Seal | Self::ClaimSlot(_) | Self::ReadSlot | Self::ReadMarkers => true,
+            Self::Seal | Self::ClaimSlot(_) | Self::ReadSlot | Self::ReadMarkers { .. } => true,
         }
     }
 
     /// Returns whether a node accepts this operation only in a reserved write.
     pub fn needs_reserved_write(&self) -> bool {
-        matches!(self, Self::Seal | Self::ClaimSlot(_) | Self::ReadMarkers)
+        matches!(self, Self::Seal | Self::ClaimSlot(_))
     }
 }
