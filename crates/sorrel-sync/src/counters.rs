@@ -33,7 +33,9 @@ impl Counters {
     /// Counts a write request. Its cells carry records if `is_data`.
     pub(crate) fn count_write(&mut self, operation: &WriteOperation, is_data: bool) {
         let (counter, cell_count) = match operation {
-            WriteOperation::Update { append, .. } if is_data => {
+            WriteOperation::Update { append, .. } | WriteOperation::MarkedAppend { append, .. }
+                if is_data =>
+            {
                 (&mut self.data_cells_appended, append.len())
             }
             WriteOperation::Update { append, .. } => {

@@ -2,13 +2,15 @@
 //!
 //! The order matters: a peer releases cells of an old mailbox only after its status is in a newer one.
 
+mod markers;
 mod subscription;
 mod tokens;
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::ReadAuthorization;
-use sorrel_wire::mailbox::WriteOperation;
+use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
 
+use self::markers::Markers;
 pub(crate) use self::subscription::{Delivery, Subscription};
 pub(crate) use self::tokens::TokenSession;
 use crate::context::Context;
@@ -28,6 +30,7 @@ use crate::timing::FAILURE_BACKOFF;
 pub(crate) struct Reader {
     stored: Cached<StoredReader>,
     open: Option<(Source, Subscription)>,
+    markers: Option<Markers>,
     backoff: Backoff,
     /// Only a subscription that opens from now on counts as a drain.
     is_sync_requested: bool,
@@ -67,7 +70,7 @@ impl Reader {
         self.is_sync_requested = true;
     }
 
-    /// Returns whether the current mailbox's tokens are known, and none is foreign.
+    /// Returns whether the current mailbox's tokens and the markers are known, and none is foreign.
     pub fn is_checked(&self) -> bool {
         self.get_current().is_some_and(Subscription::is_checked)
     }
@@ -102,6 +105,14 @@ impl Reader {
         identities: &Identities,
         context: &mut Context,
     ) -> StorageResult<Option<(Source, Delivery)>> {
+        if let Some(markers) = &mut self.markers
+            && markers.source.owner_id == identities.get_current_id()
+            && markers.find_foreign(context)?
+        {
+            self.open = None;
+            context.session.unsubscribe();
+            return Ok(Some((markers.source, Delivery::ForeignToken)));
+        }
         self.poll_confirmation(context);
         let Some((source, subscription)) = &mut self.open else {
             return Ok(None);
@@ -124,9 +135,10 @@ impl Reader {
         identities: &Identities,
         context: &mut Context,
     ) -> StorageResult {
-        let mut is_replaced = false;
+        let (mut is_replaced, can_ack) = (false, self.are_markers_checked());
         if let Some((source, subscription)) = &self.open
             && subscription.is_caught_up()
+            && can_ack
         {
             self.backoff = Backoff::default();
             is_replaced = source.is_final || self.is_sync_requested;
@@ -146,12 +158,12 @@ impl Reader {
                 self.open = None;
                 context.record_failure(&mut self.backoff, FAILURE_BACKOFF);
             } else if is_replaced {
-                if subscription.has_unacked_cells() {
+                if subscription.has_unacked_cells() && can_ack {
                     subscription.send_acks(&self.tokens, context);
                 }
                 self.open = None;
                 context.session.unsubscribe();
-            } else if context.timers.is_expired(Timer::RelayAck) {
+            } else if context.timers.is_expired(Timer::RelayAck) && can_ack {
                 subscription.send_acks(&self.tokens, context);
             }
         }
@@ -167,6 +179,12 @@ impl Reader {
                 Subscription::open(owner, authorization, epoch, source.is_final, context);
             self.open = Some((source, subscription));
             self.is_sync_requested = false;
+            let is_own = owner.device_id == identities.get_current_id();
+            self.markers
+                .take_if(|markers| markers.source != source || !is_own);
+            if self.markers.is_none() && is_own {
+                self.markers = Some(Markers::new(source, owner, roster, context)?);
+            }
         }
         Ok(())
     }
@@ -177,13 +195,28 @@ impl Reader {
             && self.confirmed_ticket < self.requested_ticket
             && let Some((_, subscription)) = &mut self.open
         {
-            subscription.advance_session(&mut self.tokens, context)?;
-            let operation = WriteOperation::AddToken(subscription.replace_tokens(&self.tokens));
-            let requests = Requests::new(&group.own_address, operation);
+            let token = subscription.issue_token(&mut self.tokens, context)?;
+            let requests = Requests::new(&group.own_address, WriteOperation::AddToken(token));
             self.confirmation = Some((self.requested_ticket, requests));
             self.poll_confirmation(context);
         }
         Ok(())
+    }
+
+    /// Returns the marker for an upload to `peer_id` of own records through `head_seq`, if it needs one.
+    /// The tokens have been checked.
+    pub fn issue_marker(
+        &mut self,
+        peer_id: DeviceId,
+        head_seq: u64,
+        context: &mut Context,
+    ) -> StorageResult<Option<TokenUpdate>> {
+        let markers = self.markers.as_mut().expect("an own mailbox is open");
+        markers.issue_marker(peer_id, head_seq, &mut self.tokens, context)
+    }
+
+    fn are_markers_checked(&self) -> bool {
+        self.markers.as_ref().is_none_or(Markers::is_checked)
     }
 
     fn poll_confirmation(&mut self, context: &mut Context) {
@@ -203,7 +236,7 @@ impl Reader {
 
     fn get_current(&self) -> Option<&Subscription> {
         let (source, subscription) = self.open.as_ref()?;
-        (!source.is_final).then_some(subscription)
+        (!source.is_final && self.are_markers_checked()).then_some(subscription)
     }
 
     fn find_next_source(

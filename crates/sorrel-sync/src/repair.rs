@@ -433,14 +433,23 @@ impl Repair {
 
     /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.
     fn may_hold(&self, peer_id: DeviceId, ranges: &[RecordRange]) -> bool {
-        let lacked = self
-            .stored
-            .peers
-            .get(&peer_id)
-            .map_or(&[][..], |peer| &peer.lacked);
+        let peer = self.stored.peers.get(&peer_id);
         ranges
             .iter()
-            .any(|range| lacked.iter().all(|lacked| lacked.id != range.get_last_id()))
+            .any(|range| peer.is_none_or(|peer| !peer.lacks_range(range)))
+    }
+}
+
+impl PeerRepair {
+    /// An answer to an earlier form of `range` does not count if it would put records that have
+    /// arrived since into the loss report.
+    fn lacks_range(&self, range: &RecordRange) -> bool {
+        let request = self.request.as_ref().filter(|_| self.is_answered);
+        let is_current = request.is_some_and(|request| request.ranges.contains(range));
+        self.lacked.iter().any(|lacked| {
+            lacked.id == range.get_last_id()
+                && (is_current || lacked.common_seq.is_none_or(|seq| seq >= range.after_seq))
+        })
     }
 }
 

@@ -21,7 +21,7 @@ use sorrel_wire::mailbox::{
     Ack, Push, SubscribeRequest, WriteOperation, WriteRequest, WriteResponse,
 };
 use sorrel_wire::signature::VerifyingKey;
-use sorrel_wire::{MailboxId, WriteKey};
+use sorrel_wire::{MailboxId, ReaderToken, WriteKey};
 
 use self::channels::Channels;
 use self::connection::{Answer, Connection};
@@ -65,6 +65,7 @@ pub(crate) struct Session {
     /// What has arrived since the last commit. Credit and the request limit bound it.
     replies: BTreeMap<Tag, Reply>,
     pushes: Vec<(Tag, Push)>,
+    markers: Vec<ReaderToken>,
     /// The newest epoch of which the relay has reported a sealed mailbox.
     sealed_epoch: Option<u64>,
     /// The mailboxes whose last update reported pressure or was refused.
@@ -95,6 +96,7 @@ impl Session {
             is_paused: false,
             replies: BTreeMap::new(),
             pushes: Vec::new(),
+            markers: Vec::new(),
             sealed_epoch: None,
             pressured_mailboxes: BTreeSet::new(),
             has_new_pressure: false,
@@ -194,7 +196,8 @@ impl Session {
             };
             let sealed = channel.seal(sorrel_wire::channel::Context::Write, &request, rng);
             let cell_count = match &request.operation {
-                WriteOperation::Update { append, .. } => append.len(),
+                WriteOperation::Update { append, .. }
+                | WriteOperation::MarkedAppend { append, .. } => append.len(),
                 _ => 0,
             };
             connection.send_write(
@@ -247,6 +250,11 @@ impl Session {
         pushes
             .filter_map(|(push_tag, push)| (push_tag == tag).then_some(push))
             .collect()
+    }
+
+    /// Takes the other markers that confirmations have reported.
+    pub fn take_markers(&mut self) -> Vec<ReaderToken> {
+        std::mem::take(&mut self.markers)
     }
 
     /// Does nothing if the subscription `tag` has ended.
@@ -323,6 +331,7 @@ impl Session {
     pub fn discard_inputs(&mut self) {
         self.replies.clear();
         self.pushes.clear();
+        self.markers.clear();
         self.has_new_pressure = false;
     }
 
@@ -338,6 +347,7 @@ impl Session {
         connection.has_progressed = true;
         match frame {
             GatewayFrame::Pong => {
+                connection.has_pong = connection.first_ping_at.is_some();
                 connection.open_ping_count = connection.open_ping_count.saturating_sub(1);
             }
             GatewayFrame::RelayKey(signed_key) => {
@@ -375,7 +385,15 @@ impl Session {
         Ok(false)
     }
 
-    fn handle_answer(&mut self, tag: Tag, answer: Answer) -> bool {
+    fn handle_answer(&mut self, tag: Tag, mut answer: Answer) -> bool {
+        if let WriteResponse::Marked {
+            is_under_pressure,
+            markers,
+        } = answer.response
+        {
+            self.markers.extend(markers);
+            answer.response = WriteResponse::Confirmed { is_under_pressure };
+        }
         self.overload_backoff = Backoff::default();
         let is_completed = !matches!(
             answer.response,
@@ -390,7 +408,7 @@ impl Session {
                 self.pressured_mailboxes.insert(answer.mailbox_id);
                 self.has_new_pressure = true;
             }
-            WriteResponse::Probed(_) | WriteResponse::Slot(_) => {}
+            _ => {}
         }
         self.replies.insert(tag, Reply::Answered(answer.response));
         is_completed

@@ -308,7 +308,7 @@ impl Transfers {
                     break;
                 }
                 let sealer = sealer.get_or_insert_with(|| (inputs.create_sealer)(peer_id));
-                upload.send_request(inputs.group.get_address(peer_id), sealer, context);
+                upload.send_request(inputs.group.get_address(peer_id), sealer, None, context);
             }
             self.uploads.insert(peer_id, upload);
         }

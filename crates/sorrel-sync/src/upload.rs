@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use sorrel_wire::frame::Tag;
 use sorrel_wire::mailbox::{
-    CellState, MAX_BATCH_CELLS, RefusalReason, WriteOperation, WriteResponse,
+    CellState, MAX_BATCH_CELLS, RefusalReason, TokenUpdate, WriteOperation, WriteResponse,
 };
 
 use crate::context::{Context, WriteClass};
@@ -171,7 +171,21 @@ impl<Label> Upload<Label> {
         true
     }
 
-    pub fn send_request(&mut self, address: &Address, sealer: &CellSealer, context: &mut Context) {
+    /// Returns whether the prepared request appends, and does not probe.
+    pub fn is_appending(&self) -> bool {
+        let state = self
+            .find_ready_batch()
+            .map(|(index, _)| &self.batches[index].state);
+        matches!(state, Some(BatchState::Ready(Some(_))))
+    }
+
+    pub fn send_request(
+        &mut self,
+        address: &Address,
+        sealer: &CellSealer,
+        marker: Option<TokenUpdate>,
+        context: &mut Context,
+    ) {
         let (batch_index, offset) = self.find_ready_batch().expect("a request was prepared");
         let batch = &mut self.batches[batch_index];
         let cells = iterate_cells(&self.messages, offset).take(batch.cell_count);
@@ -181,8 +195,13 @@ impl<Label> Upload<Label> {
             let append = needed_cells
                 .map(|((message, index), _)| message.seal_cell(index, address, sealer, rng))
                 .collect();
-            let release = Vec::new();
-            WriteOperation::Update { append, release }
+            match marker {
+                Some(marker) => WriteOperation::MarkedAppend { append, marker },
+                None => WriteOperation::Update {
+                    append,
+                    release: Vec::new(),
+                },
+            }
         } else {
             let cell_ids = cells
                 .map(|(message, index)| message.keys.derive_cell_id(index, address))

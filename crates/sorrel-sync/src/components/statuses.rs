@@ -289,10 +289,11 @@ impl Components {
         let stream = self.history.get_stream_of(id);
         let branch = &stream.branches[id.index];
         // A blob that is still in the outbox may never be sent, so the peer does not wait for it.
-        let own_stream = self
-            .outbox
-            .find_stream(id)
-            .filter(|own| own.get_head_seq(&self.history) == branch.head.seq);
+        // A peer that needs the heads does: another copy of this storage may have sent that blob.
+        let needs_heads =
+            self.liveness.is_behind(peer_id, group) || self.repair.is_without_heads(peer_id);
+        let own_stream = (id == BranchId::first(group.own_id) && !needs_heads)
+            .then(|| self.outbox.get_current_stream());
         let seq = own_stream.map_or(branch.head.seq, |own| {
             own.get_uploaded_seq(peer_id, &self.history)
                 .max(own.sent_seq)

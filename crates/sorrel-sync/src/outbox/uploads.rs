@@ -134,6 +134,7 @@ impl Outbox {
     ) -> StorageResult {
         let (mut records, mut sealers) = (BTreeMap::new(), BTreeMap::new());
         let mut peer_ids = Vec::from_iter(inputs.group.iterate_peer_ids());
+        let head_seq = self.get_current_stream().get_head_seq(inputs.history);
         // The connection's window may be full before the last recipient's turn.
         if peer_ids.len() > 1 {
             let first_index = context.rng.random_range(0..peer_ids.len());
@@ -156,8 +157,12 @@ impl Outbox {
                     let sealer = sealers
                         .entry(peer_id)
                         .or_insert_with(|| (inputs.create_sealer)(peer_id));
-                    peer.upload
-                        .send_request(inputs.group.get_address(peer_id), sealer, context);
+                    let marker = match peer.upload.is_appending() {
+                        true => reader.issue_marker(peer_id, head_seq, context)?,
+                        false => None,
+                    };
+                    let address = inputs.group.get_address(peer_id);
+                    peer.upload.send_request(address, sealer, marker, context);
                     peer_ids.push(peer_id);
                 }
             }

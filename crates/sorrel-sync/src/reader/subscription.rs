@@ -4,15 +4,11 @@
 //! redelivery and no loss. An ack costs a gateway and three replicas more than the cell's push, so
 //! live cells wait briefly to share one (`journal/gateway-threads-and-batching.md`).
 
-use std::collections::BTreeSet;
-
 use sorrel_wire::frame::Tag;
-use sorrel_wire::mailbox::{
-    Ack, MAX_BATCH_IDS, MAX_CREDIT_CELLS, MAX_READER_TOKENS, SubscribeRequest, TokenUpdate,
-};
-use sorrel_wire::{Cell, CellId, ReadAuthorization, ReaderToken};
+use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS, MAX_CREDIT_CELLS, SubscribeRequest, TokenUpdate};
+use sorrel_wire::{Cell, CellId, ReadAuthorization};
 
-use super::tokens::{TokenKey, TokenOrigin, TokenSession};
+use super::tokens::{TokenSession, TokenSet};
 use crate::context::Context;
 use crate::identity::Identity;
 use crate::storage::StorageResult;
@@ -29,11 +25,7 @@ const MIN_CREDIT_CELLS: usize = 256;
 
 pub(crate) struct Subscription {
     tag: Tag,
-    token_key: TokenKey,
-    /// The tokens that the next one replaces.
-    known_tokens: BTreeSet<ReaderToken>,
-    /// Those reported since the session last advanced. Only a later token may replace them.
-    newer_tokens: Vec<ReaderToken>,
+    token_set: TokenSet,
     /// The first push has arrived, with the mailbox's tokens.
     is_checked: bool,
     is_caught_up: bool,
@@ -79,9 +71,7 @@ impl Subscription {
             tag: context
                 .session
                 .subscribe(&request, epoch, now, &mut context.rng),
-            token_key: TokenKey::new(owner, &mailbox_id),
-            known_tokens: BTreeSet::new(),
-            newer_tokens: Vec::new(),
+            token_set: TokenSet::new(owner, &mailbox_id),
             is_checked: false,
             is_caught_up: false,
             cell_count: 0,
@@ -118,16 +108,9 @@ impl Subscription {
     ) -> StorageResult<Delivery> {
         let (mut cells, is_backlog) = (Vec::new(), !self.is_caught_up);
         for push in context.session.take_pushes(self.tag) {
-            for token in push.tokens.into_iter().filter(|_| tokens.is_some()) {
-                if self.token_key.find_origin(token, &mut context.database)? == TokenOrigin::Foreign
-                {
-                    return Ok(Delivery::ForeignToken);
-                }
-                if !self.known_tokens.contains(&token)
-                    && self.newer_tokens.len() < MAX_READER_TOKENS
-                {
-                    self.newer_tokens.push(token);
-                }
+            let database = &mut context.database;
+            if tokens.is_some() && self.token_set.find_foreign(push.tokens, database)? {
+                return Ok(Delivery::ForeignToken);
             }
             self.is_checked = true;
             self.is_caught_up |= push.is_caught_up;
@@ -140,7 +123,7 @@ impl Subscription {
         self.credit
             .record_cells(cells.len(), context.timers.get_now());
         if let Some(tokens) = tokens {
-            self.advance_session(tokens, context)?;
+            self.token_set.advance_session(tokens, context)?;
             self.unacked_ids.extend(cells.iter().map(|cell| cell.id));
         }
         // An app that has come online only to drain a backlog may disconnect at once.
@@ -161,34 +144,24 @@ impl Subscription {
             let ack = Ack {
                 cell_ids: batch.unwrap_or_default().to_vec(),
                 credit_cells: std::mem::take(&mut credit_cells),
-                token_update: batch.map(|_| self.replace_tokens(tokens)),
+                token_update: batch.map(|_| self.token_set.replace_tokens(tokens)),
             };
             context.session.send_ack(self.tag, &ack, &mut context.rng);
         }
-    }
-
-    /// Makes the next token name the open transaction, which covers every reported token.
-    pub fn advance_session(
-        &mut self,
-        tokens: &mut TokenSession,
-        context: &mut Context,
-    ) -> StorageResult {
-        self.known_tokens.extend(self.newer_tokens.drain(..));
-        tokens.advance(context)
     }
 
     pub fn has_unacked_cells(&self) -> bool {
         !self.unacked_ids.is_empty()
     }
 
-    /// Returns the update that puts the session's latest token in the place of the known ones.
-    pub fn replace_tokens(&mut self, tokens: &TokenSession) -> TokenUpdate {
-        let token = tokens.get_token(&self.token_key);
-        self.known_tokens.remove(&token);
-        let known_tokens = std::iter::from_fn(|| self.known_tokens.pop_first());
-        let replaced = known_tokens.take(MAX_READER_TOKENS).collect();
-        self.known_tokens.insert(token);
-        TokenUpdate { token, replaced }
+    /// Returns a token that names the open transaction.
+    pub fn issue_token(
+        &mut self,
+        tokens: &mut TokenSession,
+        context: &mut Context,
+    ) -> StorageResult<TokenUpdate> {
+        self.token_set.advance_session(tokens, context)?;
+        Ok(self.token_set.replace_tokens(tokens))
     }
 }
 

@@ -4,10 +4,13 @@
 //! upload, so a storage *covers* a token exactly if it descends from that commit. Any other token is
 //! *foreign*.
 
+use std::collections::BTreeSet;
+
 use aws_lc_rs::cipher::{
     AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
 };
 use rand::RngExt;
+use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate};
 use sorrel_wire::{MailboxId, ReaderToken};
 
 use crate::context::Context;
@@ -19,7 +22,16 @@ use crate::storage::StorageResult;
 const MAX_SESSION_COUNT: u32 = 4096;
 
 /// Encrypts the tokens of one mailbox, so that the relay reads no counter and links no mailboxes.
-pub(crate) struct TokenKey(Secret);
+struct TokenKey(Secret);
+
+/// The own tokens that one set on the relay may have.
+pub(super) struct TokenSet {
+    key: TokenKey,
+    /// Those that the next one replaces.
+    known_tokens: BTreeSet<ReaderToken>,
+    /// Those reported since the session last advanced. Only a later token may replace them.
+    newer_tokens: Vec<ReaderToken>,
+}
 
 /// This process's session, from its first token on.
 #[derive(Default)]
@@ -35,16 +47,66 @@ struct TokenFields {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum TokenOrigin {
+enum TokenOrigin {
     Covered,
     Foreign,
     /// No holder of this identity has made it.
     Invalid,
 }
 
+impl TokenSet {
+    pub fn new(owner: &Identity, mailbox_id: &MailboxId) -> Self {
+        Self {
+            key: TokenKey(owner.derive_secret("token key", &mailbox_id.0)),
+            known_tokens: BTreeSet::new(),
+            newer_tokens: Vec::new(),
+        }
+    }
+
+    /// Returns whether one of the reported `tokens` is foreign, and keeps the others to replace them.
+    pub fn find_foreign(
+        &mut self,
+        tokens: Vec<ReaderToken>,
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        for token in tokens {
+            if self.key.find_origin(token, database)? == TokenOrigin::Foreign {
+                return Ok(true);
+            }
+            if !self.known_tokens.contains(&token)
+                && !self.newer_tokens.contains(&token)
+                && self.newer_tokens.len() < MAX_READER_TOKENS
+            {
+                self.newer_tokens.push(token);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes the next token name the open transaction, which covers every reported token.
+    pub fn advance_session(
+        &mut self,
+        session: &mut TokenSession,
+        context: &mut Context,
+    ) -> StorageResult {
+        self.known_tokens.extend(self.newer_tokens.drain(..));
+        session.advance(context)
+    }
+
+    /// Returns the update that puts the session's latest token in the place of the known ones.
+    pub fn replace_tokens(&mut self, session: &TokenSession) -> TokenUpdate {
+        let token = session.get_token(&self.key);
+        self.known_tokens.remove(&token);
+        let known_tokens = std::iter::from_fn(|| self.known_tokens.pop_first());
+        let replaced = known_tokens.take(MAX_READER_TOKENS).collect();
+        self.known_tokens.insert(token);
+        TokenUpdate { token, replaced }
+    }
+}
+
 impl TokenSession {
     /// Makes the next token name the open transaction.
-    pub fn advance(&mut self, context: &mut Context) -> StorageResult {
+    fn advance(&mut self, context: &mut Context) -> StorageResult {
         let database = &mut context.database;
         let session_count = count_sessions(database)?;
         let is_usable = |fields: &TokenFields| {
@@ -73,7 +135,7 @@ impl TokenSession {
     }
 
     /// Returns the token of the last [`Self::advance`].
-    pub fn get_token(&self, key: &TokenKey) -> ReaderToken {
+    fn get_token(&self, key: &TokenKey) -> ReaderToken {
         let fields = self.0.expect("the session has advanced");
         let words = [fields.index, fields.nonce, fields.counter, 0].map(u32::to_be_bytes);
         let mut block = [0; 16];
@@ -86,11 +148,7 @@ impl TokenSession {
 }
 
 impl TokenKey {
-    pub fn new(identity: &Identity, mailbox_id: &MailboxId) -> Self {
-        Self(identity.derive_secret("token key", &mailbox_id.0))
-    }
-
-    pub fn find_origin(
+    fn find_origin(
         &self,
         token: ReaderToken,
         database: &mut Database,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::CryptoRng;
@@ -23,6 +24,10 @@ pub(super) struct Connection {
     requests: BTreeMap<Tag, OpenRequest>,
     pub open_cell_count: usize,
     pub open_ping_count: usize,
+    pub first_ping_at: Option<Instant>,
+    pub has_pong: bool,
+    /// The latency of the first ping, which a gateway answers outside its queues.
+    round_trip_time: Option<Duration>,
     subscription: Option<Subscription>,
     /// The cell count and send time of each request that has succeeded since the last commit.
     answered: Vec<(usize, Instant)>,
@@ -65,6 +70,9 @@ impl Default for Connection {
             requests: BTreeMap::new(),
             open_cell_count: 0,
             open_ping_count: 0,
+            first_ping_at: None,
+            has_pong: false,
+            round_trip_time: None,
             subscription: None,
             answered: Vec::new(),
             messages: MessageQueue::default(),
@@ -237,11 +245,24 @@ impl Connection {
 
     /// Passes the responses since the last call to `window`.
     pub fn report_latencies(&mut self, now: Instant, window: &mut UploadWindow) {
+        match self.first_ping_at {
+            None if self.has_relay_key => {
+                self.first_ping_at = Some(now);
+                self.send_ping();
+            }
+            Some(sent_at) if self.has_pong => {
+                self.round_trip_time
+                    .get_or_insert(now.duration_since(sent_at));
+            }
+            _ => {}
+        }
+        let transit_time = 2 * self.round_trip_time.unwrap_or_default();
         let answered = std::mem::take(&mut self.answered);
         let answered_cell_count: usize = answered.iter().map(|&(cell_count, _)| cell_count).sum();
         for (cell_count, sent_at) in answered {
             let other_cell_count = self.open_cell_count + answered_cell_count - cell_count;
-            window.record_response(cell_count, other_cell_count, now.duration_since(sent_at));
+            let queue_time = now.duration_since(sent_at).saturating_sub(transit_time);
+            window.record_response(cell_count, other_cell_count, queue_time);
         }
     }
 

@@ -10,7 +10,7 @@ use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 const MAX_LIMIT_CELLS: usize = 16 * MAX_BATCH_CELLS;
 const MIN_LIMIT_CELLS: usize = 16;
 
-/// Above the round trip of any usable network, so a later response has waited in a queue.
+/// The time beyond two round trips above which a response has waited in a queue.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
 
 pub(crate) struct UploadWindow {

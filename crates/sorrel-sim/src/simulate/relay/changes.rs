@@ -20,8 +20,14 @@ pub enum Change {
 pub struct Update {
     pub append: Vec<Cell>,
     pub released_ids: Vec<CellId>,
+    pub marker: Option<TokenUpdate>,
     /// The epoch of the sending process, for the oracle.
     pub sender_epoch: u64,
+}
+
+/// Returns the ID under which the markers of `mailbox_id` are stored as tokens.
+pub fn derive_marker_id(mailbox_id: MailboxId) -> MailboxId {
+    MailboxId(mailbox_id.0.map(|byte| !byte))
 }
 
 impl Change {
@@ -40,6 +46,13 @@ impl ModelRelay {
         let replication = Replication::Minority;
         match change {
             Change::Update(update) => {
+                if let Some(marker) = &update.marker {
+                    (self.mailboxes).update_tokens(
+                        derive_marker_id(mailbox_id),
+                        marker,
+                        replication,
+                    );
+                }
                 return self.store_cells(mailbox_id, &update.append, replication);
             }
             Change::Seal => self.mailboxes.add_seal(mailbox_id, replication),
@@ -54,6 +67,10 @@ impl ModelRelay {
     pub(super) fn lose_minority(&mut self, mailbox_id: MailboxId, change: Change) {
         match change {
             Change::Update(update) => {
+                if let Some(marker) = update.marker {
+                    (self.mailboxes)
+                        .lose_minority_token(derive_marker_id(mailbox_id), marker.token);
+                }
                 for cell in update.append {
                     let replication = self.mailboxes.get_replication(mailbox_id, cell.id);
                     if replication == Some(Replication::Minority) {
@@ -121,6 +138,9 @@ impl ModelRelay {
     }
 
     fn apply_update(&mut self, mailbox_id: MailboxId, mut update: Update) {
+        if let Some(marker) = update.marker.take() {
+            self.apply_to_majority(derive_marker_id(mailbox_id), Change::Token(marker));
+        }
         update.released_ids.retain(|&cell_id| {
             let is_effective =
                 self.remove_cell(mailbox_id, cell_id) || self.has_tombstones_for_absent_cells;

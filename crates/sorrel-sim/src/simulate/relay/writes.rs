@@ -8,9 +8,9 @@ use sorrel_wire::channel::{ChannelHeader, Context, Sealed};
 use sorrel_wire::frame::{DownstreamBody, Failure};
 use sorrel_wire::mailbox::{CellState, RefusalReason, WriteOperation, WriteRequest, WriteResponse};
 use sorrel_wire::slot::SlotValue;
-use sorrel_wire::{Cell, CellId, MailboxId};
+use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken};
 
-use super::changes::{Change, Update};
+use super::changes::{Change, Update, derive_marker_id};
 use super::mailboxes::Replication;
 use super::{
     MAX_REPAIR_DELAY, ModelRelay, PendingWrite, RelayAction, RelayDefect, RelayTask, RequestKey,
@@ -39,7 +39,9 @@ impl ModelRelay {
             is_reserved || !request.operation.needs_reserved_write(),
             "a device sent a seal or a claim in an ordinary write"
         );
-        if let WriteOperation::Update { append, .. } = &request.operation {
+        if let WriteOperation::Update { append, .. } | WriteOperation::MarkedAppend { append, .. } =
+            &request.operation
+        {
             append.iter().for_each(|cell| self.check_nonce(cell));
         }
         let write = PendingWrite {
@@ -78,6 +80,8 @@ impl ModelRelay {
         } = write.request;
         let (mailbox_id, operation_name) = match operation {
             WriteOperation::Update { .. } => (write_key.derive_mailbox_id(), "update"),
+            WriteOperation::MarkedAppend { .. } => (write_key.derive_mailbox_id(), "marked_append"),
+            WriteOperation::ReadMarkers { .. } => (write_key.derive_mailbox_id(), "read_markers"),
             WriteOperation::Probe { .. } => (write_key.derive_mailbox_id(), "probe"),
             WriteOperation::Seal => (write_key.derive_mailbox_id(), "seal"),
             WriteOperation::AddToken(_) => (write_key.derive_mailbox_id(), "add_token"),
@@ -93,10 +97,41 @@ impl ModelRelay {
                 let update = Update {
                     append,
                     released_ids: released_ids.collect(),
+                    marker: None,
                     sender_epoch: write.sender_epoch,
                 };
                 self.execute_update(connection_id, mailbox_id, update, write.is_reserved)
             }
+            WriteOperation::MarkedAppend { append, marker } => {
+                let own_token = marker.token;
+                let update = Update {
+                    append,
+                    released_ids: Vec::new(),
+                    marker: Some(marker),
+                    sender_epoch: write.sender_epoch,
+                };
+                match self.execute_update(connection_id, mailbox_id, update, write.is_reserved) {
+                    Some(Ok(WriteResponse::Confirmed { is_under_pressure })) => {
+                        let mut markers = self.list_markers(mailbox_id);
+                        markers.retain(|&token| token != own_token);
+                        Some(Ok(WriteResponse::Marked {
+                            is_under_pressure,
+                            markers,
+                        }))
+                    }
+                    answer => answer,
+                }
+            }
+            WriteOperation::ReadMarkers { should_seal: true } => {
+                let answer = self.execute_change(mailbox_id, Change::Seal, Ok(()));
+                answer.map(|result| {
+                    result.map(|_| WriteResponse::Markers(self.list_markers(mailbox_id)))
+                })
+            }
+            WriteOperation::ReadMarkers { .. } => Some(Ok(match self.read_seal(mailbox_id) {
+                true => WriteResponse::Sealed,
+                false => WriteResponse::Markers(self.list_markers(mailbox_id)),
+            })),
             WriteOperation::Probe { cell_ids } => Some(Ok(self.probe_cells(mailbox_id, cell_ids))),
             WriteOperation::Seal => self.execute_change(mailbox_id, Change::Seal, Ok(())),
             WriteOperation::AddToken(update) => {
@@ -130,6 +165,14 @@ impl ModelRelay {
             }
         };
         self.run_after_request_delay(RelayTask::Answer(write.key, body));
+    }
+
+    fn list_markers(&mut self, mailbox_id: MailboxId) -> Vec<ReaderToken> {
+        let mut markers = self.mailboxes.list_tokens(derive_marker_id(mailbox_id));
+        markers.retain(|&(_, replication)| {
+            self.defect != Some(RelayDefect::HidesTokens) && self.is_visible(replication)
+        });
+        markers.into_iter().map(|(token, _)| token).collect()
     }
 
     fn probe_cells(&mut self, mailbox_id: MailboxId, cell_ids: Vec<CellId>) -> WriteResponse {
