@@ -44,6 +44,10 @@ impl ModelRelay {
         {
             append.iter().for_each(|cell| self.check_nonce(cell));
         }
+        // Like a subscription, it is part of each start and stores nothing.
+        if let WriteOperation::ReadMarkers { should_seal: false } = request.operation {
+            self.write_request_count -= 1;
+        }
         let write = PendingWrite {
             key,
             channel,
