@@ -8,7 +8,7 @@ use sorrel_wire::mailbox::{
     MAX_BATCH_CELLS, MAX_BATCH_IDS, MAX_READER_TOKENS, RefusalReason, TokenUpdate,
 };
 use sorrel_wire::slot::SlotValue;
-use sorrel_wire::{Cell, CellId, MailboxId};
+use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken};
 
 use crate::map::{Epoch, Incarnation, MapDelta, MapVersion};
 use crate::{GatewayEvent, GatewayRequest};
@@ -198,6 +198,20 @@ pub enum Operation {
     AddToken(TokenUpdate),
     /// A request to a slot, or one phase of it.
     Slot(SlotOperation),
+    /// Stores cells and changes the mailbox's markers atomically.
+    MarkedAppend {
+        /// Cells to store.
+        append: Vec<Cell>,
+        /// The change of the markers.
+        marker: TokenUpdate,
+        /// It has the limit of a reserved write.
+        is_reserved: bool,
+    },
+    /// Asks for the mailbox's markers.
+    ReadMarkers {
+        /// Seals the mailbox first.
+        should_seal: bool,
+    },
 }
 
 /// A device asks a coordinator for `Claim` or `Read`, which asks the replicas for the others or `Read`.
@@ -250,6 +264,15 @@ pub enum Vote {
     Sealed,
     /// Answers [`Operation::Slot`].
     Slot(Box<SlotVote>),
+    /// `Stored`, for [`Operation::MarkedAppend`].
+    Marked {
+        /// As in `Stored`.
+        is_under_pressure: bool,
+        /// The replica's markers, apart from the request's own.
+        markers: Vec<ReaderToken>,
+    },
+    /// Answers [`Operation::ReadMarkers`], once they and a requested seal are durable.
+    Markers(Vec<ReaderToken>),
 }
 
 /// One step of a pull.
@@ -383,7 +406,10 @@ impl MailboxWrite {
             }
             Operation::Probe(cell_ids) => cell_ids.len() <= MAX_BATCH_IDS,
             Operation::AddToken(update) => update.replaced.len() <= MAX_READER_TOKENS,
-            Operation::Seal | Operation::Slot(_) => true,
+            Operation::MarkedAppend { append, marker, .. } => {
+                append.len() <= MAX_BATCH_CELLS && marker.replaced.len() <= MAX_READER_TOKENS
+            }
+            Operation::Seal | Operation::Slot(_) | Operation::ReadMarkers { .. } => true,
         }
     }
 }
@@ -395,6 +421,7 @@ impl Operation {
             Self::Update { append, remove } | Self::ReservedUpdate { append, remove } => {
                 (append, remove)
             }
+            Self::MarkedAppend { append, .. } => (append, &[]),
             _ => (&[], &[]),
         }
     }

@@ -311,6 +311,12 @@ fn remove_keys(request: WriteRequest, is_reserved: bool) -> MailboxWrite {
             }
         }
         WriteOperation::Probe { cell_ids } => Operation::Probe(cell_ids),
+        WriteOperation::MarkedAppend { append, marker } => Operation::MarkedAppend {
+            append,
+            marker,
+            is_reserved,
+        },
+        WriteOperation::ReadMarkers { should_seal } => Operation::ReadMarkers { should_seal },
         WriteOperation::Seal => Operation::Seal,
         WriteOperation::AddToken(update) => Operation::AddToken(update),
         WriteOperation::ClaimSlot(value) => Operation::Slot(SlotOperation::Claim(value)),

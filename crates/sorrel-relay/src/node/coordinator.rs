@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slab::Slab;
-use sorrel_store::{EntryState, ShardId};
+use sorrel_store::ShardId;
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::{Failure, NodeId, Tag};
-use sorrel_wire::mailbox::{CellState, WriteResponse};
+use sorrel_wire::mailbox::WriteResponse;
 use sorrel_wire::slot::SLOT_BYTES;
 
 use super::context::Context;
 use super::interface::{GatewayEvent, GatewayId};
 use super::proposer::{Proposer, Step};
+use super::tally;
 use crate::map::{Epoch, MAX_REPLICA_COUNT};
 use crate::message::{MailboxWrite, Operation, PeerMessage, RequestId, SlotOperation, Vote};
 use crate::prefetch::prefetch_value;
@@ -86,8 +87,8 @@ impl Coordinator {
         tag: Tag,
         mut write: MailboxWrite,
     ) {
-        let is_append_only =
-            matches!(&write.operation, Operation::Update { remove, .. } if remove.is_empty());
+        let is_append_only = matches!(&write.operation, Operation::Update { remove, .. } if remove.is_empty())
+            || matches!(write.operation, Operation::MarkedAppend { .. });
         if self.pending_bytes >= MAX_PENDING_BYTES * if is_append_only { 1 } else { 2 } {
             context.counters.failed_writes += 1;
             return context.send_event(gateway_id, GatewayEvent::Failure(tag, OVERLOADED));
@@ -241,9 +242,13 @@ impl PendingWrite {
             let has_failed = is_expired || self.is_overloaded(context);
             let counters = &mut context.counters;
             *match &response {
-                Some(WriteResponse::Confirmed { .. }) => &mut counters.confirmed_updates,
+                Some(WriteResponse::Confirmed { .. } | WriteResponse::Marked { .. }) => {
+                    &mut counters.confirmed_updates
+                }
                 Some(WriteResponse::Refused(_)) => &mut counters.refused_updates,
-                Some(WriteResponse::Probed(_)) => &mut counters.answered_probes,
+                Some(WriteResponse::Probed(_) | WriteResponse::Markers(_)) => {
+                    &mut counters.answered_probes
+                }
                 Some(WriteResponse::Sealed) => &mut counters.sealed_writes,
                 Some(WriteResponse::Slot(_)) => &mut counters.answered_slot_requests,
                 None if has_failed => &mut counters.failed_writes,
@@ -316,82 +321,15 @@ impl PendingWrite {
 
     fn find_response(&self, context: &Context) -> Option<WriteResponse> {
         let quorum_size = context.map.get_shard(self.shard).get_quorum_size();
-        let is_seal = matches!(self.write.operation, Operation::Seal);
-        let sealed_count = (self.list_votes())
-            .filter(|vote| matches!(vote, Vote::Sealed))
-            .count();
-        if sealed_count >= if is_seal { quorum_size } else { 1 } {
-            return Some(WriteResponse::Sealed);
-        }
-        let is_definite = |vote: &&Vote| !matches!(vote, Vote::Busy | Vote::Abstained);
-        if self.list_votes().filter(is_definite).count() < quorum_size {
-            return None;
-        }
-        let (response, is_final) = match &self.write.operation {
-            Operation::Probe(cell_ids) => self.count_probe_votes(cell_ids.len(), quorum_size),
-            _ => self.count_update_votes(quorum_size)?,
-        };
+        let (response, is_final) =
+            tally::count_votes(&self.write.operation, self.list_votes(), quorum_size)?;
         (is_final
             || context.now >= self.started_at + TIE_BREAK_TIMEOUT
             || !self.has_reachable(context, |reply| !matches!(reply, Reply::Voted(_))))
         .then_some(response)
     }
 
-    /// Returns the response so far, and whether further votes cannot change it.
-    fn count_update_votes(&self, quorum_size: usize) -> Option<(WriteResponse, bool)> {
-        let (mut stored_count, mut refused_count) = (0, 0);
-        let mut is_under_pressure = false;
-        let mut refusal = None;
-        for vote in self.list_votes() {
-            match *vote {
-                Vote::Stored {
-                    is_under_pressure: is_replica_under_pressure,
-                } => {
-                    stored_count += 1;
-                    is_under_pressure |= is_replica_under_pressure;
-                }
-                Vote::Refused(reason) => {
-                    refused_count += 1;
-                    is_under_pressure = true;
-                    refusal = Some(reason);
-                }
-                _ => {}
-            }
-        }
-        if stored_count >= quorum_size {
-            return Some((WriteResponse::Confirmed { is_under_pressure }, true));
-        }
-        Some((
-            WriteResponse::Refused(refusal?),
-            refused_count >= quorum_size,
-        ))
-    }
-
-    /// Returns the response so far, and whether further votes cannot make a cell `Stored`.
-    fn count_probe_votes(&self, cell_count: usize, quorum_size: usize) -> (WriteResponse, bool) {
-        let mut is_final = true;
-        let states = (0..cell_count).map(|index| {
-            let count_votes = |state| {
-                let is_match = |vote: &&Vote| {
-                    matches!(vote, Vote::Probed(states) if states.get(index) == Some(&state))
-                };
-                self.list_votes().filter(is_match).count()
-            };
-            // A tombstone on a minority is not enough: a read could miss both it and its ack's token.
-            let tombstone_count = count_votes(EntryState::Tombstone);
-            if tombstone_count + count_votes(EntryState::Live) < quorum_size {
-                is_final &= count_votes(EntryState::Absent) >= quorum_size;
-                CellState::Unknown
-            } else if tombstone_count > 0 {
-                CellState::Removed
-            } else {
-                CellState::Stored
-            }
-        });
-        (WriteResponse::Probed(states.collect()), is_final)
-    }
-
-    fn list_votes(&self) -> impl Iterator<Item = &Vote> {
+    fn list_votes(&self) -> impl Iterator<Item = &Vote> + Clone {
         self.replies.iter().filter_map(|reply| match reply {
             Reply::Voted(vote) => Some(vote),
             _ => None,
@@ -422,7 +360,10 @@ pub fn estimate_bytes(write: &MailboxWrite) -> usize {
                 append.len() * CELL_BYTES + size_of_val(remove.as_slice())
             }
             Operation::Probe(cell_ids) => size_of_val(cell_ids.as_slice()),
-            Operation::Seal => 0,
+            Operation::MarkedAppend { append, marker, .. } => {
+                append.len() * CELL_BYTES + size_of_val(marker.replaced.as_slice())
+            }
+            Operation::Seal | Operation::ReadMarkers { .. } => 0,
             Operation::AddToken(update) => size_of_val(update.replaced.as_slice()),
             Operation::Slot(_) => SLOT_BYTES,
         }

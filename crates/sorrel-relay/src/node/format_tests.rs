@@ -104,13 +104,16 @@ fn decodes_stored_records_and_refuses_unknown_version() {
     let fixtures = Fixtures::new("node-record", 1);
     fixtures.assert_samples::<RecordState>("states.txt");
 
-    let expected = RecordState {
+    let mut expected = RecordState {
         is_sealed: true,
-        tokens: [1, 2].map(|byte| ReaderToken([byte; 16])).into(),
-        acceptor: None,
+        ..RecordState::default()
     };
+    expected
+        .tokens
+        .extend([2, 1].map(|byte| ReaderToken([byte; 16])));
+    expected.markers.extend([ReaderToken([3; 16])]);
     let mut record = expected.encode();
-    fixtures.assert_vectors("value.txt", &[("two tokens", &record.value)]);
+    fixtures.assert_vectors("value.txt", &[("two tokens and a marker", &record.value)]);
     assert_eq!(RecordState::decode(&record), Some(expected));
 
     record.value = [&[99], &record.value[1..]].concat().into();

@@ -179,7 +179,7 @@ pub struct Counters {
     pub confirmed_updates: u64,
     /// Updates that this node coordinated and refused.
     pub refused_updates: u64,
-    /// Probes that this node coordinated and answered.
+    /// Probes and reads of markers that this node coordinated and answered.
     pub answered_probes: u64,
     /// Writes that this node coordinated and answered with `Sealed`, seals included.
     pub sealed_writes: u64,

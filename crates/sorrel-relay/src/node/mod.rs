@@ -27,6 +27,7 @@ mod shares;
 mod space;
 mod subscriptions;
 mod sync;
+mod tally;
 mod transfers;
 mod witnesses;
 

@@ -21,42 +21,42 @@ impl<S: Store + 'static> Node<S> {
                 _ => {}
             }
         }
-        for update in inputs.iter().filter_map(|input| self.find_update(input)) {
+        for (update, _) in inputs.iter().filter_map(|input| self.find_update(input)) {
             subscriptions.prefetch_mailbox(&update.mailbox_id);
         }
-        for update in inputs.iter().filter_map(|input| self.find_update(input)) {
+        for (update, changes_record) in inputs.iter().filter_map(|input| self.find_update(input)) {
             self.state.store.prefetch_update(&update);
-            // Nearly all removals are acks, which change the record too.
-            if update.append.is_empty() {
+            if changes_record {
                 self.state.store.prefetch_record(&update.mailbox_id);
             }
         }
     }
 
-    /// Returns the update that `input` will probably apply to the store.
-    fn find_update<'a>(&self, input: &'a Input) -> Option<Update<'a>> {
+    /// Returns the update that `input` will probably apply to the store, and whether it changes the record.
+    fn find_update<'a>(&self, input: &'a Input) -> Option<(Update<'a>, bool)> {
         match input {
             Input::Gateway(_, GatewayRequest::Write(_, write)) => convert_write(write),
             Input::Gateway(gateway_id, GatewayRequest::Ack(tag, ack)) => {
                 let subscriptions = &self.components.subscriptions;
                 let mailbox_id = subscriptions.find_mailbox_id((*gateway_id, *tag))?;
-                Some(Update::from_removals(mailbox_id, &ack.cell_ids))
+                Some((Update::from_removals(mailbox_id, &ack.cell_ids), true))
             }
             Input::Peer(_, PeerMessage::Write { write, .. }) => convert_write(write),
-            Input::Peer(_, PeerMessage::Remove(removal)) => {
-                Some(Update::from_removals(removal.mailbox_id, &removal.cell_ids))
-            }
+            Input::Peer(_, PeerMessage::Remove(removal)) => Some((
+                Update::from_removals(removal.mailbox_id, &removal.cell_ids),
+                true,
+            )),
             _ => None,
         }
     }
 }
 
-fn convert_write(write: &MailboxWrite) -> Option<Update<'_>> {
-    let Operation::Update { append, remove } = &write.operation else {
-        return None;
-    };
-    Some(Update {
+fn convert_write(write: &MailboxWrite) -> Option<(Update<'_>, bool)> {
+    let (append, remove) = write.operation.get_changes();
+    let update = Update {
         remove,
         ..Update::from_appends(write.mailbox_id, append)
-    })
+    };
+    let is_marked = matches!(write.operation, Operation::MarkedAppend { .. });
+    (append.len() + remove.len() > 0).then_some((update, is_marked))
 }

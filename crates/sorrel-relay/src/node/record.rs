@@ -23,10 +23,16 @@ pub struct RecordState {
     /// The store keeps it beside the encoded value.
     #[serde(skip)]
     pub is_sealed: bool,
-    /// Ascending, so the order shows no history.
-    pub tokens: SmallVec<[ReaderToken; 2]>,
+    /// Those of the readers.
+    pub tokens: TokenSet,
+    /// Those of the writers.
+    pub markers: TokenSet,
     pub acceptor: Option<Acceptor>,
 }
+
+/// Ascending, so the order shows no history.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenSet(SmallVec<[ReaderToken; 2]>);
 
 impl RecordState {
     /// Returns `None` if the value of `record` is not in [`FORMAT_VERSION`].
@@ -47,19 +53,10 @@ impl RecordState {
         Record { is_sealed, value }
     }
 
-    pub fn has_token(&self, token: &ReaderToken) -> bool {
-        self.tokens.binary_search(token).is_ok()
-    }
-
-    /// Returns the state after `update`, or `None` if that would have too many tokens.
+    /// Returns the state after a reader's `update`, or `None` if that would have too many tokens.
     pub fn apply_token_update(&self, update: &TokenUpdate) -> Option<Self> {
         let mut state = self.clone();
-        state
-            .tokens
-            .retain(|token| !update.replaced.contains(token));
-        state.insert_token(update.token);
-        let max_count = (self.tokens.len()).clamp(MAX_READER_TOKENS, MAX_MERGED_TOKENS);
-        (state.tokens.len() <= max_count).then_some(state)
+        state.tokens.apply_update(update).then_some(state)
     }
 
     /// Tokens merge by union. A replica that missed an update restores the tokens that it replaced,
@@ -67,14 +64,42 @@ impl RecordState {
     pub fn merge(&self, other: Self) -> Self {
         let mut state = self.clone();
         state.is_sealed |= other.is_sealed;
-        (other.tokens.into_iter()).for_each(|token| state.insert_token(token));
+        state.tokens.extend(other.tokens.0);
+        state.markers.extend(other.markers.0);
         state.acceptor = (state.acceptor.into_iter().chain(other.acceptor)).reduce(Acceptor::merge);
         state
     }
+}
 
-    fn insert_token(&mut self, token: ReaderToken) {
-        if let Err(index) = self.tokens.binary_search(&token) {
-            self.tokens.insert(index, token);
+impl TokenSet {
+    pub fn as_slice(&self) -> &[ReaderToken] {
+        &self.0
+    }
+
+    pub fn contains(&self, token: &ReaderToken) -> bool {
+        self.0.binary_search(token).is_ok()
+    }
+
+    /// Returns false, and changes nothing, if the result would have too many tokens.
+    pub fn apply_update(&mut self, update: &TokenUpdate) -> bool {
+        let is_kept =
+            |token: &ReaderToken| *token != update.token && !update.replaced.contains(token);
+        let kept_count = self.0.iter().filter(|token| is_kept(token)).count();
+        let is_allowed = kept_count < (self.0.len()).clamp(MAX_READER_TOKENS, MAX_MERGED_TOKENS);
+        if is_allowed {
+            self.0.retain(|token| is_kept(token));
+            self.extend([update.token]);
+        }
+        is_allowed
+    }
+}
+
+impl Extend<ReaderToken> for TokenSet {
+    fn extend<I: IntoIterator<Item = ReaderToken>>(&mut self, tokens: I) {
+        for token in tokens {
+            if let Err(index) = self.0.binary_search(&token) {
+                self.0.insert(index, token);
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A replica's answer to a coordinator.
 
-use sorrel_store::{StoreError, Update};
+use sorrel_store::{Record, StoreError, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::RefusalReason;
 
@@ -98,14 +98,38 @@ fn apply_write(
     // Repair copies unconfirmed cells to sealed replicas, so duplicates and probes must not count.
     let needs_unsealed = matches!(
         write.operation,
-        Operation::Probe(_) | Operation::AddToken(_)
+        Operation::Probe(_) | Operation::AddToken(_) | Operation::MarkedAppend { .. }
     ) || !write.operation.get_changes().0.is_empty();
     if needs_unsealed && context.store.is_sealed(&mailbox_id)? {
         return Ok(Vote::Sealed);
     }
     match &write.operation {
         Operation::Update { .. } | Operation::ReservedUpdate { .. } => {
-            apply_update(context, subscriptions, write)
+            apply_update(context, subscriptions, write, None)
+        }
+        Operation::MarkedAppend { marker, .. } => {
+            let mut record = context.load_record(&mailbox_id)?;
+            let encoded = (record.markers.apply_update(marker)).then(|| record.encode());
+            Ok(
+                match apply_update(context, subscriptions, write, encoded.as_ref())? {
+                    Vote::Stored { is_under_pressure } => {
+                        let markers = record.markers.as_slice().iter().copied();
+                        let markers = markers.filter(|token| *token != marker.token).collect();
+                        Vote::Marked {
+                            is_under_pressure,
+                            markers,
+                        }
+                    }
+                    vote => vote,
+                },
+            )
+        }
+        &Operation::ReadMarkers { should_seal } => {
+            if should_seal {
+                subscriptions.seal_mailbox(context, mailbox_id)?;
+            }
+            let record = context.load_record(&mailbox_id)?;
+            Ok(Vote::Markers(record.markers.as_slice().into()))
         }
         Operation::Probe(cell_ids) => {
             let states = cell_ids.iter();
@@ -140,17 +164,22 @@ fn apply_update(
     context: &mut Context,
     subscriptions: &mut Subscriptions,
     write: &MailboxWrite,
+    record: Option<&Record>,
 ) -> Result<Vote, StoreError> {
     let level = context.get_shard_space_level(context.get_shard(&write.mailbox_id));
     let quota_cells = context.options.mailbox_quota_cells;
     let (append, remove) = write.operation.get_changes();
     let max_cell_count = match write.operation {
-        Operation::ReservedUpdate { .. } => space::get_reserved_limit(quota_cells),
+        Operation::ReservedUpdate { .. }
+        | Operation::MarkedAppend {
+            is_reserved: true, ..
+        } => space::get_reserved_limit(quota_cells),
         _ => space::get_mailbox_limit(level, quota_cells),
     };
     let update = Update {
         remove,
         max_cell_count,
+        record,
         ..Update::from_appends(write.mailbox_id, append)
     };
     match subscriptions.apply_update(context, update) {

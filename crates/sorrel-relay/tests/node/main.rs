@@ -7,6 +7,7 @@ mod drains;
 mod gossip;
 mod malformed;
 mod map;
+mod markers;
 mod membership;
 mod pods;
 mod quota;

@@ -132,9 +132,17 @@ impl Subscription {
         previous: &RecordState,
         record: &RecordState,
     ) {
-        let is_new = |token: &&_| !previous.has_token(token) && !self.own_tokens.contains(token);
-        let tokens: Vec<_> = record.tokens.iter().filter(is_new).copied().collect();
-        self.own_tokens.retain(|token| !record.has_token(token));
+        let is_new =
+            |token: &&_| !previous.tokens.contains(token) && !self.own_tokens.contains(token);
+        let tokens: Vec<_> = record
+            .tokens
+            .as_slice()
+            .iter()
+            .filter(is_new)
+            .copied()
+            .collect();
+        self.own_tokens
+            .retain(|token| !record.tokens.contains(token));
         if self.has_pushed && (!tokens.is_empty() || record.is_sealed && !self.is_sealed) {
             self.is_sealed = record.is_sealed;
             self.send_push(context, Vec::new(), false, tokens);
@@ -276,7 +284,12 @@ impl Subscription {
         let pushed_count = read.cells.len();
         if pushed_count > 0 || is_caught_up || !self.has_pushed {
             self.is_sealed |= record.is_sealed;
-            self.send_push(context, read.cells, is_caught_up, record.tokens.into_vec());
+            self.send_push(
+                context,
+                read.cells,
+                is_caught_up,
+                record.tokens.as_slice().into(),
+            );
         }
         Ok(match is_complete && self.snapshot_check.is_some() {
             true => ScanProgress::NeedsRead(pushed_count),

@@ -1,0 +1,117 @@
+//! Turns the votes on one write into its response.
+
+use sorrel_store::EntryState;
+use sorrel_wire::ReaderToken;
+use sorrel_wire::mailbox::{CellState, WriteResponse};
+
+use crate::message::{Operation, Vote};
+
+/// Returns the response so far, and whether further votes cannot improve it. `votes` are those of
+/// distinct replicas in one shard epoch.
+pub fn count_votes<'a>(
+    operation: &Operation,
+    votes: impl Iterator<Item = &'a Vote> + Clone,
+    quorum_size: usize,
+) -> Option<(WriteResponse, bool)> {
+    let count_matches = |is_match: fn(&&Vote) -> bool| votes.clone().filter(is_match).count();
+    let is_seal = matches!(operation, Operation::Seal);
+    if count_matches(|vote| matches!(vote, Vote::Sealed)) >= if is_seal { quorum_size } else { 1 } {
+        return Some((WriteResponse::Sealed, true));
+    }
+    if count_matches(|vote| !matches!(vote, Vote::Busy | Vote::Abstained)) < quorum_size {
+        return None;
+    }
+    match operation {
+        Operation::Probe(cell_ids) => Some(count_probe_votes(votes, cell_ids.len(), quorum_size)),
+        Operation::ReadMarkers { .. } => Some((WriteResponse::Markers(merge_markers(votes)), true)),
+        Operation::MarkedAppend { .. } => match count_update_votes(votes.clone(), quorum_size)? {
+            (WriteResponse::Confirmed { is_under_pressure }, is_final) => {
+                let markers = merge_markers(votes);
+                Some((
+                    WriteResponse::Marked {
+                        is_under_pressure,
+                        markers,
+                    },
+                    is_final,
+                ))
+            }
+            refusal => Some(refusal),
+        },
+        _ => count_update_votes(votes, quorum_size),
+    }
+}
+
+fn count_update_votes<'a>(
+    votes: impl Iterator<Item = &'a Vote>,
+    quorum_size: usize,
+) -> Option<(WriteResponse, bool)> {
+    let (mut stored_count, mut refused_count) = (0, 0);
+    let mut is_under_pressure = false;
+    let mut refusal = None;
+    for vote in votes {
+        match *vote {
+            Vote::Stored {
+                is_under_pressure: is_replica_under_pressure,
+            }
+            | Vote::Marked {
+                is_under_pressure: is_replica_under_pressure,
+                ..
+            } => {
+                stored_count += 1;
+                is_under_pressure |= is_replica_under_pressure;
+            }
+            Vote::Refused(reason) => {
+                refused_count += 1;
+                is_under_pressure = true;
+                refusal = Some(reason);
+            }
+            _ => {}
+        }
+    }
+    if stored_count >= quorum_size {
+        return Some((WriteResponse::Confirmed { is_under_pressure }, true));
+    }
+    Some((
+        WriteResponse::Refused(refusal?),
+        refused_count >= quorum_size,
+    ))
+}
+
+fn count_probe_votes<'a>(
+    votes: impl Iterator<Item = &'a Vote> + Clone,
+    cell_count: usize,
+    quorum_size: usize,
+) -> (WriteResponse, bool) {
+    let mut is_final = true;
+    let states = (0..cell_count).map(|index| {
+        let count_state = |state| {
+            let is_match = |vote: &&Vote| {
+                matches!(vote, Vote::Probed(states) if states.get(index) == Some(&state))
+            };
+            votes.clone().filter(is_match).count()
+        };
+        // A tombstone on a minority is not enough: a read could miss both it and its ack's token.
+        let tombstone_count = count_state(EntryState::Tombstone);
+        if tombstone_count + count_state(EntryState::Live) < quorum_size {
+            is_final &= count_state(EntryState::Absent) >= quorum_size;
+            CellState::Unknown
+        } else if tombstone_count > 0 {
+            CellState::Removed
+        } else {
+            CellState::Stored
+        }
+    });
+    (WriteResponse::Probed(states.collect()), is_final)
+}
+
+fn merge_markers<'a>(votes: impl Iterator<Item = &'a Vote>) -> Vec<ReaderToken> {
+    let mut union = Vec::new();
+    for vote in votes {
+        if let Vote::Marked { markers, .. } | Vote::Markers(markers) = vote {
+            union.extend(markers);
+        }
+    }
+    union.sort_unstable();
+    union.dedup();
+    union
+}
