@@ -436,13 +436,15 @@ impl Review<'_> {
         } else {
             &[latest_id]
         };
+        let (exchange, timers) = (&mut self.inputs.exchange, &mut self.context.timers);
         // The owner too: it may have caught up and told only an author that is gone.
         for &peer_id in polled_ids.iter().chain([&owner_id]) {
-            if !self.inputs.exchange.is_polled(peer_id) {
-                self.inputs.exchange.poll(peer_id, &mut self.context.timers);
-                self.context
-                    .timers
-                    .start(Timer::CustodyReview, timing.get_holder_timeout());
+            if !exchange.is_polled(peer_id) {
+                match peer_id == owner_id {
+                    true => exchange.poll_fully(peer_id, timers),
+                    false => exchange.poll(peer_id, timers),
+                }
+                timers.start(Timer::CustodyReview, timing.get_holder_timeout());
             }
         }
     }

@@ -1,5 +1,7 @@
 //! What the app reads from a device, and deletes once it has read it.
 
+use std::collections::BTreeMap;
+
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Device;
@@ -98,11 +100,18 @@ impl<S: Storage> Device<S> {
             let own_id = identities.get_current_id();
             let member_ids = roster.iterate_members().map(|(id, _)| id);
             let peer_ids = Vec::from_iter(member_ids.filter(|&id| id != own_id));
+            // The outbox uploads a blob that is not `sent` for each new member.
+            let streams = outbox.get_streams().iter();
+            let queued = streams.filter(|stream| stream.sent_seq < stream.get_head_seq(history));
+            let sent_seqs =
+                BTreeMap::from_iter(queued.map(|stream| (stream.get_branch_id(), stream.sent_seq)));
             let get_prunable_seq = |id, branch: &Branch| {
                 if peer_ids.is_empty() && outbox.find_stream(id).is_some() {
                     return 0;
                 }
-                branch.find_least_mark(peer_ids.iter().copied(), |marks| marks.acknowledged)
+                let acknowledged_seq =
+                    branch.find_least_mark(peer_ids.iter().copied(), |marks| marks.acknowledged);
+                acknowledged_seq.min(sent_seqs.get(&id).copied().unwrap_or(u64::MAX))
             };
             Ok(history.prune(through, get_prunable_seq, &mut context.database)?)
         })
