@@ -39,6 +39,8 @@ pub(crate) type ChangeResult = Result<(), Rejection>;
 pub(crate) struct Changes {
     stored: Cached<StoredChanges>,
     check: Option<Check>,
+    /// The changes that were queued when this process opened the storage.
+    inherited_ids: Vec<ChangeId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ struct QueuedChange {
     is_forced: bool,
     /// The ID that this device had at the request.
     own_id: DeviceId,
+    /// It may come from a backup, whose original has rejected it.
+    is_stale: bool,
     /// The slot that it has claimed, with an unknown outcome.
     claimed: Option<LogPosition>,
 }
@@ -108,6 +112,7 @@ impl Changes {
             change,
             is_forced,
             own_id,
+            is_stale: false,
             claimed: None,
         });
         id
@@ -121,6 +126,18 @@ impl Changes {
         }
         let stored = &mut *self.stored;
         stored.queued.rotate_right(stored.imported_count);
+    }
+
+    pub fn record_inherited(&mut self) {
+        let requested = self.stored.queued.iter().skip(self.stored.imported_count);
+        self.inherited_ids = requested.map(|queued| queued.id).collect();
+    }
+
+    /// This storage has turned out to be a copy.
+    pub fn mark_inherited_stale(&mut self) {
+        for queued in &mut self.stored.queued {
+            queued.is_stale |= self.inherited_ids.contains(&queued.id);
+        }
     }
 
     /// Returns whether the roster may still have a device that this one had removed in version 1.
@@ -217,6 +234,7 @@ impl Changes {
                 continue;
             }
             let verdict = match &queued.change {
+                _ if queued.is_stale => Some(Err(Rejection::Restored)),
                 Change::Add { card, .. }
                     if roster.get_listing(card.derive_device_id()).is_some() =>
                 {

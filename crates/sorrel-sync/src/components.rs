@@ -127,6 +127,7 @@ impl Components {
             was_drained: false,
         };
         components.reload(context)?;
+        components.changes.record_inherited();
         // The process that was uploading a status has probably ended.
         for peer_id in components.liveness.iterate_peer_ids() {
             context.timers.expire_if_set(Timer::StatusUpload(peer_id));

@@ -91,6 +91,7 @@ mod tests {
                     address: address.clone(),
                     holder_id,
                     has_copy: false,
+                    first_epoch: 0,
                 },
             )
         };

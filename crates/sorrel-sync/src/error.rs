@@ -149,8 +149,8 @@ pub enum Rejection {
     #[error("the last member cannot leave its group; delete its directory instead")]
     LastMember,
 
-    /// The request to leave was made before the storage turned out to be a backup or a clone.
-    #[error("this device has continued under a new ID since it was to leave; let it leave again")]
+    /// The storage has turned out to be a backup or a clone, and the request may be its original's.
+    #[error("this device has continued under a new ID since the request; repeat the request")]
     Restored,
 
     /// Another member has removed this device.

@@ -24,6 +24,7 @@ pub(crate) struct Peer {
     pub holder_id: DeviceId,
     /// A copy of it has joined, so the storage that made its acknowledgments may be gone.
     pub has_copy: bool,
+    pub first_epoch: u64,
 }
 
 impl Group {
@@ -36,6 +37,9 @@ impl Group {
                 address: roster.derive_address(&epoch, peer_id),
                 holder_id: member.holder_id,
                 has_copy: roster.has_copy(peer_id),
+                first_epoch: roster
+                    .get_listing(peer_id)
+                    .map_or(0, |listing| listing.first_epoch),
             };
             (peer_id, peer)
         });

@@ -40,7 +40,8 @@ pub(crate) struct StoredHistory {
     inbox: InboxBounds,
     /// This device has founded the group, or a member has told it all that was sent before it joined.
     has_heads: bool,
-    has_lost_history: bool,
+    /// The last epoch in which no member had the heads.
+    lost_history_epoch: Option<u64>,
 }
 
 impl History {
@@ -69,7 +70,7 @@ impl History {
             stored: Cached::new(StoredHistory {
                 inbox,
                 has_heads,
-                has_lost_history: false,
+                lost_history_epoch: None,
             }),
             streams: streams
                 .map(|stream| (stream.author, Cached::new(stream)))
@@ -86,22 +87,22 @@ impl History {
         self.stored.has_heads
     }
 
-    pub fn has_lost_history(&self) -> bool {
-        self.stored.has_lost_history
+    pub fn get_lost_history_epoch(&self) -> Option<u64> {
+        self.stored.lost_history_epoch
     }
 
     /// Records that this device knows all that any member knows of the time before it joined.
     pub fn accept_heads(
         &mut self,
-        has_lost_history: bool,
+        lost_history_epoch: Option<u64>,
         database: &mut Database,
     ) -> StorageResult {
         let stored = &mut *self.stored;
-        if has_lost_history {
+        if lost_history_epoch > stored.lost_history_epoch {
+            stored.lost_history_epoch = lost_history_epoch;
             stored.inbox.append(database, StoredContent::LostHistory)?;
         }
         stored.has_heads = true;
-        stored.has_lost_history |= has_lost_history;
         Ok(())
     }
 
@@ -250,14 +251,43 @@ impl History {
             .raise_marks(id.index, device_id, marks)
     }
 
-    pub fn forget_marks(&mut self, device_id: DeviceId) {
-        for branch in self
-            .streams
-            .values_mut()
-            .flat_map(|stream| &mut stream.branches)
-        {
-            branch.marks.remove(&device_id);
+    pub fn record_pruned(&mut self, author: DeviceId, device_id: DeviceId, pruned_seq: u64) {
+        if pruned_seq > self.get_pruned_seq(author, device_id) {
+            let stream = self.get_stream_mut(author);
+            stream.pruned_seqs.insert(device_id, pruned_seq);
         }
+    }
+
+    /// Returns the record of `author` through which `device_id` may lack blobs that it has acknowledged.
+    pub fn get_pruned_seq(&self, author: DeviceId, device_id: DeviceId) -> u64 {
+        let stream = self.get_stream(author);
+        let seq = stream.and_then(|stream| stream.pruned_seqs.get(&device_id));
+        seq.copied().unwrap_or(0)
+    }
+
+    pub fn forget_marks(&mut self, device_id: DeviceId) {
+        for stream in self.streams.values_mut() {
+            stream.pruned_seqs.remove(&device_id);
+            for branch in &mut stream.branches {
+                branch.marks.remove(&device_id);
+            }
+        }
+    }
+
+    /// Returns whether two storages may have written the stream of `author`.
+    pub fn has_copy(&self, author: DeviceId, roster: &Roster) -> bool {
+        let has_fork = |stream: &Stream| {
+            stream.has_copy
+                || stream
+                    .branches
+                    .iter()
+                    .any(|branch| branch.parent_index.is_some())
+        };
+        roster.has_copy(author) || self.get_stream(author).is_some_and(has_fork)
+    }
+
+    pub fn record_copy(&mut self, author: DeviceId) {
+        self.get_stream_mut(author).has_copy = true;
     }
 
     /// Deletes the inbox entries up to `through`, and then the blobs that are out of the inbox, up to

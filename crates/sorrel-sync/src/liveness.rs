@@ -38,6 +38,8 @@ pub(crate) struct PeerLiveness {
     heard_at: Instant,
     /// The newest epoch in which it has written to this device.
     heard_epoch: Option<u64>,
+    /// The newest epoch in which it has sent a full status.
+    inventory_epoch: Option<u64>,
     /// Its mailboxes of earlier epochs need no release.
     first_epoch: u64,
     /// Since when an answer is due and no cell has arrived.
@@ -74,6 +76,7 @@ impl Liveness {
             self.peers.entry(peer_id).or_insert(PeerLiveness {
                 heard_at: now,
                 heard_epoch: None,
+                inventory_epoch: None,
                 first_epoch: listing.first_epoch,
                 silent_since: None,
                 probe_count: 0,
@@ -119,6 +122,14 @@ impl Liveness {
             peer.probe_count = MAX_STALLED_PROBE_COUNT;
             context.timers.stop(Timer::Probe(peer_id));
         }
+    }
+
+    pub fn get_inventory_epoch(&self, peer_id: DeviceId) -> Option<u64> {
+        self.peers[&peer_id].inventory_epoch
+    }
+
+    pub fn record_inventory(&mut self, peer_id: DeviceId, epoch: u64) {
+        self.get_peer_mut(peer_id).inventory_epoch = Some(epoch);
     }
 
     /// Records that `peer_id` has acknowledged more own records.

@@ -94,6 +94,8 @@ pub(crate) struct Report {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BranchSummary {
     pub head: RecordId,
+    /// It may lack the blobs through here.
+    pub pruned_seq: u64,
     /// The aggregate: a member that is not listed has acknowledged `head`.
     pub lags: Option<Vec<Lag>>,
 }
@@ -112,8 +114,10 @@ pub(crate) struct Lag {
 pub(crate) struct Inventory {
     /// The sender knows all that was sent before this epoch. A new device does not, at first.
     pub has_heads: bool,
-    /// It has reported a loss of unknown size, which a new device then reports too.
-    pub has_lost_history: bool,
+    /// The epoch of its last loss of unknown size, which a new device then reports too.
+    pub lost_history_epoch: Option<u64>,
+    /// For a recipient that needs the heads: the authors that have had a copy.
+    pub copied_ids: Vec<DeviceId>,
     /// The ends of its gaps, and of the runs of records behind them.
     pub unapplied: Vec<RecordId>,
     /// The cards of authors that were removed before the recipient joined.

@@ -195,7 +195,9 @@ impl Repair {
                 .iterate_peer_ids()
                 .all(|id| self.is_without_heads(id))
         {
-            inputs.history.accept_heads(true, &mut context.database)?;
+            inputs
+                .history
+                .accept_heads(Some(inputs.group.epoch), &mut context.database)?;
             announce_to_all(&mut inputs, context);
         }
         if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0
@@ -434,22 +436,10 @@ impl Repair {
     /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.
     fn may_hold(&self, peer_id: DeviceId, ranges: &[RecordRange]) -> bool {
         let peer = self.stored.peers.get(&peer_id);
+        let lacked = peer.map_or(&[][..], |peer| &peer.lacked);
         ranges
             .iter()
-            .any(|range| peer.is_none_or(|peer| !peer.lacks_range(range)))
-    }
-}
-
-impl PeerRepair {
-    /// An answer to an earlier form of `range` does not count if it would put records that have
-    /// arrived since into the loss report.
-    fn lacks_range(&self, range: &RecordRange) -> bool {
-        let request = self.request.as_ref().filter(|_| self.is_answered);
-        let is_current = request.is_some_and(|request| request.ranges.contains(range));
-        self.lacked.iter().any(|lacked| {
-            lacked.id == range.get_last_id()
-                && (is_current || lacked.common_seq.is_none_or(|seq| seq >= range.after_seq))
-        })
+            .any(|range| lacked.iter().all(|lacked| lacked.id != range.get_last_id()))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The peer would otherwise find its old mailbox unsealed and empty, and stay in its epoch for good.
 
-use sorrel_wire::mailbox::WriteOperation;
+use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
 
 use crate::context::Context;
@@ -17,10 +17,14 @@ use crate::storage::StorageResult;
 pub(crate) struct Replay {
     /// The next epoch whose beginning is repeated.
     next_epoch: Option<u64>,
+    /// The relay has lost something. Until then each epoch is only checked.
+    has_loss: bool,
     step: Option<(Step, Requests)>,
 }
 
 enum Step {
+    /// A probe for the seal with which this epoch began.
+    Check(u64),
     /// The claims of an entry, and of the invalid ones before it.
     Claim(Epoch, SlotValue),
     /// Its seals and its welcome.
@@ -28,8 +32,16 @@ enum Step {
 }
 
 impl Replay {
-    /// Repeats the log from the oldest epoch that `peer_id` may be in.
-    pub fn start(&mut self, peer_id: DeviceId, undrained_epoch: u64, roster: &Roster) {
+    /// Repeats the log from the oldest epoch that `peer_id` may be in. Without `has_loss`, it starts
+    /// at the first epoch whose seal is gone.
+    pub fn start(
+        &mut self,
+        peer_id: DeviceId,
+        undrained_epoch: u64,
+        has_loss: bool,
+        roster: &Roster,
+    ) {
+        self.has_loss |= has_loss;
         // A device that has never answered may lack its welcome too.
         let is_new = roster
             .get_listing(peer_id)
@@ -52,7 +64,16 @@ impl Replay {
                 let Some(responses) = requests.poll(context) else {
                     return Ok(());
                 };
-                if let Some((Step::Claim(epoch, expected), _)) = self.step.take() {
+                let step = self.step.take();
+                if let Some((Step::Check(number), _)) = step
+                    && !responses
+                        .iter()
+                        .all(|response| matches!(response, WriteResponse::Sealed))
+                {
+                    self.has_loss = true;
+                    self.next_epoch = self.next_epoch.min(Some(number));
+                }
+                if let Some((Step::Claim(epoch, expected), _)) = step {
                     let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
                     if has_other_entry(&epoch, &values, &expected, roster, context)? {
                         roster.mark_forked();
@@ -68,10 +89,22 @@ impl Replay {
                 .take()
                 .filter(|&number| Some(number) <= roster.get_epoch())
             else {
+                self.has_loss = false;
                 return Ok(());
             };
             self.next_epoch = Some(number + 1);
             let previous = Epoch::load(number - 1, &mut context.database)?;
+            if !self.has_loss {
+                let mut requests = Requests::default();
+                for (device_id, _) in roster.iterate_members_of(previous.number) {
+                    let probe = WriteOperation::Probe {
+                        cell_ids: Vec::new(),
+                    };
+                    requests.push(&roster.derive_address(&previous, device_id), probe);
+                }
+                self.step = Some((Step::Check(number), requests));
+                continue;
+            }
             let epoch = Epoch::load(number, &mut context.database)?;
             let Some((attempt, entry)) = &epoch.entry else {
                 continue;

@@ -27,7 +27,7 @@ impl Components {
                 members: vec![Member::new(identity.card.clone(), true)],
             };
             self.roster.start(welcome, &mut context.database)?;
-            self.history.accept_heads(false, &mut context.database)?;
+            self.history.accept_heads(None, &mut context.database)?;
         }
         Ok(())
     }
@@ -42,6 +42,7 @@ impl Components {
         self.outbox
             .start_stream(self.identities.get_current_id(), &self.history);
         self.history.forget_heads();
+        self.changes.mark_inherited_stale();
         self.links.restart_links(context);
         self.exchange.restart_counters();
         self.update_group(context)

@@ -48,10 +48,11 @@ impl Components {
                 self.outbox.rewind(peer_id);
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
-            if result.has_unknown_cell && self.liveness.is_behind(peer_id, group) {
+            if self.liveness.is_behind(peer_id, group) {
                 self.replay.start(
                     peer_id,
                     self.liveness.get_undrained_epoch(peer_id),
+                    result.has_unknown_cell,
                     &self.roster,
                 );
             }

@@ -60,7 +60,15 @@ impl Components {
         );
         let is_member = |id: DeviceId| id != own_id && self.roster.is_member(id);
         let mut has_acknowledged_own = false;
-        for BranchSummary { head, lags } in &report.summaries {
+        for BranchSummary {
+            head,
+            pruned_seq,
+            lags,
+        } in &report.summaries
+        {
+            if is_member(sender) {
+                self.history.record_pruned(head.author, sender, *pruned_seq);
+            }
             let Some(id) = self
                 .history
                 .record_claim(*head, sender, true, &mut context.database)?
@@ -136,6 +144,7 @@ impl Components {
             return Ok(());
         }
         if status.inventory.is_some() {
+            self.liveness.record_inventory(sender, source.epoch);
             let echoes = self.list_echoes(&status.report, &mut context.database)?;
             self.exchange.set_echoes(sender, echoes, context);
         }
@@ -181,6 +190,9 @@ impl Components {
                     .retry_orphans(card.derive_device_id(), &self.roster, context)?;
             }
         }
+        for &author in &inventory.copied_ids {
+            self.history.record_copy(author);
+        }
         for &id in &inventory.unapplied {
             if self
                 .history
@@ -194,8 +206,8 @@ impl Components {
             && !self.history.has_heads()
             && source.owner_id == self.identities.get_current_id()
         {
-            let is_news = inventory.has_lost_history && !self.history.has_lost_history();
-            self.history.accept_heads(is_news, &mut context.database)?;
+            self.history
+                .accept_heads(inventory.lost_history_epoch, &mut context.database)?;
             // The gaps that these heads reveal are reported, and requested, at once.
             self.was_drained = false;
             for peer_id in self.group.iter().flat_map(|group| group.iterate_peer_ids()) {
@@ -255,11 +267,13 @@ impl Components {
                     .extend(self.summarize_branch(id, peer_id, group, database)?);
             }
         }
-        report.summaries.extend(
-            plan.echoes
-                .into_iter()
-                .map(|head| BranchSummary { head, lags: None }),
-        );
+        report
+            .summaries
+            .extend(plan.echoes.into_iter().map(|head| BranchSummary {
+                head,
+                pruned_seq: 0,
+                lags: None,
+            }));
         let identity = self.identities.get_current();
         Ok(Status {
             counter: plan.counter,
@@ -273,9 +287,13 @@ impl Components {
                 .shares
                 .build_batch(peer_id, identity, &self.history, database)?,
             inventory: is_full
-                .then(|| self.build_inventory(peer_id, database))
+                .then(|| self.build_inventory(peer_id, group, database))
                 .transpose()?,
         })
+    }
+
+    fn needs_heads(&self, peer_id: DeviceId, group: &Group) -> bool {
+        self.liveness.is_behind(peer_id, group) || self.repair.is_without_heads(peer_id)
     }
 
     /// Names the head of the branch `id`, and how far the other members are behind it.
@@ -290,9 +308,7 @@ impl Components {
         let branch = &stream.branches[id.index];
         // A blob that is still in the outbox may never be sent, so the peer does not wait for it.
         // A peer that needs the heads does: another copy of this storage may have sent that blob.
-        let needs_heads =
-            self.liveness.is_behind(peer_id, group) || self.repair.is_without_heads(peer_id);
-        let own_stream = (id == BranchId::first(group.own_id) && !needs_heads)
+        let own_stream = (id == BranchId::first(group.own_id) && !self.needs_heads(peer_id, group))
             .then(|| self.outbox.get_current_stream());
         let seq = own_stream.map_or(branch.head.seq, |own| {
             own.get_uploaded_seq(peer_id, &self.history)
@@ -312,6 +328,7 @@ impl Components {
         });
         Ok(Some(BranchSummary {
             head: stream.read_id(id.index, seq, database)?,
+            pruned_seq: stream.find_pruned_seq(id.index),
             lags: Some(lags.collect()),
         }))
     }
@@ -319,6 +336,7 @@ impl Components {
     fn build_inventory(
         &mut self,
         peer_id: DeviceId,
+        group: &Group,
         database: &mut Database,
     ) -> StorageResult<Inventory> {
         let mut unapplied = Vec::new();
@@ -350,9 +368,15 @@ impl Components {
                     .any(|branch| branch.get_marks(peer_id).acknowledged < branch.head.seq.max(1))
         };
         let former_ids = self.history.iterate_authors().filter(may_be_unknown);
+        let needs_heads = self.needs_heads(peer_id, group);
+        let copied_ids = self
+            .history
+            .iterate_authors()
+            .filter(|&author| needs_heads && self.history.has_copy(author, &self.roster));
         Ok(Inventory {
             has_heads: self.history.has_heads(),
-            has_lost_history: self.history.has_lost_history(),
+            lost_history_epoch: self.history.get_lost_history_epoch(),
+            copied_ids: copied_ids.collect(),
             unapplied,
             former_cards: former_ids
                 .filter_map(|id| self.roster.get_card(id).cloned())
@@ -379,6 +403,7 @@ pub(super) fn build_acknowledgment(
             author: id.author,
             position: branch.head,
         },
+        pruned_seq: history.get_stream_of(id).find_pruned_seq(id.index),
         lags: None,
     });
     Report {

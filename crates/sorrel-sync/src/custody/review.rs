@@ -111,12 +111,31 @@ impl Review<'_> {
             .is_under_pressure(self.inputs.group.get_address(peer_id))
     }
 
-    /// A holder that has been silent for long counts only where the alternative is a refusal.
+    /// A holder that has been silent for long counts only where the alternative is a refusal. One that
+    /// has not heard of `owner_id` may still prune what it has acknowledged.
+    fn is_holder_counted(&self, holder_id: DeviceId, owner_id: DeviceId) -> bool {
+        let first_epoch = self.inputs.group.peers[&owner_id].first_epoch;
+        (self.is_under_pressure(owner_id) || self.responsive_ids.contains(&holder_id))
+            && self.inputs.liveness.get_inventory_epoch(holder_id) >= Some(first_epoch)
+    }
+
     fn find_releasable_seq(&self, branch: &Branch, owner_id: DeviceId) -> u64 {
-        let is_urgent = self.is_under_pressure(owner_id);
         compute_releasable_seq(branch, owner_id, self.inputs.group, |holder_id| {
-            is_urgent || self.responsive_ids.contains(&holder_id)
+            self.is_holder_counted(holder_id, owner_id)
         })
+    }
+
+    /// Returns the record through which the copies of `owner_id` stay in its mailbox, because the
+    /// holders of the record `seq` have pruned or lost those blobs before it joined.
+    fn find_unheld_seq(&self, id: BranchId, seq: u64, owner_id: DeviceId) -> u64 {
+        let history = self.inputs.history;
+        let holder_ids = self.inputs.group.iterate_holder_ids().filter(|&holder_id| {
+            holder_id != owner_id
+                && history.get_marks(id, holder_id).acknowledged >= seq
+                && self.is_holder_counted(holder_id, owner_id)
+        });
+        let seqs = holder_ids.map(|holder_id| history.get_pruned_seq(id.author, holder_id));
+        seqs.min().unwrap_or(0).min(seq)
     }
 
     fn list_lagging_peers(&self, branch: &Branch, is_author: bool) -> Vec<LaggingPeer> {
@@ -146,13 +165,15 @@ impl Review<'_> {
         through_seq: u64,
         redeposit: Option<u64>,
     ) -> bool {
-        let (owner_id, inputs) = (peer.device_id, &mut self.inputs);
+        let owner_id = peer.device_id;
         if through_seq <= peer.after_seq || self.busy_ids.contains(&owner_id) {
             return false;
         }
+        let unheld_seq = self.find_unheld_seq(id, through_seq, owner_id);
+        let inputs = &mut self.inputs;
         let copies = Copies {
             branch_id: id,
-            after_seq: peer.after_seq,
+            after_seq: peer.after_seq.max(unheld_seq),
             through_seq,
             redeposit,
             status_counter: inputs.exchange.announce(owner_id, &mut self.context.timers),

@@ -135,7 +135,9 @@ impl History {
     ) -> StorageResult {
         let (sender, last_seq) = (last.author, last.position.seq);
         // Two copies of an author may have forked its stream anywhere.
-        let common_seq = common_seq.or(roster.has_copy(sender).then_some(0));
+        let common_seq = self
+            .has_copy(sender, roster)
+            .then(|| common_seq.unwrap_or(0));
         if let Some(first_seq) = self
             .get_stream_mut(sender)
             .skip_to(last.position, common_seq)

@@ -32,6 +32,11 @@ pub(crate) struct Stream {
     pub claims: Vec<Claim>,
     /// The first and the last sequence number of each loss report.
     pub lost_ranges: Vec<(u64, u64)>,
+    /// A member has said that the author has had a copy.
+    pub has_copy: bool,
+    /// For each member, the record through which it may have pruned or lost the blobs that it has
+    /// acknowledged.
+    pub pruned_seqs: BTreeMap<DeviceId, u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -143,6 +148,8 @@ impl Stream {
             highest_orphan_seq: 0,
             claims: Vec::new(),
             lost_ranges: Vec::new(),
+            has_copy: false,
+            pruned_seqs: BTreeMap::new(),
         }
     }
 
@@ -194,17 +201,11 @@ impl Stream {
     /// Continues the stream after the lost record `last`. Returns the sequence number at which the
     /// loss begins, unless an earlier report covers it.
     ///
-    /// `common_seq` is a stored record that is known to precede `last`. Without one, the report covers
-    /// every number that the lost branch may have had.
+    /// If the stream may have a fork, `common_seq` is a stored record that is known to precede `last`, or 0.
     pub fn skip_to(&mut self, last: Position, common_seq: Option<u64>) -> Option<u64> {
         let highest_seq = self.get_highest_seq();
-        let has_fork = self
-            .branches
-            .iter()
-            .any(|branch| branch.parent_index.is_some());
         let after_seq = match common_seq {
             Some(seq) => seq.min(last.seq - 1),
-            None if has_fork => 0,
             None if last.seq > highest_seq => highest_seq,
             None if self.is_reported_lost(last.seq) => last.seq - 1,
             None => 0,
@@ -221,6 +222,17 @@ impl Stream {
         }
         self.lost_ranges.push((after_seq + 1, last.seq));
         Some(after_seq + 1)
+    }
+
+    /// Returns the last record on the path of branch `index` whose blob is pruned or lost.
+    pub fn find_pruned_seq(&self, index: usize) -> u64 {
+        let branch = &self.branches[index];
+        match branch.parent_index {
+            Some(parent_index) if branch.pruned_seq == branch.base.seq => {
+                self.find_pruned_seq(parent_index).min(branch.base.seq)
+            }
+            _ => branch.pruned_seq,
+        }
     }
 
     /// Returns whether the path of branch `index` starts at the first record, and not after a loss.
@@ -347,6 +359,6 @@ mod tests {
         let mut stream = create_stream(10);
         stream.append(0, create_position(4, 0), create_position(5, 1));
         assert_eq!(stream.skip_to(create_position(20, 1), Some(4)), Some(5));
-        assert_eq!(stream.skip_to(create_position(30, 2), None), Some(1));
+        assert_eq!(stream.skip_to(create_position(30, 2), Some(0)), Some(1));
     }
 }

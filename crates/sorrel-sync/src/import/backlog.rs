@@ -122,7 +122,7 @@ impl Backlog {
             context.database.delete_table(table)?;
         }
         if self.has_full_status {
-            history.accept_heads(false, &mut context.database)?;
+            history.accept_heads(None, &mut context.database)?;
         }
         let claims = std::mem::take(&mut self.claims);
         apply_records(claims, (&old_roster, roster), history, context)
