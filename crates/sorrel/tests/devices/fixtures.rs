@@ -1,13 +1,13 @@
-//! A stored deployment: three nodes with undelivered cells, a gateway, and two devices with blobs in
-//! their outboxes. The real programs open it and deliver everything.
+//! Stored deployments: nodes with undelivered cells, a gateway, and devices with blobs in their
+//! outboxes. The real programs open them and deliver everything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
 use sorrel_client::{
     Client, ClientOptions, DeviceConfig, SqliteStorage, StorageKey, StorageOptions, SyncPhase,
@@ -19,7 +19,7 @@ use sorrel_relay::map::Incarnation;
 use sorrel_store::{DigestKey, Store, StoreConfig, TieredStore};
 use sorrel_wire::keys::derive_bytes;
 
-use crate::support::command::{EXECUTABLE, get_status};
+use crate::support::command::*;
 use crate::support::*;
 
 const PLAIN_DEVICE: &str = "phone";
@@ -98,10 +98,10 @@ async fn create_deployment(directory: &Path) {
 
 /// Moves the cluster in `directory` to the ports of the one in `template`. The product cannot change
 /// a node's address, so this edits the stored maps, and keeps all their other bytes.
-fn replace_ports(directory: &Path, template: &Path) {
-    let node_names = ["node-0", "node-1", "node-2"];
+fn replace_ports(directory: &Path, template: &Path, node_count: usize) {
+    let node_names = ["node-0", "node-1", "node-2"].into_iter().take(node_count);
     let mut addresses = BTreeMap::new();
-    for name in node_names.into_iter().chain(["gateway-0"]) {
+    for name in node_names.clone().chain(["gateway-0"]) {
         let configs = [directory, template]
             .map(|root| load_toml::<toml::Table>(&root.join(name).join("config.toml")).unwrap());
         for key in ["listen_address", "metrics_address"] {
@@ -150,6 +150,19 @@ fn open_store(node_directory: &Path) -> TieredStore {
     TieredStore::open(&path, config, key, Default::default(), Arc::new(|| {})).unwrap()
 }
 
+/// Also returns a stopped cluster, which keeps the ports reserved.
+async fn start_stored_cluster(directory: &Path, node_count: usize) -> (LocalCluster, TestRelay) {
+    let mut template = TestRelay::start().await;
+    template.cluster.stop().await.unwrap();
+    replace_ports(directory, &template.get_path("cluster"), node_count);
+    let options = ClusterOptions {
+        node_count,
+        ..ClusterOptions::new(EXECUTABLE)
+    };
+    let cluster = LocalCluster::start(directory, options);
+    (cluster.await.unwrap(), template)
+}
+
 /// Opens a device with the current URL of `cluster`.
 async fn open_device(directory: &Path, name: &str, cluster: &LocalCluster) -> Client {
     let (directory, options) = (directory.join(name), build_options(name));
@@ -172,13 +185,8 @@ async fn run_key_rotation_step(directory: &Path, step: &str) {
 
 #[tokio::main]
 async fn run_deployment(directory: &Path) {
-    // It keeps its ports reserved while it is stopped.
-    let mut template = TestRelay::start().await;
-    template.cluster.stop().await.unwrap();
     let cluster_directory = directory.join("cluster");
-    replace_ports(&cluster_directory, &template.get_path("cluster"));
-    let cluster = LocalCluster::start(&cluster_directory, ClusterOptions::new(EXECUTABLE));
-    let mut cluster = cluster.await.unwrap();
+    let (mut cluster, _template) = start_stored_cluster(&cluster_directory, 3).await;
     let phone_blobs = list_phone_blobs();
 
     // The phone is still closed, so it cannot repair what the relay has lost.
@@ -254,4 +262,69 @@ async fn upgrades_version_1_device_that_several_processes_open_at_once() {
         assert_eq!(status["outbox"], outbox);
         assert_eq!(status["members"].as_array().unwrap().len(), 2, "{status}");
     }
+}
+
+/// Returns the blobs in `events` as text, by sender.
+fn group_blobs(events: &[Value]) -> BTreeSet<Vec<String>> {
+    assert!(events.iter().all(|event| event["event"] != "lost"));
+    let mut blobs = BTreeMap::<_, Vec<_>>::new();
+    for event in events {
+        for (_, data) in decode_blobs(std::slice::from_ref(event)) {
+            let text = String::from_utf8(data.into()).unwrap();
+            blobs
+                .entry(event["sender"].as_str())
+                .or_default()
+                .push(text);
+        }
+    }
+    blobs.into_values().collect()
+}
+
+async fn list_member_names(directory: &Path) -> BTreeSet<String> {
+    let status = get_status(directory).await;
+    let members = status["members"].as_array().unwrap().iter();
+    BTreeSet::from_iter(members.map(|member| member["name"].as_str().unwrap().into()))
+}
+
+/// `create.sh` in the fixture has its history. The founder and the added device are gone, and the other
+/// three have seen neither that addition nor the removal.
+#[tokio::test]
+async fn upgrades_version_1_group_whose_changes_wait_in_mailboxes() {
+    let fixtures = Fixtures::new("sleeping-group", 1);
+    let directory =
+        fixtures.copy_directory("files", |_| panic!("run create.sh with release 0.1.0"));
+    let (cluster, _template) = start_stored_cluster(&directory.path().join("cluster"), 1).await;
+    let paths = ["removed", "sleeper", "holder"].map(|name| directory.path().join(name));
+    let url = cluster.get_url().to_string();
+    for path in &paths {
+        let output = run_command("set-relay", path, &["--relay", &url]).await;
+        output.expect_success();
+    }
+
+    let mut removed = DeviceProcess::start(&paths[0]);
+    removed.wait_for_event(json!({"event": "removed"})).await;
+    let mut sleeper = DeviceProcess::start(&paths[1]);
+    // Only the holder has the evicted blob, and the founder's next one follows it.
+    (sleeper.wait_for_event(json!({"event": "waiting", "missing": 1}))).await;
+    let mailbox_blobs = ["before the removal", "from the added device"];
+    let mut expected_blobs = BTreeSet::from(mailbox_blobs.map(|text| vec![text.to_owned()]));
+    assert_eq!(group_blobs(&sleeper.events), expected_blobs);
+    let mut holder = DeviceProcess::start(&paths[2]);
+
+    let synced = json!({"event": "synced", "members": 4});
+    sleeper.wait_for_event(synced.clone()).await;
+    expected_blobs.insert(vec!["evicted".into(), "stored".repeat(200)]);
+    assert_eq!(group_blobs(&sleeper.events), expected_blobs);
+    holder.wait_for_event(synced).await;
+    let queued = json!({"event": "blob", "sender": get_device_id(&paths[1]).await});
+    holder.wait_for_event(queued).await;
+    expected_blobs.insert(vec!["queued".into()]);
+    assert_eq!(group_blobs(&holder.finish().await), expected_blobs);
+    let expected_names = ["added", "founder", "holder", "sleeper"].map(String::from);
+    for path in &paths[1..] {
+        assert_eq!(list_member_names(path).await, expected_names.clone().into());
+    }
+    let events = removed.finish().await;
+    assert_eq!(group_blobs(&events), [vec!["evicted".into()]].into());
+    assert!(events.iter().all(|event| event["event"] != "sent"));
 }
