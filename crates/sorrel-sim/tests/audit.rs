@@ -1,16 +1,23 @@
 //! The audit succeeds against deliberately leaky stores, and fails against the real one.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
+use itertools::Itertools;
 use rand::{Rng, RngExt};
 use sorrel_net::secrets::Secret;
 use sorrel_sim::audit::aged::{AgedOptions, audit_model, build_stores};
 use sorrel_sim::audit::{AuditReport, audit_directory};
 use sorrel_sim::ground_truth::GroundTruth;
 use sorrel_sim::workload::derive_rng;
-use sorrel_wire::{CELL_BYTES, MailboxId};
+use sorrel_store::{
+    DigestKey, Record, StorageKey, Store, StoreConfig, StoreOptions, TieredStore, Update,
+};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 const GROUP_COUNT: usize = 200;
 const BLOB_COUNT: usize = 3000;
@@ -193,6 +200,139 @@ fn pairs_mailboxes_by_counts_in_unmerged_runs() {
     );
 }
 
+/// Audits a real store with one shard, in which each pair of `arrivals` is sealed together. The first
+/// mailbox of a pair holds a cell, and the second only its record.
+fn audit_sealed_store(
+    pair_count: usize,
+    encode_record: fn(&Arrival) -> Vec<u8>,
+    pairs_per_checkpoint: usize,
+) -> AuditReport {
+    audit_leaky_store(|node_directory, arrivals| {
+        let data_directory = node_directory.join("data");
+        let config = StoreConfig {
+            layout: 1.try_into().unwrap(),
+            digest_key: DigestKey([0; 16]),
+        };
+        // With these periods, no scheduled merge has the bandwidth for a layer.
+        let options = StoreOptions {
+            checkpoint_interval: Duration::from_nanos(1),
+            merge_interval: Duration::from_micros(1),
+            ..StoreOptions::default()
+        };
+        let key = StorageKey([0; 32]);
+        let mut store =
+            TieredStore::open(&data_directory, config, key, options, Arc::new(|| {})).unwrap();
+        let pairs = arrivals.chunks(2).unique_by(|pair| pair[0].mailbox_id);
+        let mut dated_paths = BTreeSet::new();
+        for (index, pair) in (1..).zip(pairs.take(pair_count)) {
+            let cells = [Cell {
+                id: CellId(*pair[0].body.first_chunk().unwrap()),
+                body: Bytes::from(pair[0].body.clone()).try_into().unwrap(),
+            }];
+            for (arrival, cells) in pair.iter().zip([&cells[..], &[]]) {
+                let record = Record {
+                    is_sealed: true,
+                    value: encode_record(arrival).into(),
+                };
+                let update = Update {
+                    record: Some(&record),
+                    ..Update::from_appends(arrival.mailbox_id, cells)
+                };
+                store.apply_update(update).unwrap();
+            }
+            if index % pairs_per_checkpoint == 0 {
+                store.write_checkpoint().unwrap();
+                let paths = fs::read_dir(&data_directory)
+                    .unwrap()
+                    .map(|entry| entry.unwrap().path());
+                for path in paths.filter(|path| dated_paths.insert(path.clone())) {
+                    let time = UNIX_EPOCH + Duration::from_secs(60 * index as u64);
+                    File::open(path).unwrap().set_modified(time).unwrap();
+                }
+            }
+        }
+        store.request_sync();
+        while store.poll_durable_position().unwrap() < store.get_applied_position() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    })
+}
+
+fn encode_own_token(arrival: &Arrival) -> Vec<u8> {
+    arrival.body[100..116].to_vec()
+}
+
+#[test]
+fn merged_seals_and_independent_tokens_pair_no_mailboxes() {
+    let report = audit_sealed_store(GROUP_COUNT, encode_own_token, GROUP_COUNT);
+    assert_eq!(
+        (report.stored_mailbox_count, report.record_only_count),
+        (GROUP_COUNT, GROUP_COUNT)
+    );
+    assert!(report.operator_link_precision < 0.05, "{report}");
+    assert!(report.record_link_precision < 0.05, "{report}");
+}
+
+#[test]
+fn pairs_mailboxes_by_seals_in_unmerged_runs() {
+    let report = audit_sealed_store(8, encode_own_token, 1);
+    assert!(
+        report.operator_attacks["simultaneous_seals"] > 0.95,
+        "{report}"
+    );
+    assert!(
+        report.record_attacks["simultaneous_seals"] > 0.95,
+        "{report}"
+    );
+}
+
+#[test]
+fn pairs_mailboxes_by_seals_in_the_log() {
+    let report = audit_sealed_store(GROUP_COUNT, encode_own_token, usize::MAX);
+    // Each record has two neighbors, of which one is its mate.
+    assert!(report.record_attacks["record_adjacency"] > 0.4, "{report}");
+}
+
+#[test]
+fn pairs_mailboxes_by_a_repeated_token() {
+    let encode_shared_token = |arrival: &Arrival| arrival.shared_body[..16].to_vec();
+    let report = audit_sealed_store(GROUP_COUNT, encode_shared_token, GROUP_COUNT);
+    assert!(
+        report.record_attacks["repeated_ciphertext"] > 0.95,
+        "{report}"
+    );
+}
+
+#[test]
+fn pairs_mailboxes_by_a_counter_in_their_records() {
+    let encode_counter = |arrival: &Arrival| {
+        [
+            &encode_own_token(arrival)[..8],
+            &arrival.sequence_number.to_le_bytes(),
+        ]
+        .concat()
+    };
+    let report = audit_sealed_store(GROUP_COUNT, encode_counter, GROUP_COUNT);
+    assert!(report.record_attacks["sequence_numbers"] > 0.4, "{report}");
+}
+
+#[test]
+fn pairs_mailboxes_by_equal_counts_if_rosters_change_before_any_release() {
+    let options = AgedOptions {
+        group_count: 1000,
+        node_count: 1,
+        daily_blobs: 200,
+        yearly_changes: 730.0,
+        node_shard_count: 64,
+        release_after: Duration::from_secs(86_400),
+        seed: 1,
+    };
+    let report = audit_model(&options).unwrap();
+    let [in_epoch, by_likelihood] =
+        ["counts_in_epoch", "counts_by_likelihood"].map(|name| report.operator_attacks[name]);
+    assert!(in_epoch > 0.1 && in_epoch > 2.0 * by_likelihood, "{report}");
+}
+
 #[test]
 fn real_stores_reveal_nothing_without_credentials() {
     let options = AgedOptions {
@@ -200,6 +340,7 @@ fn real_stores_reveal_nothing_without_credentials() {
         group_count: 100,
         node_count: 2,
         daily_blobs: 20_000,
+        yearly_changes: 200_000.0,
         release_after: Duration::from_secs(25),
         seed: 1,
     };
@@ -210,6 +351,7 @@ fn real_stores_reveal_nothing_without_credentials() {
         report.stored_mailbox_count > 150 && report.scanned_bytes > 1 << 20,
         "{report}"
     );
+    assert!(report.record_only_count > 30, "{report}");
     assert_eq!((report.data_id_count, report.disk_link_precision), (0, 0.0));
     // The credentials open the log of the last seconds, which at this rate covers many mailboxes.
     assert!(report.operator_attacks["adjacency"] > 0.1, "{report}");
@@ -228,6 +370,7 @@ fn further_replicas_reveal_little_more_than_one() {
             group_count: 1000,
             node_count,
             daily_blobs: 200,
+            yearly_changes: 0.0,
             release_after: Duration::from_secs(86_400),
             seed: 1,
         };
@@ -250,6 +393,7 @@ fn refuses_a_run_without_stored_cells() {
         group_count: 1,
         node_count: 1,
         daily_blobs: 1,
+        yearly_changes: 0.0,
         release_after: Duration::from_secs(1),
         seed: 1,
     };

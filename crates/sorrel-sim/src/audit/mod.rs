@@ -13,7 +13,7 @@ mod raw_scan;
 mod scoring;
 pub mod timing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
 
@@ -36,11 +36,15 @@ pub struct AuditReport {
     pub disk_link_precision: f64,
     /// The best attack with the node credentials too.
     pub operator_link_precision: f64,
+    /// The operator's best attack on the slots and mailboxes that have a record and no cell.
+    pub record_link_precision: f64,
     /// The expected precision of random guesses.
     pub chance_precision: f64,
     /// Mailboxes that hold a cell.
     pub stored_mailbox_count: usize,
-    /// The random sample of them that was attacked.
+    /// The slots and mailboxes with only a record.
+    pub record_only_count: usize,
+    /// The random sample of the mailboxes with a cell that was attacked.
     pub target_count: usize,
     /// Bytes of data files, logs and metrics that were searched.
     pub scanned_bytes: u64,
@@ -54,6 +58,8 @@ pub struct AuditReport {
     pub disk_attacks: BTreeMap<String, f64>,
     /// The precision of each attack on the decrypted files.
     pub operator_attacks: BTreeMap<String, f64>,
+    /// The same for `record_link_precision`.
+    pub record_attacks: BTreeMap<String, f64>,
 }
 
 /// Audits the run in `directory`: its `node-*/data` directories, every `*.log` and `*.prom` file,
@@ -100,6 +106,20 @@ fn score_evidence(
         "no mailbox holds a cell, so there is nothing to attack; use `run --no-drain`"
     );
     let stored_mailbox_count = stored.len();
+    let mut record_only: BTreeSet<_> = (operator_evidence.records.iter().map(|record| record.0))
+        .chain(operator_evidence.record_streams.iter().flatten().copied())
+        .collect();
+    stored
+        .iter()
+        .for_each(|mailbox| _ = record_only.remove(mailbox));
+    let record_only_count = record_only.len();
+    let record_attacks = match record_only_count {
+        0 => BTreeMap::new(),
+        _ => attacks::run_attacks(
+            operator_evidence,
+            &Scorer::new(mailboxes, Vec::from_iter(record_only)),
+        ),
+    };
     let scorer = Scorer::new(mailboxes, stored);
     let disk_attacks = attacks::run_attacks(disk_evidence, &scorer);
     let operator_attacks = attacks::run_attacks(operator_evidence, &scorer);
@@ -107,6 +127,9 @@ fn score_evidence(
     Ok(AuditReport {
         disk_link_precision: find_best(&disk_attacks),
         operator_link_precision: find_best(&disk_attacks).max(find_best(&operator_attacks)),
+        record_link_precision: find_best(&record_attacks),
+        record_only_count,
+        record_attacks,
         chance_precision: scorer.chance_precision,
         stored_mailbox_count,
         target_count: scorer.targets.len(),
@@ -153,8 +176,9 @@ impl fmt::Display for AuditReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "stored_mailbox_count={} data_id_count={} log_id_count={} logged_append_count={}",
+            "stored_mailbox_count={} record_only_count={} data_id_count={} log_id_count={} logged_append_count={}",
             self.stored_mailbox_count,
+            self.record_only_count,
             self.data_id_count,
             self.log_id_count,
             self.logged_append_count
@@ -162,6 +186,7 @@ impl fmt::Display for AuditReport {
         for (attacker, attacks) in [
             ("disk", &self.disk_attacks),
             ("operator", &self.operator_attacks),
+            ("records", &self.record_attacks),
         ] {
             for (name, precision) in attacks {
                 writeln!(
@@ -173,8 +198,11 @@ impl fmt::Display for AuditReport {
         }
         write!(
             formatter,
-            "disk_link_precision={:.4} operator_link_precision={:.4} chance_precision={:.4}",
-            self.disk_link_precision, self.operator_link_precision, self.chance_precision
+            "disk_link_precision={:.4} operator_link_precision={:.4} record_link_precision={:.4} chance_precision={:.4}",
+            self.disk_link_precision,
+            self.operator_link_precision,
+            self.record_link_precision,
+            self.chance_precision
         )
     }
 }

@@ -28,6 +28,9 @@ const MAX_SLEEP_FACTOR: f64 = 78.0;
 /// device, the longest delay is twice the shortest.
 const RELEASE_FACTORS: std::ops::Range<f64> = 2.0 / 3.0..4.0 / 3.0;
 
+/// Each roster change also seals the mailboxes of two awake members, and fills a slot.
+const AWAKE_MEMBER_COUNT: usize = 2;
+
 /// The population and its traffic.
 #[derive(Debug, Clone, Args)]
 pub struct AgedOptions {
@@ -44,6 +47,9 @@ pub struct AgedOptions {
     /// Mean blobs per group and day. Groups vary log-normally.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
     pub daily_blobs: u32,
+    /// Mean roster changes per group and year. The default replaces each device every three years.
+    #[arg(long, default_value_t = 1.8, value_parser = parse_rate)]
+    pub yearly_changes: f64,
     /// Mean time for which a sleeper's cells stay. Real stores need about 50 MiB of disk per node and
     /// hour for each 1,000 groups, and three times that of memory.
     #[arg(long, value_parser = humantime::parse_duration)]
@@ -54,17 +60,48 @@ pub struct AgedOptions {
 }
 
 /// Times are seconds since the start. The snapshot is taken at [`AgedOptions::get_end_time`].
+#[derive(Default)]
 struct Group {
-    sleepers: [Sleeper; 2],
+    /// One for each sleeper and epoch.
+    mailboxes: Vec<Mailbox>,
+    /// The other records of each change since the start, and its time.
+    records: Vec<(f64, MailboxId, ChangeRecord)>,
     /// Time and cell count of each blob, in time order.
     blobs: Vec<(f64, u32)>,
 }
 
-struct Sleeper {
-    mailbox_id: MailboxId,
-    sleep_time: f64,
+struct Mailbox {
+    id: MailboxId,
+    /// Cells stay from then on, because the epoch has begun and the owner sleeps.
+    start_time: f64,
+    /// Infinite in the current epoch.
+    seal_time: f64,
+    /// The owner was awake in this epoch.
+    has_token: bool,
     /// Age at which a cell is released.
     retention: f64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ChangeRecord {
+    AwakeMailbox,
+    Slot,
+}
+
+impl Group {
+    fn list_blobs(&self, mailbox: &Mailbox) -> impl DoubleEndedIterator<Item = (f64, u32)> {
+        let times = mailbox.start_time..mailbox.seal_time;
+        (self.blobs.iter().copied()).filter(move |blob| times.contains(&blob.0))
+    }
+}
+
+fn parse_rate(text: &str) -> anyhow::Result<f64> {
+    let rate: f64 = text.parse()?;
+    anyhow::ensure!(
+        (0.0..=1e6).contains(&rate),
+        "it is not between 0 and 1,000,000"
+    );
+    Ok(rate)
 }
 
 impl AgedOptions {
@@ -82,15 +119,50 @@ impl AgedOptions {
         }
     }
 
-    fn generate_sleepers(&self, group_index: u32) -> [Sleeper; 2] {
+    /// Returns a group without blobs.
+    fn generate_epochs(&self, group_index: u32) -> Group {
         let mut rng = derive_rng(self.seed, "aged sleepers", group_index.into());
         let release_seconds = self.release_after.as_secs_f64();
-        [(); 2].map(|()| Sleeper {
-            mailbox_id: MailboxId(rng.random()),
-            sleep_time: self.get_end_time()
-                - release_seconds * rng.random_range(0.0..MAX_SLEEP_FACTOR),
-            retention: release_seconds * rng.random_range(RELEASE_FACTORS),
-        })
+        let sleepers = [(); 2].map(|()| {
+            let id = MailboxId(rng.random());
+            let sleep_time =
+                self.get_end_time() - release_seconds * rng.random_range(0.0..MAX_SLEEP_FACTOR);
+            (
+                id,
+                sleep_time,
+                release_seconds * rng.random_range(RELEASE_FACTORS),
+            )
+        });
+        let gaps = Exp::new(self.yearly_changes / 365.0 / SECONDS_PER_DAY)
+            .expect("the rate is not negative");
+        let mut group = Group::default();
+        // From the current epoch back to the one in which the store starts.
+        let mut seal_time = f64::INFINITY;
+        while seal_time > 0.0 {
+            let epoch_time = seal_time.min(self.get_end_time()) - gaps.sample(&mut rng);
+            for (id, sleep_time, retention) in sleepers {
+                group.mailboxes.push(Mailbox {
+                    id: if seal_time.is_finite() {
+                        MailboxId(rng.random())
+                    } else {
+                        id
+                    },
+                    start_time: sleep_time.max(epoch_time),
+                    seal_time,
+                    has_token: sleep_time > epoch_time,
+                    retention,
+                });
+            }
+            if seal_time.is_finite() {
+                let kinds = [ChangeRecord::AwakeMailbox; AWAKE_MEMBER_COUNT]
+                    .into_iter()
+                    .chain([ChangeRecord::Slot]);
+                (group.records)
+                    .extend(kinds.map(|kind| (seal_time, MailboxId(rng.random()), kind)));
+            }
+            seal_time = epoch_time;
+        }
+        group
     }
 
     fn generate_group(&self, group_index: u32) -> Group {
@@ -111,16 +183,20 @@ impl AgedOptions {
             time += gaps.sample(rng);
         }
         Group {
-            sleepers: self.generate_sleepers(group_index),
             blobs,
+            ..self.generate_epochs(group_index)
         }
     }
 
     fn build_ground_truth(&self) -> GroundTruth {
         let list_members = |index| {
-            self.generate_sleepers(index)
-                .map(|sleeper| sleeper.mailbox_id)
-                .to_vec()
+            let Group {
+                mailboxes, records, ..
+            } = self.generate_epochs(index);
+            let mailbox_ids = mailboxes.into_iter().map(|mailbox| mailbox.id);
+            mailbox_ids
+                .chain(records.into_iter().map(|record| record.1))
+                .collect()
         };
         GroundTruth {
             groups: (0..self.group_count).map(list_members).collect(),

@@ -9,10 +9,10 @@ use rand::RngExt;
 use rayon::prelude::*;
 use sorrel_store::inspect::{LayerSize, MergeSchedule, Pressure};
 use sorrel_store::{ShardId, StoreOptions};
-use sorrel_wire::CELL_BYTES;
+use sorrel_wire::{CELL_BYTES, MailboxId};
 
-use super::{AgedOptions, Group, SHARD_COUNT, Sleeper};
-use crate::audit::evidence::{EntryCounts, Evidence, Partition};
+use super::{AgedOptions, Group, Mailbox, SHARD_COUNT};
+use crate::audit::evidence::{EntryCounts, Evidence, Partition, RecordKind, RecordSighting};
 use crate::audit::scoring::Mailboxes;
 use crate::audit::{AuditReport, score_evidence};
 use crate::workload::{SeededRng, derive_rng};
@@ -52,23 +52,36 @@ pub fn audit_model(options: &AgedOptions) -> Result<AuditReport> {
             shard_bytes_per_second,
             &mut derive_rng(options.seed, "aged model", node_index.into()),
         );
+        let get_shard_index = |mailbox_id| usize::from(layout.get_shard(&mailbox_id).0);
         let inspect_group = |group: Group| {
-            group.sleepers.each_ref().map(|sleeper| {
-                let shard_index = usize::from(layout.get_shard(&sleeper.mailbox_id).0);
-                let logged_blobs =
-                    group.blobs.iter().rev().take_while(|blob| {
-                        blob.0 > files.last_checkpoint_time.max(sleeper.sleep_time)
-                    });
-                let logged_times: Vec<_> = logged_blobs.map(|blob| blob.0).collect();
+            let inspect_mailbox = |mailbox: &Mailbox| {
+                let shard_index = get_shard_index(mailbox.id);
+                let times = group.list_blobs(mailbox).rev().map(|blob| blob.0);
+                let logged_times: Vec<_> = times
+                    .take_while(|time| *time > files.last_checkpoint_time)
+                    .collect();
+                let counts = count_cells(&group, mailbox, &files.run_times[shard_index]);
                 (
-                    mailboxes.indexes[&sleeper.mailbox_id],
+                    mailboxes.indexes[&mailbox.id],
                     shard_index,
-                    count_cells(&group, sleeper, &files.run_times[shard_index]),
+                    counts,
                     logged_times,
                 )
-            })
+            };
+            Vec::from_iter(group.mailboxes.iter().map(inspect_mailbox))
         };
         let sleepers: Vec<_> = generate_groups().flat_map_iter(inspect_group).collect();
+        for group in (0..options.group_count).map(|index| options.generate_epochs(index)) {
+            for (mailbox_id, kind, time) in list_records(&group) {
+                let run_times = &files.run_times[get_shard_index(mailbox_id)];
+                if let Some(&run_time) = run_times.iter().find(|run_time| **run_time >= time) {
+                    let sighting = RecordSighting::new(kind, run_time, run_times);
+                    evidence
+                        .records
+                        .push((mailboxes.indexes[&mailbox_id], sighting));
+                }
+            }
+        }
         let create_partition = |file_times| Partition {
             file_times,
             ..Partition::default()
@@ -176,15 +189,30 @@ fn simulate_shard(
     times
 }
 
+fn list_records(group: &Group) -> impl Iterator<Item = (MailboxId, RecordKind, f64)> {
+    let of_sleepers =
+        group
+            .mailboxes
+            .iter()
+            .filter_map(|mailbox| match mailbox.seal_time.is_finite() {
+                true => Some((mailbox.id, RecordKind::SealOrSlot, mailbox.seal_time)),
+                false => (mailbox.has_token).then_some((
+                    mailbox.id,
+                    RecordKind::Tokens,
+                    mailbox.start_time,
+                )),
+            });
+    of_sleepers
+        .chain((group.records.iter()).map(|(time, id, _)| (*id, RecordKind::SealOrSlot, *time)))
+}
+
 /// The oldest run lacks what had been released when it was written.
-fn count_cells(group: &Group, sleeper: &Sleeper, run_times: &[f64]) -> Vec<EntryCounts> {
+fn count_cells(group: &Group, mailbox: &Mailbox, run_times: &[f64]) -> Vec<EntryCounts> {
     let mut counts = vec![EntryCounts::default(); run_times.len()];
-    let start_time = sleeper.sleep_time.max(
-        run_times
-            .first()
-            .map_or(0.0, |time| time - sleeper.retention),
-    );
-    for &(time, cell_count) in group.blobs.iter().filter(|blob| blob.0 > start_time) {
+    let start_time = run_times
+        .first()
+        .map_or(0.0, |time| time - mailbox.retention);
+    for (time, cell_count) in group.list_blobs(mailbox).filter(|blob| blob.0 > start_time) {
         if let Some(counts) = counts.get_mut(run_times.partition_point(|run_time| *run_time < time))
         {
             counts.cell_count += cell_count;

@@ -14,11 +14,14 @@ use sorrel_net::config::{create_private_directory, save_toml};
 use sorrel_net::secrets::Secret;
 use sorrel_store::executor::{Executor, Lane, ManualExecutor};
 use sorrel_store::fs::{FileSystem, SimulatedFileSystem};
-use sorrel_store::{Environment, StorageKey, Store, StoreError, StoreOptions, TieredStore, Update};
+use sorrel_store::{
+    Environment, Record, StorageKey, Store, StoreError, StoreOptions, TieredStore, Update,
+};
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
-use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
+use sorrel_wire::slot::SLOT_BYTES;
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, ReaderToken};
 
-use super::AgedOptions;
+use super::{AgedOptions, ChangeRecord};
 use crate::audit::decrypted::StorageSecrets;
 use crate::audit::{DATA_DIRECTORY_NAME, NODE_DIRECTORY_PREFIX, SECRETS_PATH};
 use crate::workload::derive_rng;
@@ -26,14 +29,23 @@ use crate::workload::derive_rng;
 /// Tombstone generations per `release_after`.
 const GENERATION_COUNT: f64 = 8.0;
 
-/// The append or the release of one copy of a blob.
 struct Event {
     time: f64,
     mailbox_id: MailboxId,
-    /// Seeds the copy's cell IDs and bodies.
-    copy_index: u64,
-    cell_count: u32,
-    is_release: bool,
+    /// Seeds the cell IDs, bodies or record. A copy's append and release share it.
+    content_index: u64,
+    change: Change,
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    /// These two have the cell count of one copy of a blob.
+    Append(u32),
+    Release(u32),
+    Record {
+        is_sealed: bool,
+        value_bytes: usize,
+    },
 }
 
 /// A store on a disk in memory, because its merges write 20 times what remains of them.
@@ -68,30 +80,42 @@ pub fn build_stores(options: &AgedOptions, directory: &Path) -> Result<()> {
 fn generate_events(options: &AgedOptions) -> Vec<Event> {
     let mut events = Vec::new();
     for group in (0..options.group_count).map(|index| options.generate_group(index)) {
-        for sleeper in &group.sleepers {
-            for &(time, cell_count) in group
-                .blobs
+        let mut add_events = |mailbox_id, changes: &[(f64, Change)]| {
+            let content_index = events.len() as u64;
+            let changes = changes
                 .iter()
-                .filter(|blob| blob.0 > sleeper.sleep_time)
-            {
-                let append = Event {
-                    time,
-                    mailbox_id: sleeper.mailbox_id,
-                    copy_index: events.len() as u64,
-                    cell_count,
-                    is_release: false,
-                };
-                let release = Event {
-                    time: time + sleeper.retention,
-                    is_release: true,
-                    ..append
-                };
-                events.extend(
-                    [append, release]
-                        .into_iter()
-                        .filter(|event| event.time < options.get_end_time()),
-                );
+                .filter(|(time, _)| *time < options.get_end_time());
+            events.extend(changes.map(|&(time, change)| Event {
+                time,
+                mailbox_id,
+                content_index,
+                change,
+            }));
+        };
+        let build_record = |is_sealed, value_bytes| Change::Record {
+            is_sealed,
+            value_bytes,
+        };
+        for mailbox in &group.mailboxes {
+            for (time, cell_count) in group.list_blobs(mailbox) {
+                let release = (time + mailbox.retention, Change::Release(cell_count));
+                add_events(mailbox.id, &[(time, Change::Append(cell_count)), release]);
             }
+            let value_bytes = usize::from(mailbox.has_token) * size_of::<ReaderToken>();
+            let token_time = mailbox.start_time.min(mailbox.seal_time);
+            let token = (token_time, build_record(false, value_bytes));
+            let seal = (mailbox.seal_time, build_record(true, value_bytes));
+            add_events(
+                mailbox.id,
+                &[token, seal][usize::from(!mailbox.has_token)..],
+            );
+        }
+        for &(time, mailbox_id, kind) in &group.records {
+            let record = match kind {
+                ChangeRecord::AwakeMailbox => build_record(true, size_of::<ReaderToken>()),
+                ChangeRecord::Slot => build_record(false, SLOT_BYTES),
+            };
+            add_events(mailbox_id, &[(time, record)]);
         }
     }
     events.par_sort_by(|left, right| left.time.total_cmp(&right.time));
@@ -172,11 +196,22 @@ impl VirtualNode {
     }
 
     fn apply_event(&mut self, seed: u64, event: &Event) -> Result<()> {
-        let mut rng = derive_rng(seed, "aged cells", event.copy_index);
-        let cell_ids: Vec<_> = (0..event.cell_count)
-            .map(|_| CellId(rng.random()))
-            .collect();
-        if event.is_release {
+        let mut rng = derive_rng(seed, "aged cells", event.content_index);
+        let cell_count = match event.change {
+            Change::Append(cell_count) | Change::Release(cell_count) => cell_count,
+            Change::Record {
+                is_sealed,
+                value_bytes,
+            } => {
+                let value = rng.random_iter::<u8>().take(value_bytes).collect();
+                return self.apply_update(Update::from_record(
+                    event.mailbox_id,
+                    &Record { is_sealed, value },
+                ));
+            }
+        };
+        let cell_ids: Vec<_> = (0..cell_count).map(|_| CellId(rng.random())).collect();
+        if let Change::Release(_) = event.change {
             return self.apply_update(Update::from_removals(event.mailbox_id, &cell_ids));
         }
         for batch_ids in cell_ids.chunks(MAX_BATCH_CELLS) {

@@ -22,7 +22,12 @@ struct ArrivalModel {
     log_probabilities: Vec<[f32; BIN_COUNT]>,
 }
 
-pub(super) fn guess_mates(curves: &[Curve], targets: &[u32]) -> Guesses {
+/// `score_pair` adds other evidence about a target and a candidate, or excludes the pair.
+pub(super) fn guess_mates(
+    curves: &[Curve],
+    targets: &[u32],
+    score_pair: impl Fn([u32; 2]) -> Option<f32> + Sync,
+) -> Guesses {
     let model = ArrivalModel::learn_from(curves);
     let compute_own =
         |curve: &Curve| model.compute_log_likelihood(curve.points.iter(), curve.total_count as f32);
@@ -39,6 +44,7 @@ pub(super) fn guess_mates(curves: &[Curve], targets: &[u32]) -> Guesses {
             if deviation.abs() > 3.0 {
                 return None;
             }
+            let other_score = score_pair([target, candidate])?;
             let points = own
                 .points
                 .iter()
@@ -49,7 +55,9 @@ pub(super) fn guess_mates(curves: &[Curve], targets: &[u32]) -> Guesses {
             )?;
             Some((
                 candidate,
-                joint - own_likelihoods[candidate as usize]? - deviation.powi(2) / 2.0,
+                other_score + joint
+                    - own_likelihoods[candidate as usize]?
+                    - deviation.powi(2) / 2.0,
             ))
         };
         select_best(target, (0..).zip(curves).filter_map(compute_score))

@@ -3,6 +3,7 @@
 mod adjacency;
 mod ciphertext;
 mod curves;
+mod epochs;
 mod likelihood;
 mod nearest;
 mod sequence_numbers;
@@ -10,6 +11,7 @@ mod sequence_numbers;
 use std::collections::BTreeMap;
 
 use self::adjacency::Neighborhood;
+use self::epochs::Epochs;
 use super::evidence::{EntryCounts, Evidence};
 use super::scoring::{Guesses, Scorer};
 
@@ -32,6 +34,15 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
             "adjacency",
             adjacency::guess_mates(&evidence.streams, neighborhood, targets, mailbox_count),
         );
+        record_guesses(
+            "record_adjacency",
+            adjacency::guess_mates(
+                &evidence.record_streams,
+                neighborhood,
+                targets,
+                mailbox_count,
+            ),
+        );
     }
     for stream in evidence
         .contexts
@@ -46,6 +57,8 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
             );
         }
     }
+    let epochs = Epochs::new(&evidence.records, mailbox_count);
+    record_guesses("simultaneous_seals", epochs.guess_by_time(targets));
     // Cells are what a sleeper received. With removals, they are what anyone received lately.
     let selectors: [fn(EntryCounts) -> u32; 2] = [
         |counts| counts.cell_count,
@@ -60,7 +73,17 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
         );
         record_guesses(
             "counts_by_likelihood",
-            likelihood::guess_mates(&curves, targets),
+            likelihood::guess_mates(&curves, targets, |_| Some(0.0)),
+        );
+        let score_pair = |mailboxes: [u32; 2]| {
+            epochs.score_pair(
+                mailboxes,
+                mailboxes.map(|index| curves[index as usize].total_count),
+            )
+        };
+        record_guesses(
+            "counts_in_epoch",
+            likelihood::guess_mates(&curves, targets, score_pair),
         );
     }
 
@@ -70,10 +93,11 @@ pub(super) fn run_attacks(evidence: &Evidence, scorer: &Scorer<'_>) -> BTreeMap<
         .filter(|(name, _)| name.contains("counts"))
         .map(|(_, result)| result);
     let combined = count_results.map(|(_, guesses)| {
-        let pairs = results["adjacency"].1.iter().zip(guesses);
+        let adjacent = (results["adjacency"].1.iter()).zip(&results["record_adjacency"].1);
+        let choices = adjacent.zip(guesses);
         scorer.compute_precision(
-            &pairs
-                .map(|(adjacent, similar)| adjacent.or(*similar))
+            &choices
+                .map(|((cell, record), similar)| cell.or(*record).or(*similar))
                 .collect(),
         )
     });
