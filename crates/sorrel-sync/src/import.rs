@@ -201,7 +201,7 @@ impl Import {
             };
             match FirstEpoch::open(&value, &slot, identity, backlog) {
                 Some(epoch) => {
-                    let welcomes = epoch.build_welcomes(backlog);
+                    let welcomes = epoch.build_welcomes(identity.device_id);
                     self.first_epoch = Some((epoch, welcomes));
                 }
                 None => self.stored.attempt += 1,

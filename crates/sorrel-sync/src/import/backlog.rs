@@ -47,7 +47,6 @@ pub(super) struct Peer {
     /// As of before the drain, unless this device has to remove it.
     pub standing: Standing,
     pub link_secrets: Vec<Secret>,
-    pub has_sent_status: bool,
 }
 
 impl Backlog {
@@ -73,12 +72,6 @@ impl Backlog {
             }
         }
         devices.into_iter()
-    }
-
-    /// Returns whether `device_id` is a peer that may not know of its addition.
-    pub fn may_be_waiting(&self, device_id: DeviceId) -> bool {
-        let peer = self.peers.get(&device_id);
-        peer.is_some_and(|peer| !peer.has_sent_status && peer.standing != Standing::Leaving)
     }
 
     pub fn add_deferred(&mut self, deferred: v1::Deferred) {
@@ -179,7 +172,6 @@ impl Backlog {
     fn add_status(&mut self, sender: DeviceId, status: v1::Status) {
         let entries = status.roster_entries.into_iter();
         (self.arrived_entries).extend(entries.map(|entry| (entry, Some(sender))));
-        (self.peers.entry(sender)).and_modify(|peer| peer.has_sent_status = true);
         if !self.accepts_heads_of(sender) {
             return;
         }

@@ -63,7 +63,6 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         let peer = Peer {
             standing: peer.standing,
             link_secrets: secrets.collect(),
-            has_sent_status: peer.seen_counter > 0,
         };
         backlog.peers.insert(peer_id, peer);
     }

@@ -40,6 +40,7 @@ pub(crate) struct FirstEntry {
 
 /// A [`FirstEntry`] that this device follows.
 pub(super) struct FirstEpoch {
+    author: DeviceId,
     members: Members,
     removed_ids: Vec<DeviceId>,
     /// `None` unless this device is one of `members`.
@@ -117,19 +118,22 @@ impl FirstEpoch {
             });
         }
         Some(Self {
+            author: entry.author,
             members,
             removed_ids: entry.removed_ids,
             welcome,
         })
     }
 
-    /// Returns the welcome of each member that has never sent this device a status. Its adder may not
-    /// have uploaded its introduction, without which it cannot find the first slot.
-    pub fn build_welcomes(&self, backlog: &Backlog) -> Requests {
+    /// Returns the welcomes that the device `own_id` claims: those of all other members, if it is the
+    /// author. A member whose introduction was never uploaded, or a backup from before its addition,
+    /// cannot find the first slot.
+    pub fn build_welcomes(&self, own_id: DeviceId) -> Requests {
         let mut requests = Requests::default();
         for (&device_id, Member { card, .. }) in &self.members {
             if let Some(welcome) = &self.welcome
-                && backlog.may_be_waiting(device_id)
+                && self.author == own_id
+                && device_id != own_id
             {
                 let slot = Slot::for_welcome(card);
                 let claim = WriteOperation::ClaimSlot(slot.seal(&welcome.seal(card)));

@@ -145,9 +145,11 @@ fn skips_first_entry_of_device_that_removed_one_has_added() {
 }
 
 #[test]
-fn welcomes_member_whose_introduction_was_never_uploaded() {
+fn welcomes_member_that_has_no_introduction() {
     let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
     let entries = found_group(&[&founder, &added]);
+    // Its original had joined, and it is a backup from before that.
+    upload_status(relay, [&added, &founder], &[], &[]);
     let mut added = upgrade_device(relay, &added, &[]);
     assert_eq!(added.device.get_sync_state(), SyncState::NotInGroup);
 

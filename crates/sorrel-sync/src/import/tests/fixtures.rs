@@ -212,7 +212,6 @@ fn decodes_version_1_values() {
     assert_fields(name("peer.txt"), |peer: v1::Peer| {
         vec![
             format!("created_at:({})", peer.link.keys[0].2.0),
-            format!("seen_counter:{}", peer.seen_counter),
             format!("confirmed_seq:{}", peer.confirmed_seq),
         ]
     });
