@@ -7,6 +7,9 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 
+/// Above the longest supported round trip, so that an ordinary request never reaches it.
+const LONG_WAIT_MS: u32 = 8_000;
+
 /// The state of a connection, compared with its previous sample.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum TransferSample {
@@ -15,7 +18,8 @@ pub enum TransferSample {
     Idle,
     /// Output is unacknowledged, and nothing shows progress.
     Waiting,
-    /// Part of a lasting backlog was acknowledged, or input has arrived behind a lost segment.
+    /// Part of a lasting backlog was acknowledged, input has arrived behind a lost segment, or TCP is
+    /// waiting for the first expiry of a long retransmission timeout.
     Advancing,
 }
 
@@ -27,6 +31,8 @@ pub(super) struct TcpStatistics {
     acknowledged_count: u32,
     received_segment_count: u32,
     in_order_bytes: u32,
+    /// Since the last transmission, if it is unacknowledged and no retransmission timeout has expired.
+    acknowledgment_wait_ms: u32,
 }
 
 impl TcpStatistics {
@@ -41,6 +47,10 @@ impl TcpStatistics {
             acknowledged_count: (info.tcpi_bytes_acked as u32).wrapping_add(info.tcpi_delivered),
             received_segment_count: info.tcpi_data_segs_in,
             in_order_bytes: info.tcpi_bytes_received as u32,
+            acknowledgment_wait_ms: match (info.tcpi_unacked, info.tcpi_backoff) {
+                (1.., 0) => info.tcpi_last_data_sent,
+                _ => 0,
+            },
         }
     }
 
@@ -63,7 +73,9 @@ impl TcpStatistics {
         // A retransmission waits in the link's queue, and meanwhile the process can read nothing.
         let is_input_advancing = self.in_order_bytes == previous.in_order_bytes
             && self.received_segment_count != previous.received_segment_count;
-        if is_output_advancing || is_input_advancing {
+        // A long queue raises TCP's retransmission timeout above the device's. It expires within 120 s.
+        let is_retransmission_pending = self.acknowledgment_wait_ms >= LONG_WAIT_MS;
+        if is_output_advancing || is_input_advancing || is_retransmission_pending {
             TransferSample::Advancing
         } else if self.has_backlog {
             TransferSample::Waiting
@@ -99,6 +111,7 @@ mod tests {
             acknowledged_count: values.1,
             received_segment_count: values.2,
             in_order_bytes: values.3,
+            acknowledgment_wait_ms: 0,
         });
         current.compare_with(previous)
     }
@@ -122,6 +135,21 @@ mod tests {
             compare((true, 1, 0, 0), (false, 2, 0, 0)),
             TransferSample::Idle
         );
+    }
+
+    #[test]
+    fn waits_for_a_late_first_retransmission_but_not_for_a_slow_round_trip() {
+        for (acknowledgment_wait_ms, expected) in [
+            (5_000, TransferSample::Waiting),
+            (20_000, TransferSample::Advancing),
+        ] {
+            let statistics = TcpStatistics {
+                has_backlog: true,
+                acknowledgment_wait_ms,
+                ..TcpStatistics::default()
+            };
+            assert_eq!(statistics.compare_with(statistics), expected);
+        }
     }
 
     #[test]
