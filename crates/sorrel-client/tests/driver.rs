@@ -16,10 +16,7 @@ use tokio::time::Instant;
 
 const START_TIME_MS: u64 = 1_800_000_000_000;
 
-const FAST_LINK: SlowLink = SlowLink {
-    bytes_per_s: u32::MAX,
-    round_trip: Duration::ZERO,
-};
+const FAST_LINK: SlowLink = SlowLink::new(u32::MAX, Duration::ZERO);
 
 /// A device whose gateway sends nothing by itself, not even the relay key that the device awaits.
 struct Harness {
@@ -92,10 +89,7 @@ fn is_connected(driver: &Driver<MemoryStorage>) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn keeps_a_connection_while_a_message_trickles_in_and_drops_it_when_it_is_silent() {
-    let link = SlowLink {
-        bytes_per_s: 1_000,
-        round_trip: Duration::from_secs(5),
-    };
+    let link = SlowLink::new(1_000, Duration::from_secs(5));
     let mut harness = Harness::start(link).await;
     let mut socket = harness.connect().await;
     let handshake_count = harness.driver.get_transfer_progress_count();
@@ -116,6 +110,22 @@ async fn keeps_a_connection_while_a_message_trickles_in_and_drops_it_when_it_is_
         harness.driver.get_connection_state().get_error(),
         Some(ConnectionError::Device(CloseReason::Timeout))
     ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tolerates_a_longer_silence_after_a_slow_transfer_but_not_an_endless_one() {
+    let link = SlowLink {
+        bytes_per_s: 1_000,
+        max_bytes: 25_000,
+        ..FAST_LINK
+    };
+    let mut harness = Harness::start(link).await;
+    let mut socket = harness.connect().await;
+    socket.send_message(vec![0; 30_000].into()).await.unwrap();
+    harness.run_until(|driver| !is_connected(driver)).await;
+    // The link stops at about 27 s, and the device's own timeout is 20 s.
+    let elapsed_s = harness.start_time.elapsed().as_secs();
+    assert!((60..90).contains(&elapsed_s), "{elapsed_s}");
 }
 
 #[tokio::test(start_paused = true)]

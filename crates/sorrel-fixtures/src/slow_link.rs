@@ -19,9 +19,20 @@ pub struct SlowLink {
     pub bytes_per_s: u32,
     /// Added to each round trip.
     pub round_trip: Duration,
+    /// After this many bytes, a direction discards the rest silently.
+    pub max_bytes: usize,
 }
 
 impl SlowLink {
+    /// Returns a link that discards nothing.
+    pub const fn new(bytes_per_s: u32, round_trip: Duration) -> Self {
+        Self {
+            bytes_per_s,
+            round_trip,
+            max_bytes: usize::MAX,
+        }
+    }
+
     /// Forwards to `target` until the runtime ends, and returns its own address.
     pub async fn start(self, target: SocketAddr) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -53,9 +64,13 @@ impl SlowLink {
                 let _ = sender.send((arrival_time, buffer[..length].to_vec()));
             }
         });
+        let mut total_bytes = 0;
         while let Some((arrival_time, chunk)) = chunks.recv().await {
             sleep_until(arrival_time).await;
-            output.write_all(&chunk).await?;
+            total_bytes += chunk.len();
+            if total_bytes <= self.max_bytes {
+                output.write_all(&chunk).await?;
+            }
         }
         Ok(())
     }

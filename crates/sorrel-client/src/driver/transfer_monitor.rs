@@ -8,9 +8,9 @@ use tokio::time::Instant;
 /// A fast link finishes its work within this time, and so causes no report.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// After progress, a few checks continue at this interval: input behind a lost segment wakes no task.
+/// After progress, checks continue at this interval: input behind a lost segment wakes no task.
 const FOLLOW_UP_INTERVAL: Duration = Duration::from_secs(4);
-const FOLLOW_UP_COUNT: u8 = 4;
+const FOLLOW_UP_PERIOD: Duration = Duration::from_secs(30);
 
 /// It has no timer while nothing is in transit.
 #[derive(Default)]
@@ -18,7 +18,11 @@ pub(super) struct TransferMonitor {
     pub check_time: Option<Instant>,
     pub report_count: u64,
     has_unreported_progress: bool,
-    remaining_follow_up_count: u8,
+    /// Is set during [`FOLLOW_UP_PERIOD`].
+    last_progress_time: Option<Instant>,
+    /// Silence that still counts as progress. On a link with a long queue, the gateway's
+    /// retransmission timeout exceeds the device's timeouts. Only a continuous transfer raises it.
+    tolerated_silence: Duration,
 }
 
 impl TransferMonitor {
@@ -39,22 +43,31 @@ impl TransferMonitor {
 
     /// Returns whether a check was due and has found progress since the previous one.
     pub fn run_due_check(&mut self, socket: Option<&mut MessageSocket>) -> bool {
-        if (self.check_time.take_if(|time| *time <= Instant::now())).is_none() {
+        let now = Instant::now();
+        if (self.check_time.take_if(|time| *time <= now)).is_none() {
             return false;
         }
         let sample = socket.map_or(TransferSample::Idle, MessageSocket::sample_transfer);
-        let has_progress = std::mem::take(&mut self.has_unreported_progress)
+        let has_advanced = std::mem::take(&mut self.has_unreported_progress)
             || sample == TransferSample::Advancing;
-        if has_progress {
-            self.report_count += 1;
-            self.remaining_follow_up_count = FOLLOW_UP_COUNT;
+        let silence = self
+            .last_progress_time
+            .map_or(Duration::MAX, |time| now - time);
+        let remaining_tolerance = self.tolerated_silence.saturating_sub(silence);
+        if has_advanced {
+            self.last_progress_time = Some(now);
+            self.tolerated_silence =
+                (remaining_tolerance + FOLLOW_UP_INTERVAL).min(FOLLOW_UP_PERIOD);
+        } else if silence >= FOLLOW_UP_PERIOD {
+            self.last_progress_time = None;
         }
         if sample != TransferSample::Idle {
             self.schedule_check();
-        } else if self.remaining_follow_up_count > 0 {
-            self.remaining_follow_up_count -= 1;
-            self.check_time = Some(Instant::now() + FOLLOW_UP_INTERVAL);
+        } else if self.last_progress_time.is_some() {
+            self.check_time = Some(now + FOLLOW_UP_INTERVAL);
         }
+        let has_progress = has_advanced || !remaining_tolerance.is_zero();
+        self.report_count += u64::from(has_progress);
         has_progress
     }
 }

@@ -146,10 +146,7 @@ async fn throttles_a_connection_above_its_frame_rate_without_losing_frames() {
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(6);
 
 async fn connect_over_slow_link(harness: &Harness) -> Device {
-    let link = SlowLink {
-        bytes_per_s: 7_000,
-        round_trip: Duration::ZERO,
-    };
+    let link = SlowLink::new(7_000, Duration::ZERO);
     let mut url = harness.url.clone();
     url.gateways = vec![
         link.start(harness.gateway.get_listen_address())

@@ -13,10 +13,7 @@ use super::*;
 use crate::listener::{accept_connection, bind_listener};
 use crate::{AccessToken, CertificateAuthority, RelayUrl, Role, http};
 
-const SLOWEST_LINK: SlowLink = SlowLink {
-    bytes_per_s: 1_000,
-    round_trip: Duration::from_secs(5),
-};
+const SLOWEST_LINK: SlowLink = SlowLink::new(1_000, Duration::from_secs(5));
 
 struct Relay {
     acceptor: DeviceAcceptor,

@@ -115,10 +115,7 @@ async fn send_and_recv_outlast_their_timeout_while_bytes_move() {
     let relay = TestRelay::start().await;
     let directories = relay.create_closed_group(["a", "b"], LONG_RELEASE_AFTER);
     let [sender, recipient] = directories.await;
-    let link = SlowLink {
-        bytes_per_s: 10_000,
-        round_trip: Duration::from_millis(200),
-    };
+    let link = SlowLink::new(10_000, Duration::from_millis(200));
     let mut url = relay.get_url().clone();
     let gateway_address = url.gateways[0].to_string().parse().unwrap();
     url.gateways = vec![link.start(gateway_address).await.into()];
