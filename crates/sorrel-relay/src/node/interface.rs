@@ -27,8 +27,10 @@ pub struct NodeOptions {
     pub mailbox_quota_cells: u64,
     /// Most live cells on this node, besides the limit of its disk.
     pub capacity_cells: Option<u64>,
-    /// Cells per second that repair may fetch, and separately that shard moves may copy.
+    /// Cells per second that repair and joins may fetch.
     pub repair_cells_per_s: u64,
+    /// Cells per second that shard moves may copy, if that is less.
+    pub move_cells_per_s: u64,
     /// Cells per second that the scrub verifies.
     pub scrub_cells_per_s: u64,
     /// Least lifetime of a tombstone.
@@ -137,6 +139,10 @@ pub struct NodeStatus {
     pub incoming_shard_count: usize,
     /// Neighbors without a recent heartbeat, each with the duration of its silence.
     pub silent_peers: Vec<(NodeId, Duration)>,
+    /// The neighbors of which the next start needs more than half.
+    pub witness_count: usize,
+    /// The witnesses that have not recorded this start, while that keeps the node from voting.
+    pub awaited_witnesses: Vec<NodeId>,
     /// How full it is.
     pub space_level: SpaceLevel,
     /// The used share of its disk or of its capacity, whichever is larger. It determines `space_level`.

@@ -1,13 +1,21 @@
 //! Directed tests of the node's state machine, in virtual time.
 
+mod busy;
 mod cluster;
 mod cold_reads;
+mod drains;
 mod gossip;
 mod malformed;
 mod map;
 mod membership;
 mod pods;
 mod quota;
+mod records;
 mod repair;
+mod seals;
+mod session;
+mod slots;
 mod subscriptions;
+mod tokens;
+mod witnesses;
 mod writes;
