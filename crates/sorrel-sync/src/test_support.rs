@@ -55,6 +55,7 @@ pub struct TestRelay {
 struct Mailbox {
     cells: BTreeMap<CellId, Cell>,
     tokens: BTreeSet<ReaderToken>,
+    markers: Vec<ReaderToken>,
     is_sealed: bool,
 }
 
@@ -233,7 +234,23 @@ impl TestRelay {
             }
             WriteOperation::ReadSlot => return WriteResponse::Slot(self.slots.get(&id).cloned()),
             WriteOperation::Seal => mailbox.is_sealed = true,
+            WriteOperation::ReadMarkers { should_seal } => {
+                mailbox.is_sealed |= should_seal;
+                return WriteResponse::Markers(mailbox.markers.clone());
+            }
             _ if mailbox.is_sealed => return WriteResponse::Sealed,
+            WriteOperation::MarkedAppend { append, marker } => {
+                mailbox
+                    .markers
+                    .retain(|token| *token != marker.token && !marker.replaced.contains(token));
+                let markers = mailbox.markers.clone();
+                mailbox.markers.push(marker.token);
+                self.append_cells(id, append);
+                return WriteResponse::Marked {
+                    is_under_pressure: false,
+                    markers,
+                };
+            }
             WriteOperation::AddToken(update) => mailbox.update_tokens(update),
             WriteOperation::Probe { cell_ids } => {
                 let get_state = |id| match mailbox.cells.contains_key(id) {
