@@ -2,6 +2,7 @@
 //!
 //! The peer would otherwise find its old mailbox unsealed and empty, and stay in its epoch for good.
 
+use rand::seq::IteratorRandom;
 use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
 
@@ -95,13 +96,12 @@ impl Replay {
             self.next_epoch = Some(number + 1);
             let previous = Epoch::load(number - 1, &mut context.database)?;
             if !self.has_loss {
-                let mut requests = Requests::default();
-                for (device_id, _) in roster.iterate_members_of(previous.number) {
-                    let probe = WriteOperation::Probe {
-                        cell_ids: Vec::new(),
-                    };
-                    requests.push(&roster.derive_address(&previous, device_id), probe);
-                }
+                // A reader may have sealed some of the mailboxes again, so the choice is random.
+                let members = roster.iterate_members_of(previous.number);
+                let (device_id, _) = members.choose(&mut context.rng).expect("it has a member");
+                let address = roster.derive_address(&previous, device_id);
+                let cell_ids = Vec::new();
+                let requests = Requests::new(&address, WriteOperation::Probe { cell_ids });
                 self.step = Some((Step::Check(number), requests));
                 continue;
             }

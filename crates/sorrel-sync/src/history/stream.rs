@@ -291,6 +291,10 @@ impl Stream {
             .head
             .seq
             .min(self.branches[second].head.seq);
+        // A recovered record is also the head of the branch that its loss report began.
+        if self.branches[first].head == self.branches[second].head {
+            return seq;
+        }
         while first != second {
             let child = &self.branches[first.max(second)];
             let Some(parent_index) = child.parent_index else {
