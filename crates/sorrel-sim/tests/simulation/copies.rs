@@ -426,6 +426,22 @@ fn a_snapshot_from_before_a_sent_blob_does_not_let_a_new_device_sync_without_it(
     assert_eq!(simulation.list_inbox(new_device), blobs);
 }
 
+#[test]
+fn an_original_acknowledges_the_blob_that_its_clone_has_signed_with_their_id() {
+    let mut simulation = Simulation::from_seed(17);
+    let [original, peer] = simulation.create_group();
+    let backup = simulation.take_backup(original);
+    send_until_sent(&mut simulation, peer, 1);
+    simulation.run_until_converged();
+    let clone = simulation.restore_backup(&backup);
+    simulation.set_presence(original, Presence::Asleep);
+    let blob = simulation.send_blob(clone, b"note");
+    simulation.run_for(MINUTE);
+    simulation.set_presence(original, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_blob_state(blob), BlobState::Delivered);
+}
+
 /// Starts a clone of `original` that continues as a new device, because it missed a blob of `peer`.
 fn create_detected_clone(
     simulation: &mut Simulation,

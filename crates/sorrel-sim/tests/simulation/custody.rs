@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use sorrel_sim::simulate::{
-    DAY, HOUR, MINUTE, Presence, RelayLimits, Simulation, UpdateFault, map_in_parallel,
+    DAY, HOUR, MINUTE, Presence, RelayLimits, SECOND, Simulation, UpdateFault, map_in_parallel,
     measure_retention,
 };
 use sorrel_sim::workload::Workload;
@@ -12,7 +12,7 @@ use sorrel_wire::mailbox::RefusalReason;
 
 use crate::{
     SMALL_BLOB_BYTES, build_simulation_with_quota, list_sorted_inbox, send_until_sent,
-    wait_until_sent,
+    wait_until_sent, wake_and_converge,
 };
 
 #[test]
@@ -331,4 +331,49 @@ fn storage_levels_off_and_the_space_of_removed_sleepers_comes_back() {
     println!("day_90_cells={day_90_cells} day_180_cells={day_180_cells} final_cells={final_cells}");
     // Without eviction the count would double.
     assert!(day_180_cells * 10 <= day_90_cells * 11);
+}
+
+#[test]
+fn does_not_count_a_holder_that_pruned_before_the_owner_of_the_copy_joined() {
+    let mut simulation = Simulation::from_seed(14);
+    let [author, pruner] = simulation.create_group();
+    // Without the acknowledgment, the author uploads its history for the new device.
+    simulation.drop_updates(pruner, author);
+    let blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.prune(pruner), 3);
+    simulation.set_presence(pruner, Presence::Asleep);
+    simulation.cancel_update_faults();
+    let new_device = simulation.add_dormant_device(author);
+    simulation.set_presence(pruner, Presence::Online);
+    simulation.run_sessions(60 * DAY, 30);
+    assert_eq!(simulation.count_stored_cells(new_device).data_cells, 3);
+
+    simulation.destroy(author);
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(new_device), blobs);
+}
+
+#[test]
+fn keeps_an_acknowledged_blob_that_is_not_yet_sent_for_a_new_member() {
+    for step_count in 0..20 {
+        let mut simulation = Simulation::from_seed(15);
+        let [author, peer] = simulation.create_group();
+        simulation.run_for(MINUTE);
+        let blob = simulation.send_blob(author, b"note");
+        simulation.run_until(|s| s.get_device_traffic(peer).appended.data_cells > 0);
+        simulation.set_presence(author, Presence::Asleep);
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+        // The author reads the acknowledgment, and cannot use its sealed epoch.
+        simulation.inject_seal(author);
+        simulation.set_presence(author, Presence::Online);
+        simulation.run_for(SECOND / 50 * step_count);
+        simulation.prune(author);
+        simulation.set_presence(author, Presence::Asleep);
+
+        let new_device = simulation.add_device(peer);
+        wake_and_converge(&mut simulation);
+        assert_eq!(simulation.list_inbox(new_device), [blob]);
+    }
 }

@@ -263,3 +263,22 @@ fn refuses_the_fifty_first_device_and_lets_a_copy_replace_its_original() {
     assert_eq!(simulation.list_roster(restored), expected_roster);
     assert_eq!(simulation.list_inbox(restored), blobs);
 }
+
+#[test]
+fn repeats_the_seals_although_its_last_status_follows_the_loss() {
+    let mut simulation = Simulation::from_seed(13);
+    let [author, sleeper] = simulation.create_group();
+    simulation.set_presence(sleeper, Presence::Asleep);
+    let old_epoch = simulation.get_epoch(author).unwrap();
+    let visitor = simulation.add_device(author);
+    simulation.run_for(SECOND);
+    simulation.wipe_relay();
+    // Every probe of the next epoch's mailbox finds its cells.
+    simulation.remove_device(author, visitor).unwrap();
+    let blobs = send_until_sent(&mut simulation, author, 1);
+    simulation.run_sessions(14 * DAY, 14);
+    assert!(simulation.is_sealed(sleeper, old_epoch));
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(sleeper), blobs);
+}

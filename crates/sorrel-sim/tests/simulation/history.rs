@@ -233,3 +233,46 @@ fn completes_a_sleeper_after_twenty_replacements_of_its_holders() {
     assert_eq!((counters.invalid_cells, counters.invalid_records), (0, 0));
     simulation.assert_silence();
 }
+
+#[test]
+fn no_process_of_a_new_device_is_synced_while_its_history_is_missing() {
+    for seed in 0..10 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [author, holder] = simulation.create_group();
+        send_until_sent(&mut simulation, author, 3);
+        simulation.run_until_converged();
+        let new_device = simulation.add_dormant_device(author);
+        simulation.set_presences(&[author, holder], Presence::Asleep);
+        simulation.set_process_count(new_device, 2);
+        simulation.set_presence(new_device, Presence::Online);
+        assert_waiting(&mut simulation, new_device, 3);
+        assert!(!has_synced(&simulation, new_device), "seed={seed}");
+    }
+}
+
+#[test]
+fn a_copy_tells_a_new_device_of_its_queued_blobs_that_its_clone_has_sent() {
+    let mut simulation = Simulation::from_seed(7);
+    let [original, sleeper] = simulation.create_group();
+    simulation.set_presences(&[original, sleeper], Presence::Asleep);
+    let blobs = simulation.send_blobs(original, 3, 200_000);
+    let backup = simulation.take_backup(original);
+    let clone = simulation.restore_backup(&backup);
+    crate::wait_until_sent(&mut simulation, blobs[2]);
+
+    // On this link, the original's own upload of the blobs outlasts the addition.
+    let link = LinkProperties {
+        bits_per_second: 200_000,
+        ..LinkProperties::default()
+    };
+    simulation.set_link(original, link);
+    simulation.set_presence(original, Presence::Online);
+    wait_until_synced(&mut simulation, original);
+    simulation.set_presence(clone, Presence::Asleep);
+    let (new_device, link_code) = simulation.link_device();
+    simulation
+        .request_addition(original, &link_code, true)
+        .unwrap();
+    simulation.run_until(|simulation| has_synced(simulation, new_device));
+    assert_eq!(simulation.list_inbox(new_device), blobs);
+}

@@ -228,4 +228,50 @@ fn marks_a_blob_as_recovered_if_it_arrives_after_its_loss_report() {
         simulation.list_inbox(new_device),
         [later_blobs, blobs].concat()
     );
+    simulation.assert_silence();
+}
+
+#[test]
+fn each_copy_reports_a_second_loss_of_unknown_size() {
+    for seed in 0..8 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [mut device] = simulation.create_group();
+        let mut blobs = Vec::new();
+        let mut copies = Vec::new();
+        for copy_count in [1, 2] {
+            let backup = simulation.take_closed_backup(device);
+            blobs.extend(send_until_sent(&mut simulation, device, 2));
+            simulation.destroy(device);
+            copies = Vec::from_iter((0..copy_count).map(|_| simulation.restore_backup(&backup)));
+            assert!(simulation.run_until_converged_with_removals());
+            device = copies[0];
+        }
+        for copy in copies {
+            assert_losses(&simulation, copy, &blobs, LossReason::Restored);
+        }
+    }
+}
+
+#[test]
+fn reports_all_of_a_pruned_branch_that_is_longer_than_the_one_that_it_has() {
+    for is_author_removed in [false, true] {
+        let mut simulation = Simulation::from_seed(9);
+        let [author, peer] = simulation.create_group();
+        let backup = simulation.take_backup(author);
+        let pruned_blobs = send_until_sent(&mut simulation, author, 5);
+        simulation.run_until_converged();
+        assert_eq!(simulation.prune(peer), 5);
+        simulation.destroy(author);
+        let restored = simulation.restore_backup(&backup);
+        let kept_blobs = simulation.send_blobs(restored, 3, 200);
+        assert!(simulation.run_until_converged_with_removals());
+        if is_author_removed {
+            simulation.remove_device(peer, restored).unwrap();
+        }
+
+        let new_device = simulation.add_device(peer);
+        simulation.run_until_converged();
+        assert_eq!(simulation.list_inbox(new_device), kept_blobs);
+        assert_eq!(simulation.list_lost_blobs(new_device), pruned_blobs);
+    }
 }

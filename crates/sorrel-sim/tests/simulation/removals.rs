@@ -393,3 +393,62 @@ fn a_removed_device_is_told_and_cannot_block_the_group_by_filling_old_mailboxes(
     simulation.run_until_converged();
     assert_eq!(simulation.list_inbox(peer), blobs);
 }
+
+#[test]
+fn a_restored_device_rejects_the_pending_removal_that_its_original_has_rejected() {
+    let mut simulation = Simulation::from_seed(16);
+    let [original, author, holder] = simulation.create_group();
+    simulation.set_presence(original, Presence::Asleep);
+    send_until_sent(&mut simulation, author, 1);
+    evict_copies(&mut simulation, original);
+    let author_id = simulation.get_device_id(author);
+    let change_id = simulation
+        .request_removal(original, author_id, false)
+        .unwrap();
+    let backup = simulation.take_backup(original);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(original, Presence::Online);
+    assert!(simulation.wait_for_change(original, change_id).is_err());
+    simulation.destroy(original);
+
+    let restored = simulation.restore_backup(&backup);
+    wake_and_converge(&mut simulation);
+    let result = simulation.get_change_result(restored, change_id);
+    assert_eq!(result, Some(Err(Rejection::Restored)));
+    assert!(simulation.list_roster(restored).contains(&author));
+}
+
+#[test]
+fn a_clone_does_not_report_the_departure_of_its_original_as_its_own() {
+    let mut simulation = Simulation::from_seed(17);
+    let [original, peer] = simulation.create_group();
+    simulation.set_presence(original, Presence::Asleep);
+    let change_id = simulation.request_departure(original, true).unwrap();
+    let backup = simulation.take_backup(original);
+    let clones = [(); 2].map(|()| simulation.restore_backup(&backup));
+    send_until_sent(&mut simulation, peer, 1);
+    wake_and_converge(&mut simulation);
+    for device in [original, clones[0], clones[1]] {
+        let has_left = simulation.get_sync_state(device) == SyncState::Removed;
+        let result = simulation.get_change_result(device, change_id).unwrap();
+        assert_eq!(result.is_ok(), has_left);
+    }
+}
+
+#[test]
+fn rejects_a_removal_while_every_holder_already_has_a_repair_request() {
+    let mut simulation = Simulation::from_seed(18);
+    let [author, holder, remover] = simulation.create_group();
+    simulation.set_presence(remover, Presence::Asleep);
+    send_until_sent(&mut simulation, author, 1);
+    evict_copies(&mut simulation, remover);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(remover, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.restart(remover);
+    let result = simulation.remove_device(remover, author);
+    assert!(
+        matches!(result, Err(Rejection::MissingBlobs { .. })),
+        "{result:?}"
+    );
+}
