@@ -173,3 +173,48 @@ async fn loses_nothing_when_busy_process_is_suspended_at_random_points() {
         .await;
     assert_blobs_equal(&decode_blobs(&process.finish().await), incoming_blobs);
 }
+
+#[tokio::test]
+async fn reports_synced_only_after_history_in_every_process_of_new_device() {
+    let relay = TestRelay::start().await;
+    let [author, holder] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    let expected_blobs = generate_blobs(40, 100);
+    send_blobs(&author, &expected_blobs).await;
+    assert_inbox_becomes(&holder, &expected_blobs).await;
+    author.close().await;
+
+    // Any of the processes may be the one that commits the holder's heads.
+    for round_index in 0..4 {
+        let (directory, code) = relay.run_link_command(&round_index.to_string()).await;
+        let mut processes = [(); 3].map(|()| DeviceProcess::start(&directory));
+        let addition = holder.add_device(code.parse().unwrap());
+        run_with_timeout(addition).await.unwrap();
+
+        for process in &mut processes {
+            process.wait_for_event(json!({"event": "synced"})).await;
+            assert_blobs_equal(&decode_blobs(&process.events), &expected_blobs);
+        }
+    }
+}
+
+#[tokio::test]
+async fn reports_synced_only_after_missed_blobs_in_every_process_of_backup() {
+    let relay = TestRelay::start().await;
+    let [peer, original] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    original.close().await;
+    let backups = [0, 1, 2, 3].map(|index| relay.get_path(&format!("backup-{index}")));
+    for backup in &backups {
+        copy_device(&relay.get_path("b"), backup);
+    }
+    let expected_blobs = generate_blobs(40, 100);
+    send_blobs(&peer, &expected_blobs).await;
+    receive_events(&relay.get_path("b"), &[]).await;
+
+    for backup in &backups {
+        let mut processes = [(); 3].map(|()| DeviceProcess::start(backup));
+        for process in &mut processes {
+            process.wait_for_event(json!({"event": "synced"})).await;
+            assert_blobs_equal(&decode_blobs(&process.events), &expected_blobs);
+        }
+    }
+}
