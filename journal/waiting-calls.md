@@ -18,7 +18,9 @@ and that counts as progress. It now watches until the drain ends.
 ## `Waiting`
 
 Returning at the end of the drain would make a new device's first `sync_once` report `Waiting` although its adder is
-online and answers within milliseconds. So the call stays until 2 s pass without data.
+online and answers within milliseconds. So the call stays until 2 s pass without an arrival. Counting every cell
+as one let a member that keeps sending hold up `recv` and `remove` without end, so statuses and blobs that enter the inbox
+without closing a gap do not count.
 
 ## Time limits
 

@@ -28,6 +28,9 @@ pub struct Progress {
     pub is_idle: bool,
     /// Traffic since the client was opened.
     pub counters: Counters,
+    /// Rises with each commit that has received cells. In [`SyncPhase::Waiting`] it ignores traffic
+    /// that cannot end the wait, such as new blobs of another member.
+    pub arrival_count: u64,
     /// Rises about once a second while a slow link makes progress that `counters` does not show yet:
     /// within the first handshake, or within a message.
     pub transfer_progress_count: u64,
@@ -76,11 +79,6 @@ impl Progress {
         }
     }
 
-    /// Returns the number of cells received since the client was opened.
-    pub fn count_received_cells(&self) -> u64 {
-        self.counters.data_cells_received + self.counters.control_cells_received
-    }
-
     pub(crate) fn new(device: &SqliteDevice) -> Self {
         let mut progress = Self {
             device_id: device.get_device_id(),
@@ -92,6 +90,7 @@ impl Progress {
             previous_id: None,
             is_idle: false,
             counters: Counters::default(),
+            arrival_count: 0,
             transfer_progress_count: 0,
             storage_error: None,
             last_sent_seq: 0,
@@ -128,6 +127,30 @@ impl Progress {
             }
             _ => {}
         }
+    }
+
+    /// Updates `arrival_count` for the commit that followed `previous` and had `events`.
+    pub(crate) fn count_arrival(&mut self, previous: &Self, events: &[Event]) {
+        let has_data = self.counters.data_cells_received > previous.counters.data_cells_received;
+        let has_arrival = match (previous.phase, self.phase) {
+            (
+                SyncPhase::Waiting {
+                    missing_count: previous_count,
+                },
+                SyncPhase::Waiting { missing_count },
+            ) => {
+                // Data that completes no inbox entry may be part of a large missing blob.
+                missing_count < previous_count
+                    || self.silent_members != previous.silent_members
+                    || has_data && !events.contains(&Event::InboxAdvanced)
+            }
+            _ => {
+                has_data
+                    || self.counters.control_cells_received
+                        > previous.counters.control_cells_received
+            }
+        };
+        self.arrival_count += u64::from(has_arrival);
     }
 
     /// Call it after `connection` is updated.

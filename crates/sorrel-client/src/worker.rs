@@ -216,6 +216,7 @@ impl Worker {
             self.progress.is_added = self.driver.get_device().get_link_code().is_none();
         }
         self.update_progress();
+        (self.progress).count_arrival(&self.progress_sender.borrow(), &events);
 
         // A repeated key is reported after the events, so that a blob's state never goes back.
         let mut sends = std::mem::take(&mut self.uncommitted_sends);

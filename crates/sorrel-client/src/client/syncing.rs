@@ -116,8 +116,8 @@ impl Client {
                 return Ok(flushed);
             }
             let answer = self.wait_for_progress(|progress| {
-                progress.phase != flushed.phase
-                    || progress.count_received_cells() != flushed.count_received_cells()
+                !matches!(progress.phase, SyncPhase::Waiting { .. })
+                    || progress.arrival_count != flushed.arrival_count
                     || progress.transfer_progress_count != flushed.transfer_progress_count
             });
             if timeout(PEER_ANSWER_TIMEOUT, answer).await.is_err() {

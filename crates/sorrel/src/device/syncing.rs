@@ -62,7 +62,7 @@ pub async fn flush_before_exit(client: &Client) {
 pub async fn wait_for_stall(client: &Client, timeout: Duration) {
     let measure_transfer = |progress: &Progress| {
         [
-            progress.count_received_cells(),
+            progress.arrival_count,
             progress.last_sent_seq,
             progress.transfer_progress_count,
         ]

@@ -343,3 +343,33 @@ async fn leaves_with_exclusive_blobs_only_when_forced() {
     assert_blobs_equal(&decode_blobs(&events), &["unacknowledged".into()]);
     assert_eq!(get_status(&peer).await["members"][1], Value::Null);
 }
+
+#[tokio::test]
+async fn stops_waiting_for_absent_holder_while_another_member_keeps_sending() {
+    let relay = start_relay_with_small_quota().await;
+    let (old, new, _) = add_new_phone(&relay, &generate_blobs(30, 100_000)).await;
+    let (old_id, writer) = (get_device_id(&old).await, relay.link_device("writer").await);
+    writer.set_online(false).await.unwrap();
+    let code = writer.get_link_code().unwrap().to_string();
+    run_command("add", &old, &[&code]).await.expect_success();
+    writer.set_online(true).await.unwrap();
+    run_with_timeout(writer.wait_until_added()).await.unwrap();
+
+    let send_for_ever = async {
+        loop {
+            send_blobs(&writer, &["note".into()]).await;
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    let commands = async {
+        let output = run_command("recv", &new, &["--timeout", "3s"]).await;
+        output.expect_failure("missing blobs");
+        run_command("remove", &new, &[&old_id])
+            .await
+            .expect_failure("--force");
+    };
+    tokio::select! {
+        () = send_for_ever => {}
+        () = commands => {}
+    }
+}
