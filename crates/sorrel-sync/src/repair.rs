@@ -195,7 +195,9 @@ impl Repair {
                 .iterate_peer_ids()
                 .all(|id| self.is_without_heads(id))
         {
-            inputs.history.accept_heads(true, &mut context.database)?;
+            inputs
+                .history
+                .accept_heads(Some(inputs.group.epoch), &mut context.database)?;
             announce_to_all(&mut inputs, context);
         }
         if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0
@@ -433,11 +435,8 @@ impl Repair {
 
     /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.
     fn may_hold(&self, peer_id: DeviceId, ranges: &[RecordRange]) -> bool {
-        let lacked = self
-            .stored
-            .peers
-            .get(&peer_id)
-            .map_or(&[][..], |peer| &peer.lacked);
+        let peer = self.stored.peers.get(&peer_id);
+        let lacked = peer.map_or(&[][..], |peer| &peer.lacked);
         ranges
             .iter()
             .any(|range| lacked.iter().all(|lacked| lacked.id != range.get_last_id()))
