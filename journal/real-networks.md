@@ -33,6 +33,19 @@ packet link `recv` failed at 24 kbit/s, a download with a reply needed two conne
 queue failed. `TCP_INFO` supplied the last row above, and then 36 of 36 runs (BBR and Reno, 8 to 32 kbit/s, queues of 5 to 60 s,
 up to 5% loss) finished on one connection. Apple's systems get only cumulative acknowledgments, and that code has not been compiled.
 
+**Second wrong guess.** A busy link can be silent: behind a 10 s queue, TCP's retransmission timeout was 21 s. These runs are
+at 24 kbit/s on the packet link, with 600 kB on the wire.
+
+| Change | Result |
+|---|---|
+| None | 3 of 8 uploads reconnect; 3 of 16 `recv` runs fail. |
+| A sender waits for TCP's first retransmission | 14 of 14 uploads on one connection. |
+| A receiver tolerates silence within a message | 4 of 26 `recv` runs fail: a lost burst starts at a message boundary. |
+| **It tolerates up to 30 s after a continuous transfer** | 28 of 28. A connection that dies then is noticed that much later. |
+
+In an earlier batch of the last row, 8 of 28 failed. All runs of that batch ended about 35 s late, those through the forwarder too,
+and the machine's memory was nearly full. A stall of the machine is the likely cause, but that batch did not measure it.
+
 A command's `--timeout` does not count all bytes, because pings and failing retries would keep it from expiring.
 
 ## Runs
@@ -65,3 +78,10 @@ buffers without limit. The *packet link* is a TUN device with a rate, a delay an
 | 1 Mbit/s, 15% loss | `send`, `recv` 300 kB | 5, 5 s | | 5, 6 s |
 
 Each of the new runs used one connection. A 300 kB blob took 326 to 331 kB through the forwarder.
+
+The table was measured with the device protocol of 0.1.0. With the epoch protocol, the transfers without loss take up to 1.2 times as long,
+and a `send` of 10 B takes two more round trips. Two things were slow:
+
+- The upload window takes every response later than 1 s for overload. At 1 Mbit/s and 5 s of round trip, 3 MB took 294 s through the
+  forwarder and 417 s on the packet link, against 51 and 119 s down.
+- The least credit, 256 cells, lasts 270 s at 8 kbit/s. A reply during a 300 kB download was confirmed only at its end.
