@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use sorrel_sim::simulate::{
-    DAY, DeviceHandle, FaultRates, HOUR, LossReason, MINUTE, Presence, SECOND, Simulation,
+    DAY, DeviceHandle, FaultRates, HOUR, LinkProperties, LossReason, MINUTE, Presence, SECOND,
+    Simulation,
 };
 use sorrel_sync::{BlobState, Event, SyncState};
 
@@ -434,11 +435,15 @@ fn an_original_acknowledges_the_blob_that_its_clone_has_signed_with_their_id() {
     send_until_sent(&mut simulation, peer, 1);
     simulation.run_until_converged();
     let clone = simulation.restore_backup(&backup);
-    simulation.set_presence(original, Presence::Asleep);
-    let blob = simulation.send_blob(clone, b"note");
-    simulation.run_for(MINUTE);
-    simulation.set_presence(original, Presence::Online);
-    simulation.run_for(MINUTE);
+    // The blob arrives long after the statuses that begin the clone's epoch.
+    let link = LinkProperties {
+        bits_per_second: 500_000,
+        ..LinkProperties::default()
+    };
+    simulation.set_link(clone, link);
+    let blob = simulation.send_blobs(clone, 1, 2_000_000)[0];
+    simulation.run_until(|simulation| simulation.list_inbox(original).contains(&blob));
+    simulation.run_for(40 * SECOND);
     assert_eq!(simulation.get_blob_state(blob), BlobState::Delivered);
 }
 

@@ -239,14 +239,20 @@ fn no_process_of_a_new_device_is_synced_while_its_history_is_missing() {
     for seed in 0..10 {
         let mut simulation = Simulation::from_seed(seed);
         let [author, holder] = simulation.create_group();
-        send_until_sent(&mut simulation, author, 3);
+        let blobs = send_until_sent(&mut simulation, author, 3);
         simulation.run_until_converged();
-        let new_device = simulation.add_dormant_device(author);
-        simulation.set_presences(&[author, holder], Presence::Asleep);
+        let (new_device, link_code) = simulation.link_device();
         simulation.set_process_count(new_device, 2);
-        simulation.set_presence(new_device, Presence::Online);
-        assert_waiting(&mut simulation, new_device, 3);
-        assert!(!has_synced(&simulation, new_device), "seed={seed}");
+        // Both processes have drained the mailbox when the heads arrive, and one applies them.
+        simulation.drop_updates(author, new_device);
+        simulation.set_presence(holder, Presence::Asleep);
+        simulation
+            .request_addition(author, &link_code, true)
+            .unwrap();
+        assert_waiting(&mut simulation, new_device, 0);
+        simulation.set_presence(holder, Presence::Online);
+        simulation.run_until(|simulation| has_synced(simulation, new_device));
+        assert_eq!(simulation.list_inbox(new_device), blobs, "seed={seed}");
     }
 }
 

@@ -269,9 +269,15 @@ fn reports_all_of_a_pruned_branch_that_is_longer_than_the_one_that_it_has() {
             simulation.remove_device(peer, restored).unwrap();
         }
 
-        let new_device = simulation.add_device(peer);
-        simulation.run_until_converged();
-        assert_eq!(simulation.list_inbox(new_device), kept_blobs);
-        assert_eq!(simulation.list_lost_blobs(new_device), pruned_blobs);
+        // The second device hears of the branch only from one that has lost it too.
+        let mut adder = peer;
+        for _ in 0..2 {
+            let new_device = simulation.add_device(adder);
+            simulation.run_until_converged();
+            assert_eq!(simulation.list_inbox(new_device), kept_blobs);
+            assert_eq!(simulation.list_lost_blobs(new_device), pruned_blobs);
+            simulation.remove_device(new_device, adder).unwrap();
+            adder = new_device;
+        }
     }
 }

@@ -419,20 +419,21 @@ fn a_restored_device_rejects_the_pending_removal_that_its_original_has_rejected(
 }
 
 #[test]
-fn a_clone_does_not_report_the_departure_of_its_original_as_its_own() {
+fn a_clone_rejects_the_pending_departure_of_its_original() {
     let mut simulation = Simulation::from_seed(17);
     let [original, peer] = simulation.create_group();
-    simulation.set_presence(original, Presence::Asleep);
-    let change_id = simulation.request_departure(original, true).unwrap();
+    simulation.set_presence(peer, Presence::Asleep);
+    send_until_sent(&mut simulation, original, 1);
+    let change_id = simulation.request_departure(original, false).unwrap();
     let backup = simulation.take_backup(original);
-    let clones = [(); 2].map(|()| simulation.restore_backup(&backup));
-    send_until_sent(&mut simulation, peer, 1);
+    assert!(simulation.wait_for_change(original, change_id).is_err());
     wake_and_converge(&mut simulation);
-    for device in [original, clones[0], clones[1]] {
-        let has_left = simulation.get_sync_state(device) == SyncState::Removed;
-        let result = simulation.get_change_result(device, change_id).unwrap();
-        assert_eq!(result.is_ok(), has_left);
-    }
+
+    let clone = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    let result = simulation.get_change_result(clone, change_id);
+    assert_eq!(result, Some(Err(Rejection::Restored)));
+    assert_eq!(simulation.list_roster(peer), [original, peer, clone]);
 }
 
 #[test]
