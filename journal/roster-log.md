@@ -45,6 +45,20 @@ These are arguments, checked by the simulator and the black-box check. Only thos
 - **Small messages have priority by their cell IDs.** A second mailbox for large blobs would double subscriptions, tokens and quota. A
   prefix in the cell ID would show sizes on disk. The class is a hash with the write key, which no node stores, and costs the sender two tries per cell.
 
+## A snapshot of a device that only sends
+
+Tokens ride on acks, and one precedes a process's first blob. A snapshot of a running device whose original then sent blobs to sleeping
+peers had every token, kept its ID, and gave a new member heads without those blobs: 11 of 8,000 seeds, and the black-box check.
+
+| Option | Why not |
+|---|---|
+| A confirmed token for each batch of blobs | One more replicated write per send: about 40% more requests in the reference mix (counted, not run). |
+| A stored flag "has sent", and a wait for a second member's heads after a restart | A phone restarts all the time, and a pair has no second member. |
+| The copy probes the cell IDs that its next blob would have had | The IDs depend on the blob. Predictable ones vanish with their tombstones. |
+| A token that rides on the upload to one peer, read once per process | Chosen. 32 bytes and a record write on one append per send, and one read per start and per epoch. |
+
+The read stores nothing. A copy that wrote a marker before it knew would make its original a copy too.
+
 ## What failed
 
 | First version | Found by | Fix |
@@ -55,3 +69,8 @@ These are arguments, checked by the simulator and the black-box check. Only thos
 | A copy counted its original's `Leave` as its own. | Seeds | The copy rejects it. |
 | A removed device did not seal, and the others waited for it if its remover had died after the claim. | Seeds | It seals too. |
 | An ack could replace a token that was newer than its own. | Review against the model | Only a later commit's token replaces it. |
+| An acknowledgment counted as a second holder although that member had pruned the blob before the owner joined. | 1 in 2,500 seeds | Acknowledgments name the pruned prefix, and count only from an epoch that has the owner. |
+| A copy pruned an acknowledged blob that was not `sent`, and then had to upload it for a new member. | 1 in 2,000 seeds | Own blobs stay until they are `sent`. |
+| A copy left out of its heads the blobs that it took for queued, which its original had sent. | Seeds | A peer that needs the heads gets the true ones. |
+| A restored backup carried out a removal that its original had rejected. | 2 of 6,000 seeds | A copy rejects inherited changes. |
+| A new member did not know that a former author had had a copy, and reported too narrow a loss. | 1 of 6,000 seeds | The heads name those authors. |
