@@ -24,13 +24,16 @@ use crate::roster::Roster;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
 
+/// Each sender with one of its keys.
+type Keyring = Vec<(DeviceId, CellKey)>;
+
 #[derive(Default)]
 pub(crate) struct Links {
     stored: Cached<StoredLinks>,
     /// By own ID and peer ID.
     identity_secrets: BTreeMap<(DeviceId, DeviceId), Secret>,
     /// The keys of one mailbox, most recently used first, with its owner and epoch.
-    keyring: Option<((DeviceId, u64), Vec<(DeviceId, CellKey)>)>,
+    keyring: Option<((DeviceId, u64), Keyring)>,
     /// The token that each of [`StoredLinks::unconfirmed_ids`] waits for.
     tickets: BTreeMap<DeviceId, Ticket>,
 }

@@ -27,7 +27,7 @@ enum Step {
     /// A probe for the seal with which this epoch began.
     Check(u64),
     /// The claims of an entry, and of the invalid ones before it.
-    Claim(Epoch, SlotValue),
+    Claim(Box<Epoch>, SlotValue),
     /// Its seals and its welcome.
     Finish,
 }
@@ -120,7 +120,7 @@ impl Replay {
             }
             let address = previous.get_slot(*attempt).get_address();
             requests.push(&address, WriteOperation::ClaimSlot(expected.clone()));
-            self.step = Some((Step::Claim(epoch, expected), requests));
+            self.step = Some((Step::Claim(Box::new(epoch), expected), requests));
         }
     }
 }

@@ -55,6 +55,7 @@ pub struct TestRelay {
 struct Mailbox {
     cells: BTreeMap<CellId, Cell>,
     tokens: BTreeSet<ReaderToken>,
+    markers: BTreeSet<ReaderToken>,
     is_sealed: bool,
 }
 
@@ -217,7 +218,7 @@ impl TestRelay {
                 let mailbox = self.mailboxes.get_mut(&subscription.mailbox_id).unwrap();
                 mailbox.cells.retain(|id, _| !ack.cell_ids.contains(id));
                 if let Some(update) = ack.token_update {
-                    mailbox.update_tokens(update);
+                    update_tokens(&mut mailbox.tokens, update);
                 }
             }
             UpstreamBody::Unsubscribe => process.subscription = None,
@@ -233,8 +234,16 @@ impl TestRelay {
             }
             WriteOperation::ReadSlot => return WriteResponse::Slot(self.slots.get(&id).cloned()),
             WriteOperation::Seal => mailbox.is_sealed = true,
+            WriteOperation::ReadMarkers { should_seal } => {
+                mailbox.is_sealed |= should_seal;
+                return WriteResponse::Markers(mailbox.markers.iter().copied().collect());
+            }
             _ if mailbox.is_sealed => return WriteResponse::Sealed,
-            WriteOperation::AddToken(update) => mailbox.update_tokens(update),
+            WriteOperation::AddToken(update) => update_tokens(&mut mailbox.tokens, update),
+            WriteOperation::MarkedAppend { append, marker } => {
+                update_tokens(&mut mailbox.markers, marker);
+                self.append_cells(id, append);
+            }
             WriteOperation::Probe { cell_ids } => {
                 let get_state = |id| match mailbox.cells.contains_key(id) {
                     true => CellState::Stored,
@@ -278,11 +287,9 @@ impl TestRelay {
     }
 }
 
-impl Mailbox {
-    fn update_tokens(&mut self, update: TokenUpdate) {
-        self.tokens.retain(|token| !update.replaced.contains(token));
-        self.tokens.insert(update.token);
-    }
+fn update_tokens(tokens: &mut BTreeSet<ReaderToken>, update: TokenUpdate) {
+    tokens.retain(|token| !update.replaced.contains(token));
+    tokens.insert(update.token);
 }
 
 impl TestDevice {
