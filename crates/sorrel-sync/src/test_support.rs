@@ -55,7 +55,7 @@ pub struct TestRelay {
 struct Mailbox {
     cells: BTreeMap<CellId, Cell>,
     tokens: BTreeSet<ReaderToken>,
-    markers: BTreeSet<ReaderToken>,
+    markers: Vec<ReaderToken>,
     is_sealed: bool,
 }
 
@@ -218,7 +218,7 @@ impl TestRelay {
                 let mailbox = self.mailboxes.get_mut(&subscription.mailbox_id).unwrap();
                 mailbox.cells.retain(|id, _| !ack.cell_ids.contains(id));
                 if let Some(update) = ack.token_update {
-                    update_tokens(&mut mailbox.tokens, update);
+                    mailbox.update_tokens(update);
                 }
             }
             UpstreamBody::Unsubscribe => process.subscription = None,
@@ -236,14 +236,22 @@ impl TestRelay {
             WriteOperation::Seal => mailbox.is_sealed = true,
             WriteOperation::ReadMarkers { should_seal } => {
                 mailbox.is_sealed |= should_seal;
-                return WriteResponse::Markers(mailbox.markers.iter().copied().collect());
+                return WriteResponse::Markers(mailbox.markers.clone());
             }
             _ if mailbox.is_sealed => return WriteResponse::Sealed,
-            WriteOperation::AddToken(update) => update_tokens(&mut mailbox.tokens, update),
             WriteOperation::MarkedAppend { append, marker } => {
-                update_tokens(&mut mailbox.markers, marker);
+                mailbox
+                    .markers
+                    .retain(|token| *token != marker.token && !marker.replaced.contains(token));
+                let markers = mailbox.markers.clone();
+                mailbox.markers.push(marker.token);
                 self.append_cells(id, append);
+                return WriteResponse::Marked {
+                    is_under_pressure: false,
+                    markers,
+                };
             }
+            WriteOperation::AddToken(update) => mailbox.update_tokens(update),
             WriteOperation::Probe { cell_ids } => {
                 let get_state = |id| match mailbox.cells.contains_key(id) {
                     true => CellState::Stored,
@@ -287,9 +295,11 @@ impl TestRelay {
     }
 }
 
-fn update_tokens(tokens: &mut BTreeSet<ReaderToken>, update: TokenUpdate) {
-    tokens.retain(|token| !update.replaced.contains(token));
-    tokens.insert(update.token);
+impl Mailbox {
+    fn update_tokens(&mut self, update: TokenUpdate) {
+        self.tokens.retain(|token| !update.replaced.contains(token));
+        self.tokens.insert(update.token);
+    }
 }
 
 impl TestDevice {
