@@ -55,6 +55,7 @@ pub struct TestRelay {
 struct Mailbox {
     cells: BTreeMap<CellId, Cell>,
     tokens: BTreeSet<ReaderToken>,
+    markers: BTreeSet<ReaderToken>,
     is_sealed: bool,
 }
 
@@ -217,7 +218,7 @@ impl TestRelay {
                 let mailbox = self.mailboxes.get_mut(&subscription.mailbox_id).unwrap();
                 mailbox.cells.retain(|id, _| !ack.cell_ids.contains(id));
                 if let Some(update) = ack.token_update {
-                    mailbox.update_tokens(update);
+                    update_tokens(&mut mailbox.tokens, update);
                 }
             }
             UpstreamBody::Unsubscribe => process.subscription = None,
@@ -233,14 +234,29 @@ impl TestRelay {
             }
             WriteOperation::ReadSlot => return WriteResponse::Slot(self.slots.get(&id).cloned()),
             WriteOperation::Seal => mailbox.is_sealed = true,
+            WriteOperation::ReadMarkers { should_seal } => {
+                mailbox.is_sealed |= should_seal;
+                return WriteResponse::Markers(mailbox.markers.iter().copied().collect());
+            }
             _ if mailbox.is_sealed => return WriteResponse::Sealed,
-            WriteOperation::AddToken(update) => mailbox.update_tokens(update),
+            WriteOperation::AddToken(update) => update_tokens(&mut mailbox.tokens, update),
             WriteOperation::Probe { cell_ids } => {
                 let get_state = |id| match mailbox.cells.contains_key(id) {
                     true => CellState::Stored,
                     false => CellState::Removed,
                 };
                 return WriteResponse::Probed(cell_ids.iter().map(get_state).collect());
+            }
+            WriteOperation::MarkedAppend { append, marker } => {
+                let own_marker = marker.token;
+                update_tokens(&mut mailbox.markers, marker);
+                let markers = mailbox.markers.iter().copied();
+                let markers = markers.filter(|&marker| marker != own_marker).collect();
+                self.append_cells(id, append);
+                return WriteResponse::Marked {
+                    is_under_pressure: false,
+                    markers,
+                };
             }
             WriteOperation::Update { append, release } => {
                 for key in release {
@@ -275,13 +291,6 @@ impl TestRelay {
         let seal = |context| subscription.channel.seal(context, &push, &mut process.rng);
         let (tag, sealed) = (subscription.tag, subscription.push_chain.seal_push(seal));
         process.queue_frame(tag, DownstreamBody::Push(sealed));
-    }
-}
-
-impl Mailbox {
-    fn update_tokens(&mut self, update: TokenUpdate) {
-        self.tokens.retain(|token| !update.replaced.contains(token));
-        self.tokens.insert(update.token);
     }
 }
 
@@ -333,6 +342,11 @@ impl TestDevice {
     fn queue_frame(&mut self, tag: Tag, body: DownstreamBody) {
         (self.incoming).push_back(GatewayFrame::Forward(DownstreamFrame { tag, body }));
     }
+}
+
+fn update_tokens(tokens: &mut BTreeSet<ReaderToken>, update: TokenUpdate) {
+    tokens.retain(|token| !update.replaced.contains(token));
+    tokens.insert(update.token);
 }
 
 pub fn derive_pinned_key() -> SigningKey {
