@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::releases::{Copies, ReleaseInputs, Releases};
 pub(crate) use self::review::ReviewInputs;
 pub(crate) use self::share_exchange::ShareExchange;
+#[cfg(test)]
+pub(crate) use self::{releases::Task, share_exchange::StoredShares};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::group::Group;
 use crate::history::{Branch, BranchId};

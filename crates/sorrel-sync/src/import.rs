@@ -12,7 +12,7 @@ mod formats;
 mod records;
 mod roster;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeSet;
 
@@ -23,7 +23,10 @@ use sorrel_wire::mailbox::WriteOperation;
 
 use self::backlog::Backlog;
 pub(crate) use self::conversion::convert_database;
-use self::first_entry::{FirstEntry, FirstEpoch};
+pub(crate) use self::first_entry::FirstEntry;
+use self::first_entry::FirstEpoch;
+#[cfg(test)]
+pub(crate) use self::records::ImportedRecord;
 use crate::changes::Changes;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};

@@ -15,6 +15,8 @@ mod device;
 mod envelope;
 mod error;
 mod exchange;
+#[cfg(test)]
+mod format_tests;
 mod group;
 mod history;
 mod identities;

@@ -12,8 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::Cell;
 
-use self::link::Link;
-pub(crate) use self::link::LinkSummary;
+pub(crate) use self::link::{Link, LinkSummary};
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::envelope::{CellKey, CellSealer};

@@ -28,7 +28,7 @@ use crate::{
     Timestamp,
 };
 
-pub const START_TIME: Timestamp = Timestamp(1000);
+const START_TIME: Timestamp = Timestamp(1000);
 
 /// Few, so that a drain takes several commits.
 const MAX_PUSH_CELLS: usize = 2;
@@ -54,6 +54,7 @@ pub struct TestRelay {
 #[derive(Default, Serialize, Deserialize)]
 struct Mailbox {
     cells: BTreeMap<CellId, Cell>,
+    tombstones: BTreeSet<CellId>,
     tokens: BTreeSet<ReaderToken>,
     markers: BTreeSet<ReaderToken>,
     is_sealed: bool,
@@ -132,7 +133,7 @@ impl Storage for SharedStorage {
 }
 
 impl TestRelay {
-    pub fn build_runtime_config(&mut self) -> RuntimeConfig {
+    fn build_runtime_config(&mut self) -> RuntimeConfig {
         self.process_count += 1;
         let pinned_key = derive_pinned_key().get_verifying_key();
         RuntimeConfig::new(pinned_key, [self.process_count; 32])
@@ -143,9 +144,24 @@ impl TestRelay {
         Device::open(storage.clone(), runtime, START_TIME).map(TestDevice::connect)
     }
 
+    pub fn create_device(&mut self, is_founder: bool) -> TestDevice {
+        let create = if is_founder {
+            Device::create
+        } else {
+            Device::link
+        };
+        let (storage, runtime) = (SharedStorage::default(), self.build_runtime_config());
+        TestDevice::connect(create(storage, Default::default(), runtime, START_TIME).unwrap())
+    }
+
     pub fn append_cells(&mut self, mailbox_id: MailboxId, cells: Vec<Cell>) {
         let mailbox = self.mailboxes.entry(mailbox_id).or_default();
         (mailbox.cells).extend(cells.into_iter().map(|cell| (cell.id, cell)));
+    }
+
+    /// Deletes the slots, to keep a stored relay small.
+    pub fn delete_slots(&mut self) {
+        self.slots.clear();
     }
 
     pub fn count_cells(&self, mailbox_id: MailboxId) -> usize {
@@ -216,7 +232,7 @@ impl TestRelay {
                     (subscription.channel).open::<Ack>(Context::Ack { request_nonce }, sealed);
                 let ack = ack.unwrap();
                 let mailbox = self.mailboxes.get_mut(&subscription.mailbox_id).unwrap();
-                mailbox.cells.retain(|id, _| !ack.cell_ids.contains(id));
+                mailbox.remove_cells(ack.cell_ids);
                 if let Some(update) = ack.token_update {
                     update_tokens(&mut mailbox.tokens, update);
                 }
@@ -243,7 +259,8 @@ impl TestRelay {
             WriteOperation::Probe { cell_ids } => {
                 let get_state = |id| match mailbox.cells.contains_key(id) {
                     true => CellState::Stored,
-                    false => CellState::Removed,
+                    false if mailbox.tombstones.contains(id) => CellState::Removed,
+                    false => CellState::Unknown,
                 };
                 return WriteResponse::Probed(cell_ids.iter().map(get_state).collect());
             }
@@ -259,9 +276,7 @@ impl TestRelay {
                 };
             }
             WriteOperation::Update { append, release } => {
-                for key in release {
-                    mailbox.cells.remove(&key.derive_cell_id(&id));
-                }
+                mailbox.remove_cells(release.iter().map(|key| key.derive_cell_id(&id)));
                 self.append_cells(id, append);
             }
         }
@@ -294,8 +309,15 @@ impl TestRelay {
     }
 }
 
+impl Mailbox {
+    fn remove_cells(&mut self, cell_ids: impl IntoIterator<Item = CellId>) {
+        self.tombstones.extend(cell_ids);
+        self.cells.retain(|id, _| !self.tombstones.contains(id));
+    }
+}
+
 impl TestDevice {
-    pub fn connect(mut device: Device<SharedStorage>) -> Self {
+    fn connect(mut device: Device<SharedStorage>) -> Self {
         device.handle_connected();
         let key = derive_relay_key().get_public_key();
         Self {

@@ -68,7 +68,7 @@ pub(crate) struct LinkSummary {
 }
 
 /// What a [`LinkSummary`] changed.
-pub(super) struct LinkUpdate {
+pub(crate) struct LinkUpdate {
     /// A key was added, so the peer needs a status at once.
     pub has_new_key: bool,
     /// This side stopped sending under an older key. The peer can erase it once it knows.
@@ -83,7 +83,7 @@ impl Link {
     }
 
     /// Iterates over the secrets that a cell from the peer may be sealed under, newest first.
-    pub(super) fn iterate_secrets(&self) -> impl Iterator<Item = &Secret> {
+    pub fn iterate_secrets(&self) -> impl Iterator<Item = &Secret> {
         self.keys.iter().rev().map(|key| &key.secret)
     }
 
@@ -91,7 +91,7 @@ impl Link {
         self.offer.is_some() || self.answer.is_some()
     }
 
-    pub(super) fn summarize(&self) -> LinkSummary {
+    pub fn summarize(&self) -> LinkSummary {
         let lasting_keys = self.keys.iter().filter(|key| !key.is_superseded);
         LinkSummary {
             key_ids: lasting_keys.map(|key| key.id).collect(),
@@ -128,7 +128,7 @@ impl Link {
         self.offer.is_none() && (self.is_rekey_required || is_key_stale && is_within_rate)
     }
 
-    pub(super) fn start_offer(&mut self, now: Instant, rng: &mut impl CryptoRng) {
+    pub fn start_offer(&mut self, now: Instant, rng: &mut impl CryptoRng) {
         let seed = Secret(rng.random());
         let public_key = XWing::derive_keypair(&seed.0).1.to_bytes().to_vec().into();
         self.offer = Some(Offer { seed, public_key });
@@ -137,7 +137,7 @@ impl Link {
     }
 
     /// Advances the exchange with the summary of the peer's newest status.
-    pub(super) fn apply_summary(
+    pub fn apply_summary(
         &mut self,
         summary: &LinkSummary,
         identity_secret: &Secret,

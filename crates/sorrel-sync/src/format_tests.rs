@@ -1,0 +1,429 @@
+//! The stored fixtures of version 2: a device's entries, the messages between devices, the values in
+//! slots, and the derivations. `import` has those of version 1.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use sorrel_fixtures::Fixtures;
+use sorrel_wire::relay_key::SignedRelayKey;
+use sorrel_wire::signature::Signature;
+use sorrel_wire::slot::SlotValue;
+use sorrel_wire::{Cell, WriteKey, codec};
+
+use crate::database::{Database, Singleton, Table};
+use crate::envelope::{CellKey, CellSealer, Fragment, MessageKind};
+use crate::history::{BranchId, InboxBounds, Origin, StoredContent, StoredRecord};
+use crate::identity::Secret;
+use crate::identity::tests::create_identity;
+use crate::import::tests::builder::{build_storage, found_group, sign_record};
+use crate::links::{Link, LinkSummary};
+use crate::outgoing::OutgoingMessage;
+use crate::reassembly::{Fragments, MessageId};
+use crate::roster::{Change, Entry, Epoch, GroupId, Member, Roster, SealedWelcome, Slot, Welcome};
+use crate::session::Address;
+use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
+use crate::time::{Clock, Instant};
+use crate::*;
+
+const ALL_SINGLETONS: [Singleton; 19] = {
+    use Singleton::*;
+    [
+        Clock,
+        Timers,
+        RelayKey,
+        Roster,
+        Changes,
+        Reader,
+        Reassembly,
+        History,
+        Outbox,
+        Exchange,
+        Links,
+        Liveness,
+        Repair,
+        Transfers,
+        Custody,
+        Releases,
+        Shares,
+        EnteredEpoch,
+        Import,
+    ]
+};
+
+const ALL_TABLES: [Table; 16] = {
+    use Table::*;
+    [
+        Version,
+        Identities,
+        Record,
+        Orphan,
+        Payload,
+        Inbox,
+        SendKey,
+        Partial,
+        Fragment,
+        Singleton,
+        Stream,
+        Epoch,
+        TokenSession,
+        Spool,
+        ImportedCell,
+        ImportedRecord,
+    ]
+};
+
+type SampleCheck = fn(&Fixtures, &str);
+type ByDevice<T> = BTreeMap<DeviceId, T>;
+
+/// The match is exhaustive, so a new singleton must be added here, and to [`ALL_SINGLETONS`].
+fn select_singleton_check(singleton: Singleton) -> SampleCheck {
+    match singleton {
+        Singleton::Clock => Fixtures::assert_samples::<Clock>,
+        Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
+        Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
+        Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
+        Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
+        Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,
+        Singleton::Reassembly => Fixtures::assert_samples::<reassembly::StoredReassembly>,
+        Singleton::History => Fixtures::assert_samples::<history::StoredHistory>,
+        Singleton::Outbox => Fixtures::assert_samples::<outbox::StoredOutbox>,
+        Singleton::Exchange => Fixtures::assert_samples::<ByDevice<exchange::PeerExchange>>,
+        Singleton::Links => Fixtures::assert_samples::<links::StoredLinks>,
+        Singleton::Liveness => Fixtures::assert_samples::<ByDevice<liveness::PeerLiveness>>,
+        Singleton::Repair => Fixtures::assert_samples::<repair::StoredRepair>,
+        Singleton::Transfers => Fixtures::assert_samples::<transfers::StoredTransfers>,
+        Singleton::Custody => Fixtures::assert_samples::<BTreeMap<BranchId, custody::Takeover>>,
+        Singleton::Releases => Fixtures::assert_samples::<ByDevice<Vec<custody::Task>>>,
+        Singleton::Shares => Fixtures::assert_samples::<custody::StoredShares>,
+        Singleton::EnteredEpoch => Fixtures::assert_samples::<Option<(u64, DeviceId)>>,
+        Singleton::Import => Fixtures::assert_samples::<import::StoredImport>,
+    }
+}
+
+/// Like [`select_singleton_check`]. Returns `None` for a table without one encoded type.
+fn select_table_check(table: Table) -> Option<SampleCheck> {
+    Some(match table {
+        Table::Payload | Table::Singleton => return None,
+        Table::Version => Fixtures::assert_samples::<u32>,
+        Table::Identities => Fixtures::assert_samples::<identities::Profile>,
+        Table::Record | Table::Orphan => Fixtures::assert_samples::<StoredRecord>,
+        Table::Inbox => Fixtures::assert_samples::<(Cursor, StoredContent)>,
+        Table::SendKey => Fixtures::assert_samples::<BlobId>,
+        Table::Partial => Fixtures::assert_samples::<reassembly::Partial>,
+        Table::Fragment => Fixtures::assert_samples::<Fragments>,
+        Table::Stream => Fixtures::assert_samples::<history::Stream>,
+        Table::Epoch => Fixtures::assert_samples::<Epoch>,
+        Table::TokenSession => Fixtures::assert_samples::<(u32, u32)>,
+        Table::Spool => Fixtures::assert_samples::<Vec<(MessageId, Fragments)>>,
+        Table::ImportedCell => Fixtures::assert_samples::<Cell>,
+        Table::ImportedRecord => Fixtures::assert_samples::<import::ImportedRecord>,
+    })
+}
+
+/// A file's name has the number that starts the key, so it pins that too.
+#[test]
+fn decodes_version_2_values() {
+    let fixtures = Fixtures::new("device-entries", 2);
+    for singleton in ALL_SINGLETONS {
+        let name = format!("singleton-{}-{singleton:?}.txt", singleton as u8);
+        select_singleton_check(singleton)(&fixtures, &name.to_lowercase());
+    }
+    for table in ALL_TABLES {
+        if let Some(check) = select_table_check(table) {
+            let name = format!("table-{}-{table:?}.txt", table as u8);
+            check(&fixtures, &name.to_lowercase());
+        }
+    }
+}
+
+#[test]
+fn decodes_version_2_messages_and_slot_values() {
+    let fixtures = Fixtures::new("device-messages", 2);
+    fixtures.assert_samples::<message::RecordBatch>("records.txt");
+    fixtures.assert_samples::<message::Status>("status.txt");
+    fixtures.assert_samples::<message::Report>("report.txt");
+    fixtures.assert_samples::<Entry>("entry.txt");
+    fixtures.assert_samples::<(import::FirstEntry, Signature)>("first-entry.txt");
+    fixtures.assert_samples::<GroupId>("reservation.txt");
+    fixtures.assert_samples::<SealedWelcome>("sealed-welcome.txt");
+    fixtures.assert_samples::<Welcome>("welcome.txt");
+}
+
+/// Blobs 2 and 4 take three cells.
+fn generate_blobs() -> [Bytes; 6] {
+    [1, 2, 3, 4, 5, 6].map(|seq| vec![seq; if matches!(seq, 2 | 4) { 2400 } else { 3 }].into())
+}
+
+fn list_entries(process: &TestDevice) -> Entries {
+    process.device.get_storage().list_entries()
+}
+
+fn list_tables(entries: &Entries) -> BTreeSet<u8> {
+    entries.iter().map(|(key, _)| key[0]).collect()
+}
+
+/// Returns a relay, and the entries of:
+///
+/// - a founder with a queued blob;
+/// - a sleeper that has stopped in the middle of a drain, and has not seen the last addition;
+/// - a backup of the sleeper;
+/// - the added device, which has not read its welcome.
+fn create_stopped_group() -> (TestRelay, [Entries; 4]) {
+    let mut relay = TestRelay::default();
+    let [mut founder, mut sleeper, added] =
+        [true, false, false].map(|is_founder| relay.create_device(is_founder));
+    let [sleeper_code, added_code] =
+        [&sleeper, &added].map(|process| process.device.get_link_code().unwrap());
+    founder.device.add_device(&sleeper_code, true).unwrap();
+    founder.device.send(None, "delivered".into()).unwrap();
+    relay.run_devices(&mut [&mut founder, &mut sleeper]);
+    relay.delete_slots();
+    let backup = list_entries(&sleeper);
+
+    for blob in generate_blobs() {
+        founder.device.send(None, blob).unwrap();
+    }
+    relay.run_devices(&mut [&mut founder]);
+    // A new connection acks its backlog at once, which leaves a token.
+    let mut sleeper = relay.open_device(sleeper.device.get_storage()).unwrap();
+    let is_interrupted = |entries: &Entries| {
+        let tables = [Table::Orphan, Table::Partial].map(|table| table as u8);
+        list_tables(entries).is_superset(&tables.into())
+    };
+    while !is_interrupted(&list_entries(&sleeper)) {
+        assert!(relay.run_commit(&mut sleeper));
+    }
+    founder.device.add_device(&added_code, false).unwrap();
+    relay.run_devices(&mut [&mut founder]);
+    founder.device.send(Some("key"), "queued".into()).unwrap();
+    founder.commit();
+    let [founder, sleeper, added] = [&founder, &sleeper, &added].map(list_entries);
+    (relay, [founder, sleeper, backup, added])
+}
+
+/// It covers the layout of the keys, and the derivations of the mailboxes, the tokens and the links.
+#[test]
+fn continues_version_2_group() {
+    let fixtures = Fixtures::new("device-entries", 2);
+    let bytes = fixtures.read_file("group.bin", || codec::encode(&create_stopped_group()));
+    let (mut relay, entries): (TestRelay, [Entries; 4]) = codec::decode(&bytes).unwrap();
+    let tables = BTreeSet::from_iter(entries.iter().flat_map(list_tables));
+    // The others need a long backlog or a device of version 1, and are only scanned.
+    assert_eq!(
+        tables,
+        ALL_TABLES[..13].iter().map(|&table| table as u8).collect()
+    );
+    let [mut founder, mut sleeper, mut backup, mut added] = entries.map(|entries| {
+        relay
+            .open_device(&SharedStorage::from_entries(entries))
+            .unwrap()
+    });
+    let founder_id = founder.device.get_device_id();
+    let mut expected_blobs = [&["delivered".into()], &generate_blobs()[..]].concat();
+
+    // The founder is still closed, so it cannot repair what the sleeper fails to read.
+    relay.run_devices(&mut [&mut sleeper]);
+    assert_eq!(sleeper.list_blobs_from(founder_id), expected_blobs);
+    assert_eq!(
+        sleeper.device.get_sync_state(),
+        SyncState::Synced { members: 3 }
+    );
+    let mut processes = [&mut founder, &mut sleeper, &mut backup, &mut added];
+    relay.run_devices(&mut processes);
+
+    expected_blobs.push("queued".into());
+    for (index, process) in processes.into_iter().enumerate() {
+        let mut events = process.events.iter();
+        assert_eq!(
+            events.any(|event| matches!(event, Event::Restored { .. })),
+            index == 2
+        );
+        assert_eq!(
+            process.device.get_sync_state(),
+            SyncState::Synced { members: 4 }
+        );
+        assert!(index == 0 || process.list_blobs_from(founder_id) == expected_blobs);
+    }
+    assert!(
+        founder
+            .device
+            .send(Some("key"), "queued".into())
+            .unwrap()
+            .is_repeat
+    );
+}
+
+/// The original has not run again, so only its stored token shows that the backup is one.
+#[test]
+fn recognizes_foreign_version_2_token() {
+    let fixtures = Fixtures::new("device-entries", 2);
+    let bytes = fixtures.read_file("group.bin", || codec::encode(&create_stopped_group()));
+    let (mut relay, [_, _, backup, _]): (TestRelay, [Entries; 4]) = codec::decode(&bytes).unwrap();
+    let mut backup = relay
+        .open_device(&SharedStorage::from_entries(backup))
+        .unwrap();
+
+    relay.run_devices(&mut [&mut backup]);
+
+    assert!(
+        backup
+            .events
+            .iter()
+            .any(|event| matches!(event, Event::Restored { .. }))
+    );
+}
+
+#[test]
+fn parses_version_2_cell_of_each_kind() {
+    let kinds = std::iter::successors(Some(MessageKind::Original), |kind| match kind {
+        MessageKind::Original => Some(MessageKind::Status),
+        MessageKind::Status => Some(MessageKind::Transfer),
+        MessageKind::Transfer => None,
+    });
+    let key = CellKey::new(&Secret([1; 32]), DeviceId([2; 16]));
+    let seal_cell = |kind| {
+        let mut message = OutgoingMessage::new(kind, Secret([3; 32]), vec![vec![4; 1000].into()]);
+        message.report = "report".into();
+        let (sealer, rng) = (CellSealer::new(key.clone()), &mut StdRng::seed_from_u64(1));
+        message.seal_cell(1, &create_address(), &sealer, rng)
+    };
+    let describe_cell = |cell: &Cell| {
+        let fragment = Fragment::parse(key.open(cell).unwrap()).unwrap();
+        (
+            cell.id,
+            format!("{:?}", fragment.header),
+            fragment.data,
+            fragment.report,
+        )
+    };
+    let expected_cells = Vec::from_iter(kinds.map(seal_cell));
+    let fixtures = Fixtures::new("device-messages", 2);
+    let bytes = fixtures.read_file("cells.bin", || codec::encode(&expected_cells));
+
+    let cells: Vec<Cell> = codec::decode(&bytes).unwrap();
+    let [actual, expected] =
+        [cells, expected_cells].map(|cells| Vec::from_iter(cells.iter().map(describe_cell)));
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn completes_version_2_key_exchange() {
+    let (secret, now, rng) = (Secret([1; 32]), Instant(0), &mut StdRng::seed_from_u64(1));
+    let bytes = Fixtures::new("device-messages", 2).read_file("key-exchange.bin", || {
+        let [mut initiator, mut responder] = [(); 2].map(|()| Link::default());
+        initiator.start_offer(now, rng);
+        responder.apply_summary(&initiator.summarize(), &secret, now, rng);
+        codec::encode(&(
+            initiator,
+            responder.summarize(),
+            responder.iterate_secrets().next(),
+        ))
+    });
+    let (mut initiator, answer, expected_secret): (Link, LinkSummary, Option<Secret>) =
+        codec::decode(&bytes).unwrap();
+
+    initiator.apply_summary(&answer, &secret, now, rng);
+
+    assert!(initiator.iterate_secrets().eq([&expected_secret.unwrap()]));
+}
+
+fn create_address() -> Address {
+    Address::new(WriteKey([5; 32]), Some(0))
+}
+
+/// Returns the address of `slot` and a hash of `value`.
+fn describe_claim(slot: &Slot, value: &SlotValue) -> Vec<u8> {
+    let hash = blake3::hash(value.as_ref());
+    [&slot.get_address().mailbox_id.0[..], hash.as_bytes()].concat()
+}
+
+#[test]
+fn derives_version_2_slot_values_keys_and_identifiers() {
+    let ([founder, added], mut roster) = ([1, 2].map(create_identity), Roster::default());
+    let database: &mut Database = &mut Database::new(MemoryStorage::default());
+    let group_id = GroupId([3; 16]);
+    let welcome = Welcome {
+        group_id,
+        epoch: 0,
+        secret: Secret([4; 32]),
+        members: vec![Member::new(founder.card.clone(), true)],
+    };
+    let welcome_slot = Slot::for_welcome(&added.card);
+    let welcome_value = welcome_slot.seal(&welcome.seal(&added.card));
+    roster.start(welcome, database).unwrap();
+    let epoch = Epoch::load(0, database).unwrap();
+    let (entry_slot, reservation_slot) = (epoch.get_slot(1), Slot::for_reservation(&added.card));
+    let (card, may_change_roster) = (added.card.clone(), true);
+    let change = (
+        ChangeId([5; 16]),
+        Change::Add {
+            card,
+            may_change_roster,
+        },
+    );
+    let entry_value = roster.propose(&founder, change, &Secret([6; 32]), &entry_slot);
+
+    let (header, _) = sign_record(&founder, Position::default(), b"blob");
+    let record = StoredRecord::new(header, [7; 32], [8; 16], Origin::Holder);
+    let release_keys = [
+        outbox::derive_original_keys(header, Secret([9; 32])),
+        transfers::derive_redeposit_keys(&founder, 1, &record),
+    ];
+    let [original_key, redeposit_key] =
+        release_keys.map(|keys| keys.iterate_release_keys(&create_address()).next().unwrap());
+    let mut inbox = InboxBounds::default();
+    inbox.append(database, StoredContent::LostHistory).unwrap();
+    let cursor = inbox.read(database, Cursor::default(), 1).unwrap()[0].cursor;
+
+    Fixtures::new("device-messages", 2).assert_vectors(
+        "derivations.txt",
+        &[
+            ("entry", &describe_claim(&entry_slot, &entry_value.unwrap())),
+            (
+                "reservation",
+                &describe_claim(&reservation_slot, &reservation_slot.seal(&group_id)),
+            ),
+            ("welcome", &describe_claim(&welcome_slot, &welcome_value)),
+            (
+                "mailbox ID",
+                &roster
+                    .derive_address(&epoch, founder.device_id)
+                    .mailbox_id
+                    .0,
+            ),
+            (
+                "read proof",
+                &codec::encode(&epoch.prove_ownership(&founder)),
+            ),
+            ("release key of an original", &original_key.0),
+            ("release key of a redeposit", &redeposit_key.0),
+            ("cursor of a loss", &codec::encode(&cursor)),
+        ],
+    );
+}
+
+/// The members of a group of version 1 may be upgraded to different releases.
+#[test]
+fn follows_version_2_first_entry() {
+    let [first, second] = [1, 2].map(create_identity);
+    let entries = found_group(&[&first, &second]);
+    let bytes = Fixtures::new("device-messages", 2).read_file("upgraded-relay.bin", || {
+        let mut relay = TestRelay::default();
+        let mut first = relay
+            .open_device(&build_storage(&first, &entries, &[]))
+            .unwrap();
+        first.device.send(None, "upgraded".into()).unwrap();
+        relay.run_devices(&mut [&mut first]);
+        codec::encode(&relay)
+    });
+    let mut relay: TestRelay = codec::decode(&bytes).unwrap();
+    let mut second = relay
+        .open_device(&build_storage(&second, &entries, &[]))
+        .unwrap();
+
+    relay.run_devices(&mut [&mut second]);
+
+    assert_eq!(second.list_blobs_from(first.device_id), ["upgraded"]);
+}
