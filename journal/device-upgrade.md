@@ -28,19 +28,21 @@ Each has a test in `import/tests.rs`.
   the hash chain from each kept head. Below a gap it keeps everything, because this device may be the only holder.
 - It accepted entries after each pass over the cells, so a removal in a cell that became readable later could not void them.
 - It waited for heads that a device had named after its removal.
+- A skipped author reported `synced` for ever: in a random family, a mutual removal had voided its addition without its knowledge.
+  A device that skips an entry now removes its author from that log, unless the author has taken the next slot.
 - A removed device kept reading its welcome slot, where anyone with its card could have added it to a group.
 
 ## Evidence
 
 - The stored device with entries in every table is imported with a crash at each commit, and by two processes at once.
-- 360 random families ran the binaries of 0.1.0 (additions, removals, sleepers, evictions, pruning, restores, offline changes), and
-  were upgraded in random order, with destroyed devices and further changes in between. Of their 3,732 blobs none was doubled or
-  misordered, and no family split. Two failed: the backup above, and the forked branch below.
+- 510 random families ran the binaries of 0.1.0 (additions, removals, sleepers, evictions, pruning, restores, offline changes), and
+  were upgraded in random order, with destroyed devices and further changes in between. Of their 5,324 blobs none was doubled or
+  misordered. Three failed: the backup and the untold device above, and the forked branch below.
 
 ## What remains
 
-- A removed device that has not received its notice, and upgrades first, starts a log of its own and is never told. Members that
-  also lack the removal follow it; the others report `upgrade_conflict`. Following it and removing it would give a thief the group.
+- Members that lack a removal follow the removed device if it lacks it too and upgrades first. The others skip it and report
+  `upgrade_conflict`. Following it and then removing it would give a thief the group.
 - A backup that was restored before any copy was upgraded finds no token.
 - Blobs that version 1 had voided by a removal, and history whose pruned headers it had applied, get no loss report. Nor does a lost
   branch whose numbers the other branch covers, unless the device knows of the fork.

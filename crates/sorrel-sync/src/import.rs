@@ -14,7 +14,7 @@ mod roster;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -51,9 +51,14 @@ pub(crate) struct Import {
     backoff: Backoff,
     tokens: TokenSession,
     /// With its attempt number.
-    claim: Option<(u32, Requests)>,
-    /// With the claims of the welcomes that must precede its use.
-    first_epoch: Option<(FirstEpoch, Requests)>,
+    attempt: Option<(u32, Attempt)>,
+}
+
+/// This process's progress with one of the first slots.
+enum Attempt {
+    Claim(Requests),
+    /// The winner, and the steps that remain before this device follows or skips it.
+    Finish(FirstEpoch, VecDeque<Requests>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -127,9 +132,7 @@ impl Import {
             (self.get_backlog_mut()).apply(identity, inputs.roster, inputs.history, context)?;
         }
         if inputs.roster.is_member(identity.device_id) {
-            self.find_first_epoch(identity, inputs.roster, context);
-            let is_welcomed = |(_, welcomes): &mut (_, Requests)| welcomes.poll(context).is_some();
-            let Some((epoch, _)) = self.first_epoch.take_if(is_welcomed) else {
+            let Some(epoch) = self.find_first_epoch(identity, inputs.roster, context)? else {
                 return Ok(ImportOutcome::Progressed);
             };
             epoch.apply(identity.device_id, &mut inputs, context)?;
@@ -181,35 +184,51 @@ impl Import {
     }
 
     /// Claims one slot after another, until one has an entry that this device follows.
-    fn find_first_epoch(&mut self, identity: &Identity, roster: &Roster, context: &mut Context) {
-        while self.first_epoch.is_none()
-            && let Some(backlog) = &self.stored.backlog
-        {
-            let attempt = self.stored.attempt;
-            let slot = FirstEntry::derive_slot(backlog, attempt);
+    fn find_first_epoch(
+        &mut self,
+        identity: &Identity,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult<Option<FirstEpoch>> {
+        while let Some(backlog) = &self.stored.backlog {
+            let number = self.stored.attempt;
+            let slot = FirstEntry::derive_slot(backlog, number);
             // Another process may have skipped this attempt.
-            self.claim.take_if(|(claimed, _)| *claimed != attempt);
-            let (_, requests) = self.claim.get_or_insert_with(|| {
+            self.attempt.take_if(|(started, _)| *started != number);
+            let (_, attempt) = self.attempt.get_or_insert_with(|| {
                 let secret = Secret(context.rng.random());
                 let value = FirstEntry::propose(identity, (backlog, roster), &secret, &slot);
-                let claim = WriteOperation::ClaimSlot(value);
-                (attempt, Requests::new(&slot.get_address(), claim))
+                let claim = Requests::new(&slot.get_address(), WriteOperation::ClaimSlot(value));
+                (number, Attempt::Claim(claim))
             });
-            let Some(mut responses) = requests.poll(context) else {
-                return;
+            let requests = match attempt {
+                Attempt::Claim(requests) => Some(requests),
+                Attempt::Finish(_, steps) => steps.front_mut(),
             };
-            self.claim = None;
-            let Some(value) = responses.pop().and_then(get_slot_value) else {
-                continue;
+            let Some(mut responses) = requests.map_or(Some(Vec::new()), |step| step.poll(context))
+            else {
+                break;
             };
-            match FirstEpoch::open(&value, &slot, identity, backlog) {
-                Some(epoch) => {
-                    let welcomes = epoch.build_welcomes(identity.device_id);
-                    self.first_epoch = Some((epoch, welcomes));
-                }
-                None => self.stored.attempt += 1,
+            match (
+                self.attempt.take(),
+                responses.pop().and_then(get_slot_value),
+            ) {
+                (Some((_, Attempt::Finish(epoch, mut steps))), _) => match steps.pop_front() {
+                    Some(_) => self.attempt = Some((number, Attempt::Finish(epoch, steps))),
+                    None if epoch.is_followed => return Ok(Some(epoch)),
+                    None => self.stored.attempt += 1,
+                },
+                (_, Some(value)) => match FirstEpoch::open(&value, &slot, identity, backlog) {
+                    Some(epoch) => {
+                        let steps = epoch.build_steps(identity, context)?;
+                        self.attempt = Some((number, Attempt::Finish(epoch, steps)));
+                    }
+                    None => self.stored.attempt += 1,
+                },
+                (_, None) => {}
             }
         }
+        Ok(None)
     }
 
     fn get_backlog_mut(&mut self) -> &mut Backlog {

@@ -3,6 +3,9 @@
 //! Its slot derives from the group's first roster entry, which removed devices know too. So a device
 //! follows the first entry whose author its own roster has as a member.
 
+use std::collections::VecDeque;
+
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 use sorrel_wire::keys::derive_bytes;
@@ -14,12 +17,14 @@ use super::ImportInputs;
 use super::backlog::Backlog;
 use super::roster::{Change as OldChange, Entry, Roster as OldRoster};
 use crate::context::Context;
+use crate::database::Database;
 use crate::identity::{Card, DeviceId, Identity, MAX_NAME_BYTES, Secret};
 use crate::request::Requests;
 use crate::roster::{
-    Change, GroupId, MAX_GROUP_DEVICES, Member, Members, Roster, SealedSecret, Slot, Welcome,
+    Change, ChangeId, Epoch, GroupId, MAX_GROUP_DEVICES, Member, Members, Roster, SealedSecret,
+    Slot, Welcome,
 };
-use crate::storage::StorageResult;
+use crate::storage::{MemoryStorage, StorageResult};
 
 /// Most removed devices that the entry names. With them the largest group still fits a slot.
 const MAX_REMOVED_COUNT: usize = 64;
@@ -38,9 +43,12 @@ pub(crate) struct FirstEntry {
     secret: SealedSecret,
 }
 
-/// A [`FirstEntry`] that this device follows.
+/// A well-formed [`FirstEntry`].
 pub(super) struct FirstEpoch {
     author: DeviceId,
+    /// The author is a member. That includes one whose removal this device has only decided, because
+    /// no other member knows of that.
+    pub is_followed: bool,
     members: Members,
     removed_ids: Vec<DeviceId>,
     /// `None` unless this device is one of `members`.
@@ -83,10 +91,7 @@ impl FirstEntry {
 }
 
 impl FirstEpoch {
-    /// Returns `None` if the device `identity` skips `value`.
-    ///
-    /// A member whose removal this device has only decided is still followed, and removed afterwards:
-    /// no other member knows of that removal.
+    /// Returns `None` unless a device of the group has signed `value`.
     pub fn open(
         value: &SlotValue,
         slot: &Slot,
@@ -99,8 +104,7 @@ impl FirstEpoch {
         (entry.additions).retain(|addition| matches!(addition.change, OldChange::Add(_)));
         old_roster.merge_unordered_entries(&entry.additions);
         let author_key = old_roster.get_card(entry.author)?.verifying_key;
-        let is_valid = old_roster.is_member(entry.author)
-            && author_key.verify(&digest, &signature)
+        let is_valid = author_key.verify(&digest, &signature)
             && entry.members.len() <= MAX_GROUP_DEVICES
             && (entry.members.iter()).all(|card| card.name.len() <= MAX_NAME_BYTES);
         is_valid.then_some(())?;
@@ -119,16 +123,54 @@ impl FirstEpoch {
         }
         Some(Self {
             author: entry.author,
+            is_followed: old_roster.is_member(entry.author),
             members,
             removed_ids: entry.removed_ids,
             welcome,
         })
     }
 
+    /// Returns the steps that this device completes, in order, before it follows or skips the epoch.
+    pub fn build_steps(
+        &self,
+        identity: &Identity,
+        context: &mut Context,
+    ) -> StorageResult<VecDeque<Requests>> {
+        match (self.is_followed, &self.welcome) {
+            (true, _) => Ok([self.build_welcomes(identity.device_id)].into()),
+            (false, Some(welcome)) => self.build_author_removal(welcome, identity, context),
+            (false, None) => Ok(VecDeque::new()),
+        }
+    }
+
+    /// Removes the author from the log that it has started. It may have missed its removal, and would
+    /// otherwise report `synced` for a group that no member writes to.
+    fn build_author_removal(
+        &self,
+        welcome: &Welcome,
+        identity: &Identity,
+        context: &mut Context,
+    ) -> StorageResult<VecDeque<Requests>> {
+        let database: &mut Database = &mut Database::new(MemoryStorage::default());
+        let mut roster = Roster::default();
+        roster.start(welcome.clone(), database)?;
+        let (epoch, slot) = (Epoch::load(0, database)?, roster.get_next_slot(database)?);
+        let change = (ChangeId(context.rng.random()), Change::Remove(self.author));
+        let value = roster.propose(identity, change, &Secret(context.rng.random()), &slot);
+        let steps = value.map(|value| {
+            let mailbox = roster.derive_address(&epoch, self.author);
+            [
+                Requests::new(&slot.get_address(), WriteOperation::ClaimSlot(value)),
+                Requests::new(&mailbox, WriteOperation::Seal),
+            ]
+        });
+        Ok(steps.into_iter().flatten().collect())
+    }
+
     /// Returns the welcomes that the device `own_id` claims: those of all other members, if it is the
     /// author. A member whose introduction was never uploaded, or a backup from before its addition,
     /// cannot find the first slot.
-    pub fn build_welcomes(&self, own_id: DeviceId) -> Requests {
+    fn build_welcomes(&self, own_id: DeviceId) -> Requests {
         let mut requests = Requests::default();
         for (&device_id, Member { card, .. }) in &self.members {
             if let Some(welcome) = &self.welcome

@@ -60,17 +60,19 @@ fn sign_removal_with_head(author: &Identity, target: &Identity, head: Position) 
 }
 
 #[test]
-fn skips_first_entry_of_removed_device() {
+fn skips_first_entry_of_removed_device_and_tells_it() {
     let ([first, second, removed], relay) =
         ([1, 2, 3].map(create_identity), &mut Default::default());
     let stale = found_group(&[&first, &second, &removed]);
     let entries = [&stale[..], &[sign_remove(&first, &removed, &[])]].concat();
-    upgrade_device(relay, &removed, &stale);
+    let mut removed = upgrade_device(relay, &removed, &stale);
 
     let [mut first, mut second] =
         [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
 
     assert!(first.events.contains(&Event::UpgradeConflict));
+    relay.run_devices(&mut [&mut removed]);
+    assert_eq!(removed.device.get_sync_state(), SyncState::Removed);
     assert_one_group(relay, &mut [&mut first, &mut second]);
 }
 

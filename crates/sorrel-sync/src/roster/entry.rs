@@ -76,7 +76,7 @@ pub(crate) struct SealedSecret {
 }
 
 /// What a new device needs to join.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Welcome {
     pub group_id: GroupId,
     pub epoch: u64,
