@@ -77,6 +77,13 @@ pub fn run_input(input: &[u8]) {
                     .expect("the length fits"),
             ),
             0 | 2 => WriteOperation::ReadSlot,
+            4 => WriteOperation::MarkedAppend {
+                append: vec![build_cell(round)],
+                marker: token_update.clone(),
+            },
+            5 | 7 => WriteOperation::ReadMarkers {
+                should_seal: round == 7,
+            },
             6 => WriteOperation::Seal,
             _ => WriteOperation::AddToken(token_update.clone()),
         };

@@ -49,6 +49,9 @@ fn run_script() -> Result<(), Violation> {
         }
     }
     cluster.claim_slot(coordinator_id, first_mailbox)?.ok();
+    cluster
+        .append_with_marker(coordinator_id, first_mailbox)?
+        .ok();
     cluster.add_token(coordinator_id, first_mailbox)?.ok();
     cluster.seal_mailbox(coordinator_id, MailboxIndex(1))?.ok();
     cluster.open_subscription(coordinator_id, MailboxIndex(2), ReadMode::Seal);

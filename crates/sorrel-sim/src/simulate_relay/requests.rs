@@ -68,6 +68,34 @@ impl Cluster {
         self.send_write(node_id, mailbox, Write::AddToken(update))
     }
 
+    /// Appends a new cell with a new marker through the coordinator `node_id` and waits for the answer.
+    pub fn append_with_marker(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<WriteOutcome, Violation> {
+        let write = self.create_marked_append(mailbox);
+        self.send_write(node_id, mailbox, write)
+    }
+
+    /// Reads the markers of `mailbox` through the coordinator `node_id` and waits for the answer.
+    pub fn read_markers(
+        &mut self,
+        node_id: NodeId,
+        mailbox: MailboxIndex,
+    ) -> Result<WriteOutcome, Violation> {
+        self.send_write(node_id, mailbox, Write::ReadMarkers { should_seal: false })
+    }
+
+    /// Its marker replaces the last confirmed one.
+    pub(super) fn create_marked_append(&mut self, mailbox: MailboxIndex) -> Write {
+        let oracle = &mut self.gateway.oracle;
+        let last_marker = oracle.mailboxes[mailbox.0].confirmed_markers.last();
+        let replaced = Vec::from_iter(last_marker.map(|(token, _)| *token));
+        let marker = oracle.tokens.create_update(mailbox, replaced);
+        Write::MarkedAppend(self.create_cells(mailbox, 1), marker)
+    }
+
     /// Claims the slot of `mailbox` with a new value and waits for the answer.
     pub fn claim_slot(
         &mut self,

@@ -113,7 +113,8 @@ impl Cluster {
         };
         let oracle = &mut self.gateway.oracle;
         let write = match rng.random_range(0..100) {
-            0..25 => build_update(self.create_cells(mailbox, 2), Vec::new()),
+            0..15 => build_update(self.create_cells(mailbox, 2), Vec::new()),
+            15..25 => self.create_marked_append(mailbox),
             25..30 => build_update(self.list_unconfirmed_cells(mailbox), Vec::new()),
             30..38 => {
                 // As a device does: the oldest cells, after newer ones are confirmed.
@@ -133,7 +134,10 @@ impl Cluster {
             }
             50..52 => Write::Seal,
             52..62 => Write::ClaimSlot(oracle.create_slot_value(mailbox)),
-            62..77 => Write::ReadSlot,
+            62..72 => Write::ReadSlot,
+            72..77 => Write::ReadMarkers {
+                should_seal: rng.random_ratio(1, 5),
+            },
             77..80 => return self.add_subscription(node_id, mailbox, ReadMode::Seal),
             80..85 => return self.add_subscription(node_id, mailbox, ReadMode::Consume),
             _ => return self.add_subscription(node_id, mailbox, ReadMode::Observe),

@@ -66,6 +66,11 @@ pub enum Violation {
     #[error("subscription {0:?} did not report a token")]
     UnreportedToken(Tag),
 
+    /// An answer lacks a marker that was confirmed before its request, or a marker was confirmed that
+    /// a sealing read had missed.
+    #[error("a confirmed marker of {0:?} was not reported")]
+    UnreportedMarker(MailboxIndex),
+
     /// A subscription reported a token that no client has issued, or its own latest one.
     #[error("subscription {0:?} reported an unexpected token")]
     UnexpectedToken(Tag),

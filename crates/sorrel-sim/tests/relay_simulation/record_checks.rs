@@ -173,3 +173,19 @@ fn reports_records_that_stay_different() -> TestResult {
     assert_violation!(cluster.wait_until_converged(), Violation::Timeout { .. });
     Ok(())
 }
+
+#[test]
+fn reports_a_marker_that_a_read_omits() -> TestResult {
+    let mut cluster = start_with_filter(|from, to, message| {
+        if let Some(Vote::Markers(markers)) = find_vote(message) {
+            markers.clear();
+        }
+        keep_records_from_c(from, to, message)
+    })?;
+    cluster.append_with_marker(A, MAILBOX)?.unwrap();
+    assert_violation!(
+        cluster.read_markers(C, MAILBOX),
+        Violation::UnreportedMarker(_)
+    );
+    Ok(())
+}

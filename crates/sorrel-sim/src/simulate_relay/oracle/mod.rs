@@ -53,6 +53,10 @@ pub(super) struct MailboxRecord {
     pub confirmed_cells: Vec<(CellIndex, Duration)>,
     /// Those of `AddToken`, likewise.
     pub confirmed_tokens: Vec<(ReaderToken, Duration)>,
+    /// Those of `MarkedAppend`, likewise.
+    pub confirmed_markers: Vec<(ReaderToken, Duration)>,
+    /// The markers that every sealing read has covered. No other may be confirmed.
+    final_markers: Option<BTreeSet<ReaderToken>>,
     is_seal_requested: bool,
     /// When a seal was first confirmed.
     sealed_at: Option<Duration>,
@@ -105,6 +109,8 @@ impl Oracle {
             cells: Vec::new(),
             confirmed_cells: Vec::new(),
             confirmed_tokens: Vec::new(),
+            confirmed_markers: Vec::new(),
+            final_markers: None,
             is_seal_requested: false,
             sealed_at: None,
             final_cells: None,

@@ -1,4 +1,4 @@
-//! The reader tokens that clients have issued, and which replaces which.
+//! The reader tokens and markers that clients have issued, and which replaces which.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,10 @@
 //! Builds write requests, and checks their answers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use sorrel_wire::ReaderToken;
 use sorrel_wire::mailbox::{CellState, TokenUpdate, WriteOperation, WriteResponse};
 use sorrel_wire::slot::{SLOT_BYTES, SlotValue};
 
@@ -23,6 +25,10 @@ pub(in crate::simulate_relay) enum Write {
     /// For the slot of the mailbox's write key.
     ClaimSlot(SlotValue),
     ReadSlot,
+    MarkedAppend(Vec<CellIndex>, TokenUpdate),
+    ReadMarkers {
+        should_seal: bool,
+    },
 }
 
 /// What an answer has just declared durable on a majority.
@@ -78,6 +84,14 @@ impl Oracle {
             Write::AddToken(update) => WriteOperation::AddToken(update.clone()),
             Write::ClaimSlot(value) => WriteOperation::ClaimSlot(value.clone()),
             Write::ReadSlot => WriteOperation::ReadSlot,
+            Write::MarkedAppend(append, marker) => WriteOperation::MarkedAppend {
+                append: append.iter().map(|index| self.build_cell(*index)).collect(),
+                marker: marker.clone(),
+            },
+            &Write::ReadMarkers { should_seal } => {
+                self.mailboxes[mailbox.0].is_seal_requested |= should_seal;
+                WriteOperation::ReadMarkers { should_seal }
+            }
         }
     }
 
@@ -93,7 +107,9 @@ impl Oracle {
         let is_release = matches!(&write, Write::Update { append, .. } if append.is_empty());
         let is_accepted = matches!(
             response,
-            WriteResponse::Confirmed { .. } | WriteResponse::Probed(_)
+            WriteResponse::Confirmed { .. }
+                | WriteResponse::Marked { .. }
+                | WriteResponse::Probed(_)
         );
         if is_accepted && !is_release && record.sealed_at.is_some_and(|time| time < sent_at) {
             return Err(Violation::IgnoredSeal(mailbox));
@@ -118,7 +134,10 @@ impl Oracle {
             (Write::AddToken(update), WriteResponse::Confirmed { .. }) => {
                 record.confirmed_tokens.push((update.token, now));
             }
-            (Write::Update { .. } | Write::AddToken(_), WriteResponse::Refused(_)) => {
+            (
+                Write::Update { .. } | Write::MarkedAppend(..) | Write::AddToken(_),
+                WriteResponse::Refused(_),
+            ) => {
                 world.statistics.refused_updates += 1;
             }
             (Write::Seal, WriteResponse::Sealed) => {
@@ -126,7 +145,10 @@ impl Oracle {
                 claims.push(DurabilityClaim::Seal(mailbox));
             }
             (
-                Write::Update { .. } | Write::Probe(_) | Write::AddToken(_),
+                Write::Update { .. }
+                | Write::MarkedAppend(..)
+                | Write::Probe(_)
+                | Write::AddToken(_),
                 WriteResponse::Sealed,
             ) => {
                 world.statistics.sealed_writes += 1;
@@ -147,9 +169,52 @@ impl Oracle {
                 }
                 claims.push(DurabilityClaim::Slot(mailbox, value));
             }
+            (Write::MarkedAppend(append, marker), WriteResponse::Marked { mut markers, .. }) => {
+                if (record.final_markers.as_ref())
+                    .is_some_and(|covered| !covered.contains(&marker.token))
+                {
+                    return Err(Violation::UnreportedMarker(mailbox));
+                }
+                record.confirmed_markers.push((marker.token, now));
+                markers.push(marker.token);
+                self.check_markers(mailbox, markers, sent_at)?;
+                for index in append {
+                    self.record_confirmation(world, index)?;
+                    claims.push(DurabilityClaim::Confirmed(index));
+                }
+            }
+            (Write::ReadMarkers { should_seal }, WriteResponse::Markers(markers)) => {
+                let covered =
+                    self.check_markers(mailbox, markers, if should_seal { now } else { sent_at })?;
+                if should_seal {
+                    let record = &mut self.mailboxes[mailbox.0];
+                    record.sealed_at.get_or_insert(now);
+                    (record.final_markers.get_or_insert(covered.clone()))
+                        .retain(|token| covered.contains(token));
+                    claims.push(DurabilityClaim::Seal(mailbox));
+                }
+            }
             (write, response) => panic!("{response:?} does not answer {write:?}"),
         }
         Ok(claims)
+    }
+
+    /// Checks that `markers` cover those confirmed before `horizon`. Returns all that they cover.
+    fn check_markers(
+        &self,
+        mailbox: MailboxIndex,
+        markers: Vec<ReaderToken>,
+        horizon: Duration,
+    ) -> Result<BTreeSet<ReaderToken>, Violation> {
+        let mut covered = BTreeSet::new();
+        for token in markers {
+            self.tokens.cover_token(&mut covered, token);
+        }
+        let mut confirmed = self.mailboxes[mailbox.0].confirmed_markers.iter();
+        match confirmed.all(|(token, time)| *time >= horizon || covered.contains(token)) {
+            true => Ok(covered),
+            false => Err(Violation::UnreportedMarker(mailbox)),
+        }
     }
 
     /// A device skips the upload of a cell that is `Stored` or `Removed`, so both confirm it.
