@@ -1,0 +1,69 @@
+# Slots, seals and tokens on a leaderless relay
+
+**Problem.** Roster epochs need a write-once register, a permanent seal, and sets of tokens and markers. The
+relay has no leader, stores no order, and repairs by comparing summaries. The new state must survive wipes and
+moves as cells do, and cost little per append.
+
+**Decision.** One mergeable record per mailbox ID. Its digest is added to the cells' range summaries, and every
+answer about one mailbox carries it, so there is no second repair protocol.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Repair of records | A second pull after the cells | Absence acts as a tombstone: an ack between reading a peer's tokens and fetching its cells hides both. Ordering the pulls fixes that, with a second descent. Not built. |
+| | One summary, the record in each answer | Built. Catching up on 50 cells went from 75,820 to 77,159 bytes. |
+| Replaced tokens | Tombstones, as for cells | Twice the tombstones for single-cell acks, and a third kind of removal in pulls. Not built. |
+| | Plain union | Built. A replica that missed an ack restores one old token, which its owner replaces again. |
+| Size of a set | Refuse every result above 64 | A merge can exceed 64, and the mailbox could then never be acked again. |
+| | Allow every update that does not grow it | A writer that races repair adds one token per race, until a record no longer fits a pull and blocks joins. |
+| | The second, up to 5 × 64 | Built. |
+| Ballots | Round number and random suffix | The round shows on disk how often a slot was claimed or read. |
+| | A random 127-bit start, and random steps of up to 96 bits | Built. A decided slot drops its ballots, so reads of it write nothing. |
+| Competing claims | Retry at once | 50 concurrent claims do not all finish within the 2 s timeout. |
+| | One immediate retry, then a random delay whose bound grows by 200 ms | Built. They do, in 20 of 20 runs. |
+| The serving replica's own seal | A wait for the fsync in the subscription | A further phase. Instead it pulls from itself, like from any peer. |
+
+## A drain that overlaps a release
+
+A writer has a status confirmed and then releases cells. A drain that skips the cells and misses the status is a
+false `synced`. The first rule, to repeat the read when a live cell is removed at the serving replica, had three holes:
+
+- The release arrives before the pull has fetched the cell, so nothing live is removed.
+- It arrives only at the peer, between two of its answers. Each answer now has a count of releases.
+- With two peers, it arrives at one after the other has answered. No single read can see that without a clock, so
+  five replicas always read twice and compare the counts.
+
+An update that appends a status and releases its predecessor cannot be made safe: if it reaches one replica, repair can
+spread the tombstone and lose the status. Devices therefore release only after the confirmation.
+
+A probe answered `Removed` on one tombstone. The writer took that as delivered, while a restored reader could find
+neither the cell nor the token on the other two replicas. It now needs a majority.
+
+## CPU
+
+`cargo bench -p sorrel-node --bench load`, node CPU per cell against 0.1.0, before markers. Both versions ran on a
+32-core machine with a load average of 40 to 160. Pairs of runs differ by about 3 points.
+
+| Load | First version | Final |
+|---|---|---|
+| Appends only, 30,000 mailboxes | not measured | +0.2% (median of 5) |
+| One cell per append, 70% acked singly with a new token | +19% (4) | +3.5% (5) |
+| Three cells per append | not measured | +4% (5) |
+| One cell, 300,000 mailboxes | +26% (2), after the first fixes | +10% (1) |
+
+The target was 3%. The guess had been that encoding a record was the cost, but it was cache misses: the seal lookup in
+the table of all records (2.7%), and a heap buffer per record with its reference count (about 6%). Seals now have their own,
+nearly empty set, and small records are inline and prefetched. At 300,000 mailboxes the cache of 100,000 records
+overflowed, and acks read pages. It now holds 447,000 by default, and a node with more online mailboxes pays that read
+again. A marked append costs a record change, as an ack does.
+
+## Checks
+
+Twenty deliberate defects, such as a vote before its fsync or a tombstone without its token, were run against the node
+tests. One passed, a live push ahead of the first tokens, and got a test.
+
+## Left open
+
+Acks, `AddToken` and sealing reads create permanent records outside the gateways' limit on reserved writes, at any
+fullness. Anyone with the access token can grow a node by about 100 bytes per request.
