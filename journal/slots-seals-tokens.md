@@ -66,4 +66,4 @@ tests. One passed, a live push ahead of the first tokens, and got a test.
 ## Left open
 
 Acks, `AddToken` and sealing reads create permanent records outside the gateways' limit on reserved writes, at any
-fullness. Anyone with the access token can grow a node by about 100 bytes per request.
+fullness. Anyone with the access token can grow a node by up to 85 bytes per request.
