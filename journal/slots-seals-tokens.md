@@ -63,6 +63,10 @@ again. A marked append costs a record change, as an ack does.
 Twenty deliberate defects, such as a vote before its fsync or a tombstone without its token, were run against the node
 tests. One passed, a live push ahead of the first tokens, and got a test.
 
+The simulator passed 3,500 fresh seeds, 2,000 of them with markers. Its random traffic is weak on narrow races: of four
+defects, it found an ignored promise and a drain without seals in all 96 seeds, but in none a tombstone sent without its
+token or a missing check for releases. Only the node tests find those two.
+
 ## Left open
 
 Acks, `AddToken` and sealing reads create permanent records outside the gateways' limit on reserved writes, at any
