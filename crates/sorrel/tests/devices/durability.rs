@@ -152,7 +152,8 @@ async fn replays_sent_blobs_after_every_relay_disk_is_erased() {
     // The recipient stays offline, so only the sender's probes can reveal the loss.
     let sender = open_client(&relay.get_path("a")).await;
     wait_until(async || relay.count_stored_cells().await >= 3 * 200).await;
-    assert_inbox_becomes(&open_client(&relay.get_path("b")).await, &expected_blobs).await;
+    let recipient = open_client(&relay.get_path("b")).await;
+    assert_inbox_becomes(&recipient, &expected_blobs).await;
     run_with_timeout(sender.wait_until_delivered(100))
         .await
         .unwrap();
