@@ -428,6 +428,8 @@ fn a_clone_rejects_the_pending_departure_of_its_original() {
     let backup = simulation.take_backup(original);
     assert!(simulation.wait_for_change(original, change_id).is_err());
     wake_and_converge(&mut simulation);
+    // The original's delayed ack leaves the token by which the clone finds out.
+    simulation.run_for(MINUTE);
 
     let clone = simulation.restore_backup(&backup);
     simulation.run_until_converged();
