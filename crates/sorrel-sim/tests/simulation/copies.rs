@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use sorrel_sim::simulate::{
-    DAY, DeviceHandle, FaultRates, HOUR, LinkProperties, LossReason, MINUTE, Presence, SECOND,
-    Simulation,
+    DAY, DeviceHandle, FaultRates, HOUR, LinkProperties, LossReason, MINUTE, Presence, RelayLimits,
+    SECOND, Simulation,
 };
 use sorrel_sync::{BlobState, Event, SyncState};
 
@@ -465,4 +465,30 @@ fn create_detected_clone(
 fn is_told_of_copy(simulation: &Simulation, device: DeviceHandle) -> bool {
     let mut events = simulation.list_events(device).iter();
     events.any(|event| matches!(event, Event::Restored { .. }))
+}
+
+#[test]
+fn two_copies_send_an_inherited_outbox_that_exceeds_the_quota_of_a_sleeper() {
+    for seed in 0..8 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [original, sleeper, _, _] = simulation.create_group();
+        simulation.set_relay_limits(RelayLimits {
+            mailbox_quota_cells: 100,
+            ..RelayLimits::default()
+        });
+        simulation.set_presence(sleeper, Presence::Asleep);
+        simulation.set_presence(original, Presence::Asleep);
+        for _ in 0..16 {
+            simulation.send_blob(original, &[0; 19_000]);
+        }
+        let backup = simulation.take_backup(original);
+        simulation.set_presence(original, Presence::Online);
+        simulation.run_until(|simulation| simulation.count_stored_cells(sleeper).data_cells > 0);
+        simulation.destroy(original);
+        let copies = [(); 2].map(|()| simulation.restore_backup(&backup));
+        simulation.run_for(30 * MINUTE);
+        for copy in copies {
+            assert_eq!(simulation.get_status(copy).queued_count, 0, "seed={seed}");
+        }
+    }
 }

@@ -13,7 +13,7 @@ use crate::history::{Branch, BranchId, History};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::liveness::Liveness;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, OwnStream};
 use crate::storage::StorageResult;
 use crate::time::Instant;
 use crate::timers::Timer;
@@ -58,6 +58,7 @@ impl Custody {
         context: &'a mut Context,
     ) -> StorageResult {
         let (group, history, liveness) = (inputs.group, inputs.history, inputs.liveness);
+        let outbox = inputs.outbox;
         let busy_ids = group
             .iterate_peer_ids()
             .filter(|&id| inputs.releases.has_copies(id))
@@ -79,9 +80,19 @@ impl Custody {
         }
         for (id, branch) in history.iterate_branches() {
             let mut takeover = None;
+            let own_stream = outbox.find_stream(id);
+            if let Some(stream) = own_stream {
+                review.review_own_branch(stream, branch);
+            }
+            // A custodian's release would pass the copies that this device is still to upload.
+            let is_uploaded = |stream: &OwnStream| {
+                let mut peer_ids = group.iterate_peer_ids();
+                peer_ids
+                    .all(|id| stream.get_uploaded_seq(id, history) == stream.get_head_seq(history))
+            };
             if id == BranchId::first(group.own_id) {
-                review.review_own_branch(id, branch);
-            } else {
+                review.publish_marks(branch);
+            } else if own_stream.is_none_or(is_uploaded) {
                 takeover = review.review_other_branch(id, branch, self.0.get(&id).copied())?;
                 if takeover != self.0.get(&id).copied() {
                     self.0.remove(&id);
@@ -183,11 +194,15 @@ impl Review<'_> {
         true
     }
 
-    fn review_own_branch(&mut self, id: BranchId, branch: &Branch) {
-        let (group, history, timing) =
-            (self.inputs.group, self.inputs.history, self.context.timing);
-        let stream = self.inputs.outbox.get_current_stream();
-        for peer in self.list_lagging_peers(branch, true) {
+    /// Releases the copies that this device has uploaded, under any of its identities.
+    fn review_own_branch(&mut self, stream: &OwnStream, branch: &Branch) {
+        let (id, history, timing) = (
+            stream.get_branch_id(),
+            self.inputs.history,
+            self.context.timing,
+        );
+        let peers = self.list_lagging_peers(branch, true).into_iter();
+        for peer in peers.filter(|peer| peer.after_seq < stream.get_head_seq(history)) {
             let (peer_id, timer) = (peer.device_id, Timer::Release(peer.device_id));
             if !self.context.timers.is_set(timer) {
                 let delay = timing.draw_release_delay(&mut self.context.rng);
@@ -212,8 +227,12 @@ impl Review<'_> {
                 self.poll_next_holder(peer_id);
             }
         }
-        // The other holders need the aggregate to prune, and to know that no takeover is due. In a
-        // pair, it is the recipient's own acknowledgment.
+    }
+
+    /// The other holders need the aggregate of the own `branch` to prune, and to know that no takeover
+    /// is due. In a pair, it is the recipient's own acknowledgment.
+    fn publish_marks(&mut self, branch: &Branch) {
+        let group = self.inputs.group;
         let marks = find_least_marks(branch, group);
         for peer_id in group.iterate_peer_ids().filter(|_| group.peers.len() > 1) {
             if self.inputs.exchange.get_published_marks(peer_id) != marks
@@ -426,7 +445,11 @@ impl Review<'_> {
                 self.inputs
                     .transfers
                     .start_redeposit(owner_id, id, after_seq, released_seq);
-            } else if silent_since.is_none() && !self.inputs.exchange.is_polled(owner_id) {
+            } else if silent_since.is_none()
+                && !self.inputs.exchange.is_polled(owner_id)
+                && self
+                    .schedule_unless_due(self.inputs.liveness.get_heard_at(owner_id) + poll_timeout)
+            {
                 self.inputs
                     .exchange
                     .poll_fully(owner_id, &mut self.context.timers);
