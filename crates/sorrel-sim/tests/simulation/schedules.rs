@@ -16,7 +16,7 @@ fn keeps_every_promise_under_random_faults() {
 
 #[test]
 fn keeps_every_promise_under_roster_churn_and_restores() {
-    let summaries = run_seeds(0..100, Profile::Lifecycle);
+    let summaries = run_seeds(0..150, Profile::Lifecycle);
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 5000);
 }
 
