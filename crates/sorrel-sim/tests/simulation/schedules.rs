@@ -16,8 +16,11 @@ fn keeps_every_promise_under_random_faults() {
 
 #[test]
 fn keeps_every_promise_under_roster_churn_and_restores() {
-    let summaries = run_seeds(0..100, Profile::Lifecycle);
-    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 5000);
+    let summaries = run_seeds(0..150, Profile::Lifecycle);
+    let sum = |get_count: fn(&RunSummary) -> u64| summaries.iter().map(get_count).sum::<u64>();
+    assert!(sum(|run| run.blob_count) > 5000);
+    assert!(sum(|run| run.copy_count) > 150);
+    assert!(sum(|run| run.loss_counts.0.values().sum()) > 0);
 }
 
 #[test]
