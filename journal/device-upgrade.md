@@ -28,6 +28,8 @@ Each has a test in `import/tests.rs`.
   the hash chain from each kept head. Below a gap it keeps everything, because this device may be the only holder.
 - It accepted entries after each pass over the cells, so a removal in a cell that became readable later could not void them.
 - It waited for heads that a device had named after its removal.
+- Version 1's cutoffs voided five `sent` blobs in a sleeper's mailbox, because a removed device had removed its remover. Nothing orders
+  two mutual removals that arrive together, so both authors' records are now delivered, a thief's too.
 - A skipped author reported `synced` for ever: in a random family, a mutual removal had voided its addition without its knowledge.
   A device that skips an entry now removes its author from that log, unless the author has taken the next slot.
 - A removed device kept reading its welcome slot, where anyone with its card could have added it to a group.
@@ -35,17 +37,18 @@ Each has a test in `import/tests.rs`.
 ## Evidence
 
 - The stored device with entries in every table is imported with a crash at each commit, and by two processes at once.
-- 510 random families ran the binaries of 0.1.0 (additions, removals, sleepers, evictions, pruning, restores, offline changes), and
-  were upgraded in random order, with destroyed devices and further changes in between. Of their 5,324 blobs none was doubled or
-  misordered. Three failed: the backup and the untold device above, and the forked branch below.
+- 600 random families ran the binaries of 0.1.0 (additions, removals, sleepers, evictions, pruning, restores, offline changes), and
+  were upgraded in random order, with destroyed devices and further changes in between. Of their 6,215 blobs none was doubled or
+  misordered. Five failed: three of the faults above, and the fork and the silent member below.
 
 ## What remains
 
 - Members that lack a removal follow the removed device if it lacks it too and upgrades first. The others skip it and report
   `upgrade_conflict`. Following it and then removing it would give a thief the group.
 - A backup that was restored before any copy was upgraded finds no token.
-- Blobs that version 1 had voided by a removal, and history whose pruned headers it had applied, get no loss report. Nor does a lost
+- Blobs that a one-sided removal voids under version 1's rules, and history whose pruned headers it had applied, get no loss report. Nor does a lost
   branch whose numbers the other branch covers, unless the device knows of the fork.
+- A device that knows it is removed does not tell members that have missed that. They wait for it until it is removed by force.
 - Nothing releases the cells in the old mailboxes of a device that never upgrades.
 - The backlog is applied in one transaction, and ignores `max_assembled_blob_bytes`.
 - The import deletes version 1's records of partial messages and redeposits unread, so no test opens `partial.txt` and `redeposit.txt`.

@@ -1,7 +1,7 @@
 //! Applies what the mailboxes of version 1 held, under that version's rules: first the roster, then
 //! the records that it leaves valid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -118,7 +118,14 @@ impl Backlog {
             history.accept_heads(None, &mut context.database)?;
         }
         let claims = std::mem::take(&mut self.claims);
-        apply_records(claims, (&old_roster, roster), history, context)
+        // Nothing orders two mutual removals that arrive together, and the later one's cutoff would
+        // void the `sent` blobs of the first remover.
+        let device_ids = old_roster.iterate_devices().map(|(device_id, _)| device_id);
+        let uncut_ids = BTreeSet::from_iter(device_ids.filter(|&id| {
+            old_roster.is_member(id)
+                || self.accepts_heads_of(id) && old_roster.is_mutually_removed(id)
+        }));
+        apply_records(claims, &uncut_ids, (&old_roster, roster), history, context)
     }
 
     /// Merges the arrived roster entries, with those in the cells that they make readable.

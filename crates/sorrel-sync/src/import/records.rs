@@ -112,9 +112,10 @@ impl Claims {
 }
 
 /// Moves the valid imported records to `history`, and makes it wait for the other valid ones that the
-/// peers and the removals have named.
+/// peers and the removals have named. No cutoff applies to the authors in `uncut_ids`.
 pub(super) fn apply_records(
     mut claims: Claims,
+    uncut_ids: &BTreeSet<DeviceId>,
     (old_roster, roster): (&OldRoster, &Roster),
     history: &mut History,
     context: &mut Context,
@@ -134,10 +135,10 @@ pub(super) fn apply_records(
     }
     let is_from_member = |(_, claim): &(_, Claim)| old_roster.is_member(claim.device_id);
     heads.extend(claims.iterate().filter(is_from_member).map(|(id, _)| id));
-    heads.retain(|id| !old_roster.is_member(id.author));
+    heads.retain(|id| !uncut_ids.contains(&id.author));
     let kept = KeptRecords::find(heads, history, &mut context.database)?;
     let is_known = |id: RecordId| roster.get_card(id.author).is_some();
-    let is_valid = |id: RecordId| old_roster.is_member(id.author) || kept.contains(id);
+    let is_valid = |id: RecordId| uncut_ids.contains(&id.author) || kept.contains(id);
 
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     let table = Key::new(Table::ImportedRecord);

@@ -145,6 +145,18 @@ impl Roster {
         targets
     }
 
+    /// Returns whether `device_id` is removed, and has itself removed each of its removers.
+    pub fn is_mutually_removed(&self, device_id: DeviceId) -> bool {
+        let entries = self.iterate_valid_entries();
+        let removals =
+            entries.filter_map(|(_, entry)| Some((entry.author, entry.get_removed_id()?)));
+        let removals = BTreeSet::from_iter(removals);
+        self.get_membership(device_id) == Some(Membership::Removed)
+            && (removals.iter()).all(|&(author, target)| {
+                target != device_id || removals.contains(&(target, author))
+            })
+    }
+
     /// Merges the admissible `candidates`. Returns a member that `identity` must remove by itself.
     pub fn merge_backlog(
         &mut self,

@@ -206,6 +206,30 @@ fn delivers_only_records_that_removal_keeps() {
 }
 
 #[test]
+fn delivers_records_of_device_that_its_own_target_has_removed() {
+    let [sleeper, remover, removed] = [1, 2, 3].map(create_identity);
+    let relay = &mut TestRelay::default();
+    upload_record(relay, [&remover, &sleeper], START, "sent");
+    for [author, target] in [[&remover, &removed], [&removed, &remover]] {
+        upload_status(
+            relay,
+            [author, &sleeper],
+            &[],
+            &[sign_remove(author, target, &[])],
+        );
+    }
+
+    let mut sleeper = upgrade_device(
+        relay,
+        &sleeper,
+        &found_group(&[&sleeper, &remover, &removed]),
+    );
+
+    assert_eq!(sleeper.list_blobs_from(remover.device_id), ["sent"]);
+    assert_eq!(sleeper.list_member_ids().len(), 1);
+}
+
+#[test]
 fn delivers_kept_records_around_gap_and_reports_it() {
     let ([sleeper, remover, removed], relay) =
         ([1, 2, 3].map(create_identity), &mut Default::default());
