@@ -41,9 +41,14 @@ async fn replaces_link_key_after_thirty_days_and_erases_it_from_open_files() {
     static OFFSET_DAYS: AtomicI64 = AtomicI64::new(0);
     let read_clock = || read_shifted_clock(OFFSET_DAYS.load(Ordering::Relaxed));
     let relay = TestRelay::start().await;
-    let [sender, recipient] = relay
+    let mut directories = relay
         .create_closed_group(["a", "b"], MEDIUM_RELEASE_AFTER)
         .await;
+    // The device with the lower ID offers keys. As the recipient, it hears only blobs.
+    if get_device_id(&directories[0]).await < get_device_id(&directories[1]).await {
+        directories.reverse();
+    }
+    let [sender, recipient] = directories;
     let sender = open_with_clock(&sender, read_clock).await;
     let recipient = open_with_clock(&recipient, read_clock).await;
     let ends = ["a", "b"].map(|name| relay.get_path(name));
