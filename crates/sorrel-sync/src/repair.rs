@@ -186,7 +186,7 @@ impl Repair {
     pub fn drive(
         &mut self,
         mut inputs: RepairInputs,
-        is_new_drain: bool,
+        mut is_new_drain: bool,
         context: &mut Context,
     ) -> StorageResult {
         if !inputs.history.has_heads()
@@ -199,6 +199,8 @@ impl Repair {
                 .history
                 .accept_heads(Some(inputs.group.epoch), &mut context.database)?;
             announce_to_all(&mut inputs, context);
+            // The gaps that are known by now must be reported at once.
+            is_new_drain = true;
         }
         if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0
             || inputs.group.peers.is_empty()

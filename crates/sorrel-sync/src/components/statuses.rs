@@ -293,7 +293,8 @@ impl Components {
     }
 
     fn needs_heads(&self, peer_id: DeviceId, group: &Group) -> bool {
-        self.liveness.is_behind(peer_id, group) || self.repair.is_without_heads(peer_id)
+        self.liveness.get_inventory_epoch(peer_id) < Some(group.epoch)
+            || self.repair.is_without_heads(peer_id)
     }
 
     /// Names the head of the branch `id`, and how far the other members are behind it.
