@@ -188,3 +188,45 @@ The documents admit these cases in which a `sent` blob does not reach a device t
 The oracle had missed the restored author's loss for two reasons. It accepted silence, and it took whatever another installation
 of the adder wrote for history that the adder had pruned. Without those exemptions it rejects the old protocol in both regression tests,
 `waits_for_history_whose_holders_sleep` and `before_the_restore_is_detected`.
+
+## Storage and traffic in full
+
+All figures are simulated, those of storage on 0.1.0. Counts and virtual times do not depend on the machine.
+
+### Storage after 18 months
+
+`sorrel-sim retention workloads/reference.toml` takes 7 CPU-minutes on an AMD EPYC. It simulates every
+group of a 1,000-device reference population (320 groups of 2 to 20, 308 dormant devices) for 548
+days with no quota, at one fiftieth of the product's 50 blobs per device and day. Active devices
+connect for two minutes about twice a day. At the end every dormant device wakes and must become
+complete.
+
+| | Simulated cells | Extrapolated to 8 million devices |
+|---|---|---|
+| Keep everything for dormant devices | 1,527,977 | 626 TB |
+| Of those, undroppable: fewer than two active peers | 263,929 | 108 TB |
+| Of those, droppable | 1,264,048 | 518 TB |
+| Stored, in all mailboxes | 280,711 | 115 TB |
+| Stored beyond the undroppable cells | 16,782 (1.33% of droppable; target 5%) | 7 TB |
+
+The extrapolation is linear in devices and traffic, before replication, and without the 64 MiB quota
+that caps each undroppable mailbox. It comes from one sample, which has no group of 50.
+
+### Traffic and delays
+
+From `cargo test -p sorrel-sim --test simulation -- --nocapture`, with 20 ms of one-way latency.
+
+| Case | Measured | Bound in the test |
+|---|---|---|
+| Control cells for one blob in a group of 50 | 98 | 100 |
+| The same with 1 or 15 sleepers, through eviction | 97, 83 | 150 |
+| The same when its 49 links are over 30 days old, so that each also exchanges keys | 392 | 394 |
+| Control cells per copy at one blob a second for 10 minutes in a group of 50, with even or reference sender skew | 0.117, 0.132 | 0.15 |
+| Longest time to `delivered` in groups of 2 to 5 | 8.1 s | 10 s |
+| Longest time to `delivered` in a group of 50 | 278 s | 300 s |
+| Control cells in the download of the last of 50 devices after 1,000 blobs, before and after eviction | 0%, 6.2% | 10% |
+| Control cells a week in a quiet group of five with an evicted sleeper | 3.8 | 8 |
+| Upload of 16 MiB at 0.5 Mbit/s with a reset every 30 s, relative to its size | 1.11 | 1.5 |
+| Attempts per device in 10 minutes of outage, or of `Overloaded` answers | 24 to 33 | 60 on average |
+| Cells stored for 1,000 groups of five with sleepers, at 90 and 180 days | 16,217, 16,447 | 10% growth |
+| The same after the sleepers are removed or woken | 2,134, none with blob data | No blob data |

@@ -95,7 +95,7 @@ then get the larger of 128 cells and half of the batch, which is the same weight
 Subscriptions left a silent node after 400 ms, so that was the p99 of delivery. The timeout is now 70 ms, and three
 things bound the cost of a false alarm: the subscriptions leave over 210 ms (with three nodes) and the rest stay if the
 node answers; the most recently active go first; and each false alarm quadruples the timeout. In the run with stalls of
-20 to 150 ms above, 0 to 314 subscriptions moved in 33 s. [docs/performance.md](../docs/performance.md#while-a-node-fails)
+20 to 150 ms above, 0 to 314 subscriptions moved in 33 s. [measurements-0.1.md](measurements-0.1.md#while-a-node-fails)
 has the result. The earlier build gave a p99 delivery of 442 ms in the same setting.
 
 The period was first 75 ms. After nodes began to open channels on their own thread, p99 confirm in the window of the

@@ -68,7 +68,7 @@ which pings also use, finds every loss within a ping interval.
 
 ## Measurements
 
-`docs/performance.md` has the runs on 30, 100 and 1,000 VMs. These are `benchmarks/compare-pods` on one 32-core VM at a load average of 30 to 130,
+`measurements-0.1.md` has the runs on 30, 100 and 1,000 VMs. These are `benchmarks/compare-pods` on one 32-core VM at a load average of 30 to 130,
 one run each. Per node, with `--rate 0` and no devices:
 
 | Nodes | Pods | Connections, median | Control bytes/s | TCP segments/s, with a gateway | Map spread, ms |

@@ -75,3 +75,20 @@ nothing either. That is weak evidence, and they deserve hours.
 Seeded edits to control requests and to `control.state` made the planner panic at once: a map decoded whatever its
 shards named. Only another node or a file with a valid checksum can supply one. Decoding now rejects an inconsistent
 map. A delta is still trusted to name only members.
+
+## Cost of repair on 0.1.0
+
+`sorrel-sim measure-repair` runs 3 nodes with 64 shards and the default store. The figures are counts in virtual
+time, so they do not depend on hardware.
+
+Bytes between all nodes, without TLS and TCP, from the restart of a replica until the cluster is healthy. Mailboxes
+hold 10 cells, and each missed cell is in another mailbox, which is the worst case:
+
+| Missed | 10,000 stored cells | 100,000 stored cells |
+|---|---|---|
+| 0 | 499 | 504 |
+| 10,240 | 26,365 | 28,303 |
+| 102,400 | 177,855 | 195,951 |
+| 1,024,000 | 1,599,002 | 1,747,565 |
+
+At 10 acks per second and the default retention, a node has at most 15,420 tombstones over 6 hours.

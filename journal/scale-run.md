@@ -3,7 +3,7 @@
 ## Problem
 
 Show the peak and the reconnect storm with real processes, on rented VMs that cost 12 core-hours a minute at full size.
-`docs/performance.md` has the result. This entry has the way there. Every figure is one run, on VMs that differ twofold
+`measurements-0.1.md` has the result. This entry has the way there. Every figure is one run, on VMs that differ twofold
 in speed, so small differences mean nothing.
 
 ## The machines
@@ -61,7 +61,7 @@ Run 4 gives the gain of 4 and 5, each by itself. Latency drifted upward during t
 
 `commit_interval_us = 1000` in run 5 was not measured by itself.
 
-Run 6 (its table is in `docs/performance.md`) shows that fewer packets and fewer bytes each halve the p99 of the round trip, and each
+Run 6 (its table is in `measurements-0.1.md`) shows that fewer packets and fewer bytes each halve the p99 of the round trip, and each
 bring the p99 of a confirmation under 50 ms. So the echo test's conclusion holds for throughput only. Pods of six also halve it, but their extra
 hop costs more than that saves. Neither variant that passed was repeated with 8 million devices.
 

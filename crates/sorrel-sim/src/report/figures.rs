@@ -10,13 +10,10 @@ use super::LatencyHistogram;
 /// Blobs above this size are also reported apart from the others.
 pub const MAX_SMALL_BLOB_BYTES: u32 = 24_000;
 
-/// A total that devices contribute to. The names are report keys; see `docs/workloads.md`.
+/// A total that devices contribute to. The names are report keys; see `README.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Enum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(
-    missing_docs,
-    reason = "the variants are the keys of docs/workloads.md"
-)]
+#[allow(missing_docs, reason = "the variants are the keys of README.md")]
 pub enum Counter {
     Sends,
     PayloadBytes,
@@ -40,10 +37,7 @@ pub enum Counter {
 /// A total that the operating system reports for whole processes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Enum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(
-    missing_docs,
-    reason = "the variants are the keys of docs/workloads.md"
-)]
+#[allow(missing_docs, reason = "the variants are the keys of README.md")]
 pub enum Usage {
     RelayCpuS,
     GatewayCpuS,
@@ -55,10 +49,7 @@ pub enum Usage {
 /// A level, of which a period keeps the last value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Enum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(
-    missing_docs,
-    reason = "the variants are the keys of docs/workloads.md"
-)]
+#[allow(missing_docs, reason = "the variants are the keys of README.md")]
 pub enum Gauge {
     ConnectedDevices,
     RelayStoredCells,

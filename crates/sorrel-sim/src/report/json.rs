@@ -1,4 +1,4 @@
-//! The JSON report, as `docs/workloads.md` describes it.
+//! The JSON report, as `README.md` describes it.
 
 use serde::Serialize;
 use serde_json::{Map, Value, json};

@@ -54,7 +54,7 @@ const EXIT_DELAY: Duration = Duration::from_secs(10);
 /// The arguments of `sorrel-sim host`.
 #[derive(Debug, clap::Args)]
 pub struct HostOptions {
-    /// The workload file (see docs/workloads.md)
+    /// The workload file (see crates/sorrel-sim/README.md)
     pub workload: PathBuf,
 
     /// The directory from `sorrel cluster create`; only `cluster.toml` and this host's processes are read

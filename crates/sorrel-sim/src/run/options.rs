@@ -13,7 +13,7 @@ const RUNNING_CLUSTER_HEADING: &str = "Running cluster";
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("cluster").required(true).args(["dir", "relay"]))]
 pub struct RunOptions {
-    /// The workload file (see docs/workloads.md)
+    /// The workload file (see crates/sorrel-sim/README.md)
     pub workload: PathBuf,
 
     /// Start a new cluster in this directory, and leave its files there

@@ -16,7 +16,7 @@ pub struct Event {
 #[derive(Debug, Clone)]
 #[allow(
     missing_docs,
-    reason = "the variants and fields are the keys of docs/workloads.md"
+    reason = "the variants and fields are the keys of README.md"
 )]
 pub enum EventKind {
     NodeKill {
@@ -61,7 +61,7 @@ pub enum EventKind {
 
 /// The keys of a `relay_outage`.
 #[derive(Debug, Clone, Copy)]
-#[allow(missing_docs, reason = "the fields are the keys of docs/workloads.md")]
+#[allow(missing_docs, reason = "the fields are the keys of README.md")]
 pub struct Outage {
     pub duration_s: f64,
     pub window_s: f64,

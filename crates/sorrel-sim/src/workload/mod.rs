@@ -1,4 +1,4 @@
-//! Workload files (`docs/workloads.md`) and the seeded population and schedule that they describe.
+//! Workload files (`README.md`) and the seeded population and schedule that they describe.
 
 mod blob;
 mod event;
@@ -23,10 +23,10 @@ pub use schedule::{
 };
 pub use validation::InvalidValue;
 
-/// One run. `docs/workloads.md` defines every key.
+/// One run. `README.md` defines every key.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
-#[allow(missing_docs, reason = "the fields are the keys of docs/workloads.md")]
+#[allow(missing_docs, reason = "the fields are the keys of README.md")]
 pub struct Workload {
     pub seed: u64,
     pub relay_nodes: usize,
@@ -59,7 +59,7 @@ pub struct Workload {
 /// Groups of a fixed shape.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
-#[allow(missing_docs, reason = "the fields are the keys of docs/workloads.md")]
+#[allow(missing_docs, reason = "the fields are the keys of README.md")]
 pub struct Cohort {
     pub name: String,
     pub groups: u32,
@@ -71,7 +71,7 @@ pub struct Cohort {
 /// A period with a constant mean send rate.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
-#[allow(missing_docs, reason = "the fields are the keys of docs/workloads.md")]
+#[allow(missing_docs, reason = "the fields are the keys of README.md")]
 pub struct Phase {
     pub name: String,
     pub duration_s: f64,
