@@ -1,5 +1,7 @@
 # A new device whose history is lost
 
+This is the design of 0.1.0. Since the [roster log](roster-log.md), no timeout decides that a blob is lost.
+
 ## Problem
 
 Every device in the group at send time is promised every sent blob. The independent promise check destroyed both holders of the

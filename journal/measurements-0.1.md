@@ -13,11 +13,11 @@ Thirty nodes carried `workloads/scale.toml` in one run of 16 minutes **without a
 
 | | |
 |---|---|
-| Command | [`sorrel-sim host`](../workloads/README.md#several-machines) on each machine, with `commit_interval_us = 1000` on the nodes and one thread per gateway |
+| Command | [`sorrel-sim host`](../crates/sorrel-sim/README.md#several-machines) on each machine, with `commit_interval_us = 1000` on the nodes and one thread per gateway |
 | Relay | 30 VMs of 8 vCPUs (AMD EPYC), one node each, 3 replicas |
 | Load | 60 more, each with 4 gateways and 4 generators. Devices reach the gateways over loopback. |
 | Network | Tunnels in user space, one thread per VM. VMs differ up to twofold in speed, and some lose a fifth of their CPU time to other tenants. |
-| Simulated devices | 8,000,000, with the real protocol and cryptography. They [enrolled in process](../workloads/README.md#options), so all channels began cold. |
+| Simulated devices | 8,000,000, with the real protocol and cryptography. They [enrolled in process](../crates/sorrel-sim/README.md#options), so all channels began cold. |
 | Connected at once | 3,731,000, each over its own TLS connection. The others connected during the drain. |
 | Extrapolated | None |
 | Report | [scale/report.json](scale/report.json), with only the plotted keys of each window |
@@ -190,7 +190,7 @@ failed requests each, one per 15 s, and had every blob 60 s after the restart.
 ## Thirty minutes of faults
 
 Five nodes ran on five VMs of 2 vCPUs, and two more VMs each ran a gateway and half of `workloads/soak.toml`, with
-[`--relay` and `--partition`](../workloads/README.md#against-a-running-cluster). A random fault began about every 18 s.
+[`--relay` and `--partition`](../crates/sorrel-sim/README.md#against-a-running-cluster). A random fault began about every 18 s.
 
 | | Count |
 |---|---|
