@@ -36,16 +36,15 @@ impl Client {
     }
 
     /// Removes this device from its group. It is rejected, and changes nothing, while this device
-    /// holds blobs that no other member has acknowledged.
+    /// holds blobs that no other member has acknowledged. It succeeds on a device that is no member any
+    /// more, so a call that has timed out can be repeated.
     pub async fn leave_group(&self) -> Result<(), ClientError> {
-        self.change_roster(true, |device| device.leave_group(false))
-            .await
+        self.leave(false).await
     }
 
     /// Removes this device from its group, whatever only it holds.
     pub async fn force_leave_group(&self) -> Result<(), ClientError> {
-        self.change_roster(false, |device| device.leave_group(true))
-            .await
+        self.leave(true).await
     }
 
     /// Waits until this device is synced, and `successor` has acknowledged every blob that it holds,
@@ -119,5 +118,13 @@ impl Client {
             .await
         })
         .await
+    }
+
+    async fn leave(&self, is_forced: bool) -> Result<(), ClientError> {
+        let change = self.change_roster(!is_forced, move |device| device.leave_group(is_forced));
+        match change.await {
+            Err(ClientError::Device(DeviceError::Removed)) => Ok(()),
+            result => result,
+        }
     }
 }

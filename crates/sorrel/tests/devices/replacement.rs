@@ -252,7 +252,9 @@ async fn names_members_that_join_leave_and_are_removed() {
         let output = run_command(subcommand, &child, arguments).await;
         output.expect_failure(&DeviceError::NotPermitted.to_string());
     }
-    run_command("leave", &child, &[]).await.expect_success();
+    for _ in 0..2 {
+        run_command("leave", &child, &[]).await.expect_success();
+    }
 
     for (kind, id, name, author_id) in [
         ("member_added", &child_id, "child", &parent_id),
