@@ -106,3 +106,8 @@ subtracts the shortest encoding of each message that it returns. At zero, with n
 dropped, and it is rebuilt for the next message. The allocations for that are about 3% of the profile. The
 handshake and the close are boxed, so the long-lived task does not contain their state. A peer that fragments
 messages keeps the count above zero and so keeps its buffer, which is bounded by the message limit.
+
+## Cost on 0.1.0
+
+A send to three mailboxes took 239 µs at 1,000 sends/s and 154 µs at 4,000, in one run of `cargo bench -p sorrel --bench gateway`
+(one thread, 8,000 connections) on a shared 32-vCPU AMD EPYC machine.
