@@ -154,3 +154,7 @@ The smaller budget stays, because it bounds the share by construction: in a unit
 - Links grow by one per pod, which is linear up to the limit of 64 pods. A third level would make that logarithmic, for
   another hop. Idle traffic grows the same way: each counterpart link with subscriptions carries up to 4 pings and answers per second.
 - A map goes out on every link. After `form` or `recover` it is the whole map, about 60 times 150 KB per node (estimated).
+
+## The first split
+
+Growing from 48 to 51 nodes moves 216 replicas, against a minimum of 45.

@@ -46,3 +46,7 @@ again. At 50,000 appends per second for 30 s it fetched 1 cell: the write arrive
   last copy. Discarded cells are now recorded durably, and exclude the replica from reads that cover them.
 - The majority read ignored the space level altogether, so a small replica that had missed a large backlog filled its
   disk and never served the mailbox. It now fetches one batch beyond the limit and then redirects.
+
+## A small catch-up
+
+Catching up on 51 KB of cells takes 58 to 86 KB (`cargo test -p sorrel-relay --test node catch_up -- --nocapture`).

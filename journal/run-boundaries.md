@@ -106,3 +106,20 @@ whoever follows it with the key, so the node's recorder only reads files. At the
 generator's devices would have included the generator's own scheduling, so a TCP forwarder records instead, and the
 attack does not match two downloads. A node pairs 67 to 71% and a gateway 24 to 37%; the gateway's figure rose as the
 machine's load fell.
+
+## Live timing on 0.1.0, in full
+
+The servers have no switch that records traffic, so two recorders stand for modified processes during a real run of
+40 s. At the node, one follows the log with the node's credentials, which gives the order, mailbox and size of each
+append. At the gateway, a TCP forwarder notes the time and size of each transfer, and each device has its own address.
+The attack pairs endpoints whose transfers are close and of matching sizes.
+
+| Recorded at | Endpoints seen | With a group mate among them | Paired (three runs) | At a quarter of the rate (one run) |
+|---|---|---|---|---|
+| One of 3 nodes | 12,000 mailboxes | 90% | **67 to 71%** | 72% |
+| One of 2 gateways | 4,200 addresses | 57% | **24 to 37%** | 44% |
+
+Chance is 0.03%. These are lower bounds: the recorders see less than the processes do, the machine was overloaded,
+which blurs a gateway's timing, and a longer recording pairs more. In a larger cluster one process sees fewer pairs.
+The node's figure needs no modified program: **reading a running node's files continuously, with its credentials, is
+enough**.
