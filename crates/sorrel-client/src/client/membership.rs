@@ -123,7 +123,7 @@ impl Client {
     async fn leave(&self, is_forced: bool) -> Result<(), ClientError> {
         let change = self.change_roster(!is_forced, move |device| device.leave_group(is_forced));
         match change.await {
-            Err(ClientError::Device(DeviceError::Removed)) => Ok(()),
+            Err(ClientError::Device(error)) if matches!(*error, DeviceError::Removed) => Ok(()),
             result => result,
         }
     }
