@@ -352,6 +352,11 @@ impl Components {
             self.reassembly.sweep(&mut context.database)?;
         }
         self.links.erase_keys(group, context);
+        let has_inventory = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
+        if group.iterate_peer_ids().all(has_inventory) {
+            self.history
+                .discard_unverifiable_orphans(group.own_id, &self.roster, context)?;
+        }
         let inputs = RepairInputs {
             group,
             roster: &self.roster,
@@ -367,7 +372,8 @@ impl Components {
             .review_answers(changed_authors, (&self.history, &self.outbox), context)?;
         self.review_custody(group, context)?;
         self.probe_peers(group, context)?;
-        self.replay.drive(&mut self.roster, context)?;
+        self.replay
+            .drive(&mut self.roster, &self.identities, context)?;
         self.send_statuses(group, context)?;
         let inputs = ReleaseInputs {
             identities: &self.identities,

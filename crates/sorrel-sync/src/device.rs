@@ -4,6 +4,8 @@
 
 mod config;
 mod events;
+#[cfg(test)]
+mod faulty_member_tests;
 mod reading;
 mod roster_calls;
 mod sending;

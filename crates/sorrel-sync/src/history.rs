@@ -161,7 +161,7 @@ impl History {
         self.streams
             .values()
             .map(|stream| stream.count_missing_records())
-            .sum()
+            .fold(0, u64::saturating_add)
     }
 
     /// Counts the stored blobs that `device_id` has not acknowledged.

@@ -7,10 +7,11 @@ use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
 
 use crate::context::Context;
+use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::membership::get_slot_value;
 use crate::request::Requests;
-use crate::roster::{Entry, Epoch, Roster};
+use crate::roster::{Epoch, Roster};
 use crate::storage::StorageResult;
 
 /// Ends with its process. The peer's next probe starts it again.
@@ -59,7 +60,12 @@ impl Replay {
     }
 
     /// Marks the roster as forked if a slot has another valid entry.
-    pub fn drive(&mut self, roster: &mut Roster, context: &mut Context) -> StorageResult {
+    pub fn drive(
+        &mut self,
+        roster: &mut Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
         loop {
             if let Some((_, requests)) = &mut self.step {
                 let Some(responses) = requests.poll(context) else {
@@ -76,7 +82,7 @@ impl Replay {
                 }
                 if let Some((Step::Claim(epoch, expected), _)) = step {
                     let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
-                    if has_other_entry(&epoch, &values, &expected, roster, context)? {
+                    if has_other_entry(&epoch, &values, &expected, roster, identities, context)? {
                         roster.mark_forked();
                         self.next_epoch = None;
                     } else {
@@ -131,19 +137,20 @@ fn has_other_entry(
     values: &[SlotValue],
     expected: &SlotValue,
     roster: &Roster,
+    identities: &Identities,
     context: &mut Context,
 ) -> StorageResult<bool> {
     let previous = Epoch::load(epoch.number - 1, &mut context.database)?;
     let Some((value, earlier_values)) = values.split_last() else {
         return Ok(false);
     };
-    let is_signed = |(attempt, value): (u32, &SlotValue)| {
+    let is_valid = |(attempt, value): (u32, &SlotValue)| {
         let slot = previous.get_slot(attempt);
-        let members = roster.copy_members(previous.number);
-        slot.open::<Entry>(value)
-            .is_some_and(|entry| entry.verify(&slot, members).is_some())
+        roster
+            .open_entry(previous.number, &slot, value, identities)
+            .is_some()
     };
-    Ok(value != expected || (0..).zip(earlier_values).any(is_signed))
+    Ok(value != expected || (0..).zip(earlier_values).any(is_valid))
 }
 
 fn build_finish(epoch: &Epoch, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {

@@ -245,7 +245,9 @@ impl Roster {
     ) -> StorageResult<Option<Entry>> {
         let position = self.0.position.expect("the device is in a group");
         let slot = self.get_next_slot(database)?;
-        let Some((entry, members, secret)) = self.open_entry(&slot, value, identities) else {
+        let Some((entry, members, secret)) =
+            self.open_entry(position.epoch, &slot, value, identities)
+        else {
             let attempt = position.attempt + 1;
             self.0.position = Some(LogPosition {
                 attempt,
@@ -288,19 +290,19 @@ impl Roster {
         Address::new(write_key, Some(epoch.number))
     }
 
-    /// Returns the entry, its members, and its secret unless it removes this device.
-    fn open_entry(
+    /// Returns the entry that follows `epoch` if `value` is a valid one, its members, and its secret
+    /// unless it removes this device.
+    pub fn open_entry(
         &self,
+        epoch: u64,
         slot: &Slot,
         value: &SlotValue,
         identities: &Identities,
     ) -> Option<(Entry, Members, Option<Secret>)> {
         let entry: Entry = slot.open(value)?;
-        let members = entry.verify(slot, self.copy_members(u64::MAX))?;
-        let candidates = [
-            identities.get_current(),
-            self.find_acting_identity(identities)?,
-        ];
+        let members = entry.verify(slot, self.copy_members(epoch))?;
+        let acting_identity = identities.find_newest(|id| self.was_member(id, epoch))?;
+        let candidates = [identities.get_current(), acting_identity];
         let mut candidates = candidates.into_iter();
         let secret = match candidates.find(|identity| members.contains_key(&identity.device_id)) {
             Some(identity) => Some(entry.open_secret(identity, &members)?),

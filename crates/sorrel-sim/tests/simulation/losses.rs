@@ -281,3 +281,24 @@ fn reports_all_of_a_pruned_branch_that_is_longer_than_the_one_that_it_has() {
         }
     }
 }
+
+#[test]
+fn a_new_device_gets_every_held_blob_of_a_stream_with_hundreds_of_loss_reports() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, holder] = simulation.create_group();
+    simulation.set_presence(holder, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 600);
+    simulation.destroy(author);
+    for &blob in blobs.iter().step_by(2) {
+        simulation.damage_cell(holder, blob);
+    }
+    simulation.set_presence(holder, Presence::Online);
+    simulation.force_removal(holder, author);
+    wait_until_synced(&mut simulation, holder);
+
+    let new_device = simulation.add_device(holder);
+    wait_until_synced(&mut simulation, new_device);
+
+    let expected = Vec::from_iter(blobs.into_iter().skip(1).step_by(2));
+    assert_eq!(simulation.list_inbox(new_device), expected);
+}

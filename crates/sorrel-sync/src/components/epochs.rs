@@ -112,8 +112,9 @@ impl Components {
     /// `sent` without a member that this device knows.
     fn enter_epoch(&mut self, group: &Group, context: &mut Context) {
         let previous_ids = Vec::from_iter(self.liveness.iterate_peer_ids());
-        self.releases
-            .enter_epoch(|peer_id| previous_ids.contains(&peer_id));
+        self.releases.enter_epoch(|peer_id| {
+            previous_ids.contains(&peer_id) || group.peers.contains_key(&peer_id)
+        });
         for &peer_id in previous_ids
             .iter()
             .filter(|id| !group.peers.contains_key(id))

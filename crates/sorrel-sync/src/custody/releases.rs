@@ -85,11 +85,12 @@ impl Releases {
     }
 
     /// Drops the releases from members' mailboxes, whose second holder may be removed now.
-    pub fn enter_epoch(&mut self, was_member: impl Fn(DeviceId) -> bool) {
+    /// `is_member` covers the previous epoch and the new one, which may admit a removed device again.
+    pub fn enter_epoch(&mut self, is_member: impl Fn(DeviceId) -> bool) {
         for (_, tasks) in self
             .tasks
             .iter_mut()
-            .filter(|(owner_id, _)| was_member(**owner_id))
+            .filter(|(owner_id, _)| is_member(**owner_id))
         {
             tasks.retain(|task| matches!(task.cells, Cells::Status(_)));
         }

@@ -164,6 +164,33 @@ impl History {
         self.apply_orphans(author, 0, highest_seq, roster, context)
     }
 
+    /// Replaces the orphans of authors without a card by claims of `own_id`, so that they are repaired
+    /// or reported as lost. Every member has sent the cards that it has.
+    pub fn discard_unverifiable_orphans(
+        &mut self,
+        own_id: DeviceId,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
+        let streams = self.streams.values();
+        let streams = streams
+            .filter(|stream| stream.orphan_count > 0 && roster.get_card(stream.author).is_none());
+        for mut orphans in Vec::from_iter(streams.map(|stream| stream.scan_orphans(0))) {
+            let mut last_id = None;
+            while let Some((_, orphan)) = orphans.read_next(&mut context.database)? {
+                context.database.delete(orphan.get_key(Table::Payload))?;
+                self.remove_orphans(std::slice::from_ref(&orphan), context)?;
+                context.counters.invalid_records += 1;
+                last_id = Some(orphan.id);
+            }
+            if let Some(id) = last_id {
+                self.record_change(id.author);
+                self.record_claim(id, own_id, false, &mut context.database)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Stores new, consecutive records.
     fn store_chain(
         &mut self,

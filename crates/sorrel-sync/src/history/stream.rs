@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::identity::DeviceId;
 use crate::record::Position;
 
-/// Most unresolved claims kept per device. Its next full status repeats those that are dropped.
+/// Most unresolved claims kept per device: the highest, and the lowest, because losses are reported
+/// in ascending order. Its next full status repeats those that are dropped.
 const MAX_CLAIMS_PER_DEVICE: usize = 128;
 
 /// Names a branch on this device. Branch 0 of the device's own stream is the one that it writes.
@@ -270,8 +271,10 @@ impl Stream {
             .iter()
             .filter(|other| other.device_id == claim.device_id);
         if named.clone().count() > MAX_CLAIMS_PER_DEVICE {
-            let lowest = named.min_by_key(|other| other.position).copied();
-            self.claims.retain(|other| Some(*other) != lowest);
+            let highest = named.clone().max_by_key(|other| other.position);
+            let lower = named.filter(|other| Some(*other) != highest);
+            let dropped = lower.max_by_key(|other| other.position).copied();
+            self.claims.retain(|other| Some(*other) != dropped);
         }
     }
 
@@ -341,6 +344,23 @@ mod tests {
             [90, 91].map(|seq| stream.find_owner(restored, seq)),
             [0, restored]
         );
+    }
+
+    #[test]
+    fn keeps_the_lowest_and_the_highest_claim_at_the_limit() {
+        let mut stream = create_stream(0);
+        let seqs = (1000..1000 + 2 * MAX_CLAIMS_PER_DEVICE as u64).chain([50]);
+        for seq in std::iter::once(5000).chain(seqs) {
+            stream.add_claim(Claim {
+                position: create_position(seq, 0),
+                device_id: PEER_ID,
+                is_acknowledged: true,
+            });
+        }
+
+        let seqs = Vec::from_iter(stream.claims.iter().map(|claim| claim.position.seq));
+        assert_eq!(seqs.len(), MAX_CLAIMS_PER_DEVICE);
+        assert!(seqs.contains(&50) && seqs.contains(&5000), "{seqs:?}");
     }
 
     #[test]

@@ -1,0 +1,158 @@
+//! Messages and roster entries that only a member with modified code produces.
+
+use bytes::Bytes;
+use rand::RngExt;
+use sorrel_wire::mailbox::WriteOperation;
+
+use crate::components::Components;
+use crate::context::{Context, WriteClass};
+use crate::history::Origin;
+use crate::identity::Secret;
+use crate::identity::tests::create_identity;
+use crate::record::{MAX_SEQ, Position, RecordId};
+use crate::roster::{Change, ChangeId, Entry, Members};
+use crate::test_support::{TestDevice, TestRelay};
+use crate::{DeviceId, InboxContent, SyncState};
+
+fn create_group(relay: &mut TestRelay) -> [TestDevice; 3] {
+    let mut devices = [true, false, false].map(|is_founder| relay.create_device(is_founder));
+    for index in 1..devices.len() {
+        let link_code = devices[index].device.get_link_code().unwrap();
+        devices[0].device.add_device(&link_code, true).unwrap();
+        relay.run_devices(&mut devices.each_mut());
+    }
+    devices
+}
+
+fn edit_components(process: &mut TestDevice, edit: impl FnOnce(&mut Components, &mut Context)) {
+    let operation = |components: &mut Components, context: &mut Context| {
+        edit(components, context);
+        Ok(())
+    };
+    process.device.transact(operation).unwrap();
+}
+
+#[test]
+fn reports_a_record_of_an_unknown_author_lost_after_the_removal_of_its_sender() {
+    let mut relay = TestRelay::default();
+    let [mut first, mut second, mut faulty] = create_group(&mut relay);
+    let (author, first_id) = (create_identity(99), first.device.get_device_id());
+    edit_components(&mut faulty, |components, context| {
+        let (payload, roster) = (Bytes::from_static(b"blob"), &components.roster);
+        (components.history)
+            .append_own_record(&author, Origin::Holder, payload, roster, context)
+            .unwrap();
+        components.exchange.announce(first_id, &mut context.timers);
+    });
+    relay.run_devices(&mut [&mut first, &mut second, &mut faulty]);
+    assert!(first.device.get_counters().data_cells_received > 0);
+
+    let faulty_id = faulty.device.get_device_id();
+    first.device.remove_device(faulty_id, true).unwrap();
+    relay.run_devices(&mut [&mut first, &mut second]);
+
+    let expected = InboxContent::Lost {
+        sender: author.device_id,
+        first_seq: 1,
+        last_seq: 1,
+    };
+    for mut process in [first, second] {
+        assert_eq!(
+            process.device.get_sync_state(),
+            SyncState::Synced { members: 2 }
+        );
+        assert_eq!(process.list_inbox(), std::slice::from_ref(&expected));
+    }
+}
+
+#[test]
+fn cancels_the_release_for_a_removed_device_that_is_added_again() {
+    let mut relay = TestRelay::default();
+    let [mut author, target, mut faulty] = create_group(&mut relay);
+    let target_id = target.device.get_device_id();
+    faulty.device.remove_device(target_id, true).unwrap();
+    relay.run_devices(&mut [&mut faulty]);
+    edit_components(&mut faulty, |components, context| {
+        let (roster, identities) = (&components.roster, &components.identities);
+        let card = roster.get_card(target_id).unwrap().clone();
+        let change = (ChangeId([1; 16]), Change::Continue(card));
+        components
+            .membership
+            .propose(change, roster, identities, context)
+            .unwrap();
+    });
+    relay.run_devices(&mut [&mut faulty]);
+
+    author
+        .device
+        .send(None, Bytes::from_static(b"blob"))
+        .unwrap();
+    relay.run_devices(&mut [&mut author]);
+
+    assert_eq!(
+        author.device.get_sync_state(),
+        SyncState::Synced { members: 3 }
+    );
+    assert_eq!(author.device.get_counters().cells_released, 0);
+}
+
+#[test]
+fn reports_no_fork_for_a_signed_entry_with_an_invalid_secret() {
+    let mut relay = TestRelay::default();
+    let [mut remover, sleeper, mut faulty] = create_group(&mut relay);
+    edit_components(&mut faulty, |components, context| {
+        let slot = components
+            .roster
+            .get_next_slot(&mut context.database)
+            .unwrap();
+        let (author, secret) = (
+            components.identities.get_current(),
+            Secret(context.rng.random()),
+        );
+        let change = (ChangeId([1; 16]), Change::Empty);
+        let entry = Entry::sign(author, change, &slot, &secret, &Members::new());
+        let claim = WriteOperation::ClaimSlot(slot.seal(&entry));
+        context.send_write(&slot.get_address(), claim, WriteClass::Reserved);
+    });
+    relay.run_commit(&mut faulty);
+    let faulty_id = faulty.device.get_device_id();
+    remover.device.remove_device(faulty_id, true).unwrap();
+    relay.run_devices(&mut [&mut remover]);
+
+    edit_components(&mut remover, |components, _| {
+        let sleeper_id = sleeper.device.get_device_id();
+        let epoch = components.liveness.get_undrained_epoch(sleeper_id);
+        components
+            .replay
+            .start(sleeper_id, epoch, true, &components.roster);
+    });
+    relay.run_devices(&mut [&mut remover]);
+
+    assert_eq!(
+        remover.device.get_sync_state(),
+        SyncState::Synced { members: 2 }
+    );
+}
+
+#[test]
+fn saturates_the_count_of_missing_records() {
+    let mut process = TestRelay::default().create_device(true);
+    edit_components(&mut process, |components, context| {
+        let position = Position {
+            seq: MAX_SEQ,
+            ..Position::default()
+        };
+        for index in 0..=u64::MAX / MAX_SEQ {
+            let author = DeviceId(u128::from(index).to_be_bytes());
+            (components.history)
+                .record_claim(
+                    RecordId { author, position },
+                    author,
+                    false,
+                    &mut context.database,
+                )
+                .unwrap();
+        }
+        assert_eq!(components.history.count_missing_records(), u64::MAX);
+    });
+}
