@@ -33,7 +33,11 @@ def generate_addresses(first_port: int = 7400) -> Iterator[str]:
 
 
 class Cluster:
-    def __init__(self, executable: Path, directory: Path) -> None:
+    def __init__(
+        self, executable: Path, directory: Path, environment: dict[str, str] | None = None
+    ) -> None:
+        """`environment` replaces that of the nodes and gateways."""
+        self.environment = environment
         self.executable, self.directory = executable, directory
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -59,7 +63,9 @@ class Cluster:
             directory / "process.log",
             "--exit-on-stdin-close",
         ]
-        self.processes[directory.name] = subprocess.Popen(command, stdin=subprocess.PIPE)
+        self.processes[directory.name] = subprocess.Popen(
+            command, stdin=subprocess.PIPE, env=self.environment
+        )
 
     def wait_until_settled(self) -> NodeStatuses:
         """Returns each node's status by node ID."""

@@ -1,0 +1,117 @@
+// An LD_PRELOAD library that slows the clocks and timeouts of a process, and counts its fdatasync
+// calls. DILATION_FILE names a `struct shared_state`, which all processes of one run share.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <stdarg.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+#define NEXT(name)                                 \
+    ({                                             \
+        static __typeof__(name) *next;             \
+        if (!next) next = dlsym(RTLD_NEXT, #name); \
+        next;                                      \
+    })
+
+#define NS_PER_S 1000000000L
+// Longer timeouts mean "never", and would overflow.
+#define MAX_RELATIVE_S 1000000
+#define MAX_ABSOLUTE_S 4000000000L
+#define MAX_EPOLL_MS 1000000
+
+struct shared_state {
+    // The Unix time from which time passes `factor` times more slowly.
+    _Atomic int64_t start_ns;
+    int64_t factor;
+    _Atomic int64_t sync_count;
+};
+
+static struct shared_state *state = &(struct shared_state){INT64_MAX / 2, 1, 0};
+static int64_t monotonic_offset_ns;
+
+static int64_t to_ns(const struct timespec *time) { return time->tv_sec * NS_PER_S + time->tv_nsec; }
+
+static struct timespec to_timespec(int64_t ns) { return (struct timespec){ns / NS_PER_S, ns % NS_PER_S}; }
+
+static int64_t read_real_ns(clockid_t clock) {
+    struct timespec time;
+    NEXT(clock_gettime)(clock, &time);
+    return to_ns(&time);
+}
+
+static int64_t get_start_ns(clockid_t clock) {
+    return state->start_ns - (clock == CLOCK_REALTIME ? 0 : monotonic_offset_ns);
+}
+
+static int64_t get_current_factor(void) {
+    return read_real_ns(CLOCK_REALTIME) >= state->start_ns ? state->factor : 1;
+}
+
+static struct timespec convert_timeout(const struct timespec *timeout, int is_absolute, clockid_t clock) {
+    if (timeout->tv_sec > (is_absolute ? MAX_ABSOLUTE_S : MAX_RELATIVE_S)) return *timeout;
+    int64_t ns = to_ns(timeout), start_ns = get_start_ns(clock);
+    if (!is_absolute) return to_timespec(ns * get_current_factor());
+    return to_timespec(ns > start_ns ? start_ns + (ns - start_ns) * state->factor : ns);
+}
+
+__attribute__((constructor)) static void map_shared_state(void) {
+    monotonic_offset_ns = read_real_ns(CLOCK_REALTIME) - read_real_ns(CLOCK_MONOTONIC);
+    int file = open(getenv("DILATION_FILE"), O_RDWR | O_CLOEXEC);
+    void *address = mmap(NULL, sizeof *state, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (address == MAP_FAILED) abort();
+    state = address;
+    close(file);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = NEXT(clock_gettime)(clock, time);
+    int64_t start_ns = get_start_ns(clock);
+    if ((clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC) && to_ns(time) > start_ns)
+        *time = to_timespec(start_ns + (to_ns(time) - start_ns) / state->factor);
+    return result;
+}
+
+int epoll_wait(int file, struct epoll_event *events, int event_count, int timeout_ms) {
+    if (timeout_ms > 0 && timeout_ms < MAX_EPOLL_MS) timeout_ms *= get_current_factor();
+    return NEXT(epoll_wait)(file, events, event_count, timeout_ms);
+}
+
+int nanosleep(const struct timespec *duration, struct timespec *remaining) {
+    struct timespec timeout = convert_timeout(duration, 0, CLOCK_MONOTONIC);
+    return NEXT(nanosleep)(&timeout, remaining);
+}
+
+int clock_nanosleep(clockid_t clock, int flags, const struct timespec *time, struct timespec *remaining) {
+    struct timespec timeout = convert_timeout(time, flags & TIMER_ABSTIME, clock);
+    return NEXT(clock_nanosleep)(clock, flags, &timeout, remaining);
+}
+
+// Rust's standard library waits on a futex through this function.
+long syscall(long number, ...) {
+    long arguments[6];
+    va_list list;
+    va_start(list, number);
+    for (int index = 0; index < 6; index++) arguments[index] = va_arg(list, long);
+    va_end(list);
+    struct timespec timeout;
+    int command = arguments[1] & FUTEX_CMD_MASK;
+    if (number == SYS_futex && arguments[3] && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET)) {
+        clockid_t clock = arguments[1] & FUTEX_CLOCK_REALTIME ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+        timeout = convert_timeout((void *)arguments[3], command == FUTEX_WAIT_BITSET, clock);
+        arguments[3] = (long)&timeout;
+    }
+    return NEXT(syscall)(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+}
+
+int fdatasync(int file) {
+    state->sync_count++;
+    return NEXT(fdatasync)(file);
+}
