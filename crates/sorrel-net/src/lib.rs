@@ -24,6 +24,8 @@ pub mod process;
 pub mod relay_url;
 #[cfg(feature = "server")]
 pub mod secrets;
+#[cfg(feature = "server")]
+pub mod tick;
 mod tls;
 
 #[cfg(feature = "server")]

@@ -44,19 +44,20 @@ async fn reports_the_role_of_the_peer_after_a_pem_round_trip() {
 }
 
 #[tokio::test]
-async fn sends_at_once_when_idle_and_in_one_message_after_the_send_interval() {
+async fn sends_buffered_frames_in_one_message_after_a_flush() {
     let [client, server] = open_link().await;
     let (_client_reader, sender) = client.split(1 << 20);
     let (mut reader, _server_sender) = server.split(1 << 20);
-    let send_interval = std::time::Duration::from_millis(200);
-    sender.set_send_interval(send_interval);
-    let start = std::time::Instant::now();
-    sender.try_send_frame(&1u8).unwrap();
-    assert_eq!(reader.read_message().await.unwrap()[..], [1]);
-    sender.try_send_frame(&2u8).unwrap();
-    sender.try_send_frame(&3u8).unwrap();
-    assert_eq!(reader.read_message().await.unwrap()[..], [2, 3]);
-    assert!(start.elapsed() >= send_interval);
+    assert!(!sender.flush_frames());
+    sender.try_buffer_frame(&1u8).unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    sender.try_buffer_frame(&2u8).unwrap();
+    assert!(sender.flush_frames());
+    assert_eq!(reader.read_message().await.unwrap()[..], [1, 2]);
+
+    // A whole message needs no flush.
+    sender.try_buffer_frame(&"x".repeat(64 << 10)).unwrap();
+    assert!(reader.read_message().await.unwrap().len() > 64 << 10);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_net::link::LinkConnector;
+use sorrel_net::tick::extend_tick;
 use sorrel_store::{Store, StoreError};
 use sorrel_wire::frame::{NodeId, take_shared_frames};
 use tokio::sync::{Notify, mpsc, watch};
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 use super::inbox::{Event, Inbox, InboxSender};
 use super::link_threads::LinkScheduler;
 use super::peer_links::PeerLinks;
+use super::tick_interval::TickInterval;
 use sorrel_control::{CorePort, CoreRequest};
 use sorrel_relay::WINDOW_SIZE;
 use sorrel_relay::{
@@ -45,6 +47,10 @@ pub struct Driver<S> {
     store_signal: Arc<Notify>,
     gateways: BTreeMap<GatewayId, GatewayQueue>,
     peer_links: PeerLinks,
+    scheduler: LinkScheduler,
+    tick_interval: TickInterval,
+    /// Until then, messages for peers wait in their queues.
+    tick_ends_at: Duration,
     control: CorePort,
     status: watch::Sender<Option<NodeStatus>>,
     next_status_at: Duration,
@@ -80,12 +86,10 @@ impl<S: Store + 'static> Driver<S> {
             inbox,
             store_signal,
             gateways: BTreeMap::new(),
-            peer_links: PeerLinks::new(
-                config.node_id,
-                connector,
-                handle.clone(),
-                config.peer_writes_per_s,
-            ),
+            peer_links: PeerLinks::new(config.node_id, connector, handle.clone()),
+            scheduler: handle.scheduler.clone(),
+            tick_interval: TickInterval::new(config),
+            tick_ends_at: Duration::ZERO,
             control,
             status,
             next_status_at: Duration::ZERO,
@@ -95,6 +99,7 @@ impl<S: Store + 'static> Driver<S> {
         (driver, handle)
     }
 
+    /// Spawn it, so that it runs once per [tick](sorrel_net::tick), after the link tasks have read.
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), StoreError> {
         let mut shutdown = pin!(shutdown);
         let mut timer = pin!(tokio::time::sleep_until(self.origin));
@@ -105,22 +110,32 @@ impl<S: Store + 'static> Driver<S> {
                 tracing::info!("node stopping");
                 return self.node.get_store_mut().write_checkpoint();
             }
-            self.inbox.fill_batch(&mut self.control, &mut events);
+            let has_backlog = self.inbox.fill_batch(&mut self.control, &mut events);
             for event in events.drain(..) {
                 self.handle_event(now, event)?;
             }
-            self.node.set_inputs_waiting(!self.inbox.is_empty());
+            self.node.set_inputs_waiting(has_backlog);
             self.node.flush(now)?;
             self.perform_actions();
             self.send_gateway_events();
             self.control.publish_map(self.node.get_map());
             self.publish_status(now);
 
-            let timeout = self.node.poll_timeout();
+            let mut timeout = self.node.poll_timeout();
             let has_work = timeout <= now;
-            if has_work || !self.inbox.is_empty() {
+            if has_backlog || now >= self.tick_ends_at {
+                let link_count = self.peer_links.flush_links();
+                self.tick_ends_at = now + self.tick_interval.compute_interval(now, link_count);
+            } else {
+                // A fast fsync or the steps of a scan must not cost another packet per peer.
+                timeout = timeout.min(self.tick_ends_at);
+            }
+            if has_work || has_backlog {
                 // This thread also polls every socket. A timer would round up to a millisecond.
                 tokio::task::yield_now().await;
+            } else if !self.scheduler.is_offloaded() {
+                // With the pool, an input needs one poll to be read and another to be handled.
+                extend_tick((self.origin + self.tick_ends_at).into_std());
             }
             if !has_work && timer.deadline() != self.origin + timeout {
                 timer.as_mut().reset(self.origin + timeout);
@@ -203,6 +218,7 @@ impl<S: Store + 'static> Driver<S> {
     }
 
     fn handle_window(&mut self, now: Duration) -> Result<(), StoreError> {
+        self.tick_interval.record_inputs(self.window.len());
         self.node.prefetch_inputs(&self.window);
         for input in self.window.drain(..) {
             self.node.handle_input(now, input)?;

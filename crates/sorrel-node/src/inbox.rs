@@ -13,8 +13,11 @@ use sorrel_relay::{GatewayEvent, GatewayId, GatewayRequest};
 /// Peer batches that wait for the node. When it is full, link tasks stop reading their sockets.
 const PEER_QUEUE_EVENTS: usize = 256;
 
-/// Peer batches handled between two flushes.
+/// Peer batches handled between two flushes, whatever their size.
 const MAX_PEER_EVENTS_PER_FLUSH: usize = 32;
+
+/// Further batches join them up to this total, so that one flush covers a tick of many small ones.
+const MAX_PEER_BYTES_PER_FLUSH: usize = 1 << 20;
 
 /// Gateway requests that wait for the node. When it is full, their link tasks stop reading. The limits
 /// count requests, because with hundreds of links a batch has only one or two.
@@ -69,7 +72,7 @@ impl Inbox {
         (inbox, sender)
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.peer_events.is_empty() && self.gateway_events.is_empty()
     }
 
@@ -84,12 +87,21 @@ impl Inbox {
     }
 
     /// Adds the shares of the control plane and the gateways, so that no queue starves another.
-    pub fn fill_batch(&mut self, control: &mut CorePort, events: &mut Vec<Event>) {
+    /// Returns whether events were left for the next flush.
+    pub fn fill_batch(&mut self, control: &mut CorePort, events: &mut Vec<Event>) -> bool {
+        let mut peer_bytes: usize = events.iter().map(Event::count_peer_bytes).sum();
+        while peer_bytes < MAX_PEER_BYTES_PER_FLUSH
+            && let Ok(event) = self.peer_events.try_recv()
+        {
+            peer_bytes += event.count_peer_bytes();
+            events.push(event);
+        }
         events.extend(control.poll_request().map(Event::Control));
-        let mut request_budget = match self.peer_events.is_empty() {
-            true => MAX_GATEWAY_REQUESTS_PER_FLUSH,
-            false => MAX_GATEWAY_REQUESTS_PER_BUSY_FLUSH,
-        };
+        let mut request_budget =
+            match peer_bytes < MAX_PEER_BYTES_PER_FLUSH || self.peer_events.is_empty() {
+                true => MAX_GATEWAY_REQUESTS_PER_FLUSH,
+                false => MAX_GATEWAY_REQUESTS_PER_BUSY_FLUSH,
+            };
         while request_budget > 0
             && let Ok(event) = self.gateway_events.try_recv()
         {
@@ -97,6 +109,16 @@ impl Inbox {
                 request_budget = request_budget.saturating_sub(requests.len());
             }
             events.push(event);
+        }
+        (peer_bytes >= MAX_PEER_BYTES_PER_FLUSH || request_budget == 0) && !self.is_empty()
+    }
+}
+
+impl Event {
+    fn count_peer_bytes(&self) -> usize {
+        match self {
+            Self::PeerMessages(_, frames) => frames.len(),
+            _ => 0,
         }
     }
 }
@@ -124,8 +146,12 @@ mod tests {
     use sorrel_relay::{ClusterConfig, MemberConfig};
 
     /// Fills the gateway queue from links with `batch_size` requests each, beside `peer_count` peer
-    /// batches and one control request. Returns how many of each of the three one flush gets.
-    async fn count_flush_shares(batch_size: usize, peer_count: usize) -> [usize; 3] {
+    /// batches of `peer_bytes` and one control request. Returns how many of each one flush gets.
+    async fn count_flush_shares(
+        batch_size: usize,
+        peer_count: usize,
+        peer_bytes: usize,
+    ) -> [usize; 3] {
         let member = MemberConfig {
             node_id: NodeId(0),
             address: "node:1".into(),
@@ -141,7 +167,7 @@ mod tests {
             sender.send_requests(gateway_id, requests).await.unwrap();
         }
         for _ in 0..peer_count {
-            let event = Event::PeerMessages(NodeId(1), Bytes::new());
+            let event = Event::PeerMessages(NodeId(1), vec![0; peer_bytes].into());
             sender.peer_events.send(event).await.unwrap();
         }
 
@@ -163,16 +189,24 @@ mod tests {
     #[tokio::test]
     async fn gateways_get_the_same_share_with_many_small_batches_as_with_few_large_ones() {
         for batch_size in [1, 2, 256] {
-            let counts = count_flush_shares(batch_size, PEER_QUEUE_EVENTS).await;
+            let counts = count_flush_shares(batch_size, PEER_QUEUE_EVENTS, 64 << 10).await;
             assert_eq!(counts[..2], [256, 32]);
-            assert_eq!(count_flush_shares(batch_size, 1).await[..2], [2048, 1]);
+            assert_eq!(
+                count_flush_shares(batch_size, 1, 64 << 10).await[..2],
+                [2048, 1]
+            );
         }
+    }
+
+    #[tokio::test]
+    async fn one_flush_takes_the_small_batches_of_many_peers() {
+        assert_eq!(count_flush_shares(2, 100, 4 << 10).await, [2048, 100, 1]);
     }
 
     #[tokio::test]
     async fn control_plane_is_served_while_link_events_wait() {
         for peer_count in [0, PEER_QUEUE_EVENTS] {
-            let [.., control_count] = count_flush_shares(2, peer_count).await;
+            let [.., control_count] = count_flush_shares(2, peer_count, 64 << 10).await;
             assert_eq!(control_count, 1);
         }
     }

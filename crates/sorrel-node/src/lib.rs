@@ -11,16 +11,18 @@ mod link_threads;
 mod metrics;
 mod peer_links;
 mod position_file;
-mod runtime;
 mod startup;
+mod tick_interval;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sorrel_net::Role;
 use sorrel_net::link::{LinkAcceptor, LinkConnector, LinkListener};
 use sorrel_net::listener::bind_listener;
 use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
 use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
+use sorrel_net::tick::create_runtime_builder;
 use sorrel_store::{Notifier, StoreError};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
@@ -44,7 +46,8 @@ const MAX_HANDSHAKE_COUNT: usize = 4096;
 /// Runs a node on its own runtime until SIGINT or SIGTERM.
 pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
     raise_open_file_limit()?;
-    runtime::build_runtime(config)?
+    create_runtime_builder(Duration::from_micros(config.batch_interval_us.into()))
+        .build()?
         .block_on(async { serve_node(config, listen_for_shutdown()?).await })
 }
 
@@ -113,13 +116,25 @@ async fn serve_store(
     tracing::info!(node_id = config.node_id.0, "node started");
     let mut control_task = JoinSet::new();
     control_task.spawn(Arc::clone(&control).run());
+    let stop_signal = Arc::new(Notify::new());
+    let mut driver_task = JoinSet::new();
+    driver_task.spawn(driver.run(Arc::clone(&stop_signal).notified_owned()));
+    let forward_shutdown = async {
+        shutdown.await;
+        stop_signal.notify_one();
+        std::future::pending::<std::convert::Infallible>().await
+    };
     let result = tokio::select! {
-        result = driver.run(shutdown) => result.map_err(NodeError::from),
+        Some(result) = driver_task.join_next() => {
+            result.expect("the driver does not panic").map_err(NodeError::from)
+        }
+        never = forward_shutdown => match never {},
         never = link_threads.follow_load() => match never {},
         Some(result) = control_task.join_next() => {
             Err(result.expect("the control plane does not panic").into())
         }
     };
+    driver_task.shutdown().await;
     control_task.shutdown().await;
     tasks.shutdown().await;
     control.stop().await;

@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
-/// The links move to the pool once the node's thread has been this busy for this long.
-const SATURATED_LOAD: f64 = 0.9;
-const SATURATED_PERIOD: Duration = Duration::from_millis(40);
+/// The links move to the pool once the node's thread has been this busy for this long. A shorter
+/// period mistakes a burst for saturation, and each move lasts a [`RETURN_PERIOD`] or more.
+const SATURATED_LOAD: f64 = 0.95;
+const SATURATED_PERIOD: Duration = Duration::from_millis(250);
 
 /// They return once all threads together have been less busy than this for this long. One thread
 /// does the same work in about three quarters of the time.
@@ -88,6 +89,11 @@ impl Drop for LinkThreads {
 }
 
 impl LinkScheduler {
+    /// Returns whether the link tasks run in the pool.
+    pub fn is_offloaded(&self) -> bool {
+        *self.is_offloaded.borrow()
+    }
+
     /// Like [`Link::split`], with a writer task that moves too. Call it on the node's runtime.
     pub fn split_link(&self, link: Link, capacity_bytes: usize) -> (LinkReader, LinkSender) {
         let (reader, sender, writer) = link.into_parts(capacity_bytes);

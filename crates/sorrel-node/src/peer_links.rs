@@ -1,7 +1,6 @@
 //! Links to other nodes. Either side may dial, and one link per peer carries both directions.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -23,9 +22,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Two links that open within this time of each other come from simultaneous dials.
 const SIMULTANEOUS_PERIOD: Duration = Duration::from_secs(1);
-
-/// Bounds the delay that `peer_writes_per_s` adds to a hop.
-const MAX_SEND_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Names links within the process, so that the end of a replaced link is not mistaken.
 static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(0);
@@ -49,23 +45,16 @@ pub struct PeerLinks {
     handle: Handle,
     links: BTreeMap<NodeId, OpenLink>,
     dialed_tasks: JoinSet<()>,
-    writes_per_s: NonZeroU32,
 }
 
 impl PeerLinks {
-    pub fn new(
-        own_id: NodeId,
-        connector: LinkConnector,
-        handle: Handle,
-        writes_per_s: NonZeroU32,
-    ) -> Self {
+    pub fn new(own_id: NodeId, connector: LinkConnector, handle: Handle) -> Self {
         Self {
             own_id,
             connector,
             handle,
             links: BTreeMap::new(),
             dialed_tasks: JoinSet::new(),
-            writes_per_s,
         }
     }
 
@@ -87,12 +76,10 @@ impl PeerLinks {
                 }
                 self.disconnect(node_id);
                 self.links.insert(node_id, link);
-                self.pace_links();
                 Some(Input::PeerConnected(node_id))
             }
             LinkEvent::Closed { link_id } if current?.link_id == link_id => {
                 self.links.remove(&node_id);
-                self.pace_links();
                 Some(Input::PeerDisconnected(node_id))
             }
             LinkEvent::DialFailed if current.is_none() => Some(Input::PeerDisconnected(node_id)),
@@ -100,10 +87,11 @@ impl PeerLinks {
         }
     }
 
+    /// Queues `message` for [`Self::flush_links`].
     pub fn send_message(&self, node_id: NodeId, message: &PeerMessage) {
         if let Some(link) = self.links.get(&node_id) {
             // The protocol tolerates the loss.
-            let _ = link.sender.try_send_frame(message);
+            let _ = link.sender.try_buffer_frame(message);
         }
     }
 
@@ -131,15 +119,10 @@ impl PeerLinks {
         }
     }
 
-    /// Divides `writes_per_s` among the links. With dozens of peers, every poll would otherwise
-    /// send each of them a packet with one or two messages (`journal/scale-run.md`).
-    fn pace_links(&self) {
-        // Whole milliseconds, which is what a timer resolves.
-        let interval_ms = self.links.len() as u64 * 1000 / u64::from(self.writes_per_s.get());
-        for link in self.links.values() {
-            (link.sender)
-                .set_send_interval(Duration::from_millis(interval_ms).min(MAX_SEND_INTERVAL));
-        }
+    /// Sends the queued messages, and returns the number of links that had any.
+    pub fn flush_links(&self) -> usize {
+        let links = self.links.values();
+        links.filter(|link| link.sender.flush_frames()).count()
     }
 }
 

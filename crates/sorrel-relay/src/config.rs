@@ -60,16 +60,17 @@ pub struct NodeConfig {
     /// saturated. The default is one per CPU, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
-    /// Least time between two polls of the node's thread while it is not saturated, in microseconds.
-    /// It trades latency on each hop for CPU.
+    /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to three
+    /// times as long. It trades latency on each hop for CPU.
     #[serde(default = "get_default_batch_interval_us")]
     pub batch_interval_us: u16,
-    /// Least time between two fsyncs of the log, in microseconds. It trades confirmation latency for
-    /// CPU and written bytes. By default, the store's.
+    /// Least time between two fsyncs of the log, in microseconds. Off by default, when each tick
+    /// commits: it saves disk operations and delays confirmations. Set it on a disk with an IOPS
+    /// limit (`journal/one-tick.md`).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_interval_us: Option<u16>,
-    /// About the most small writes per second on all peer links together. It trades latency on each
-    /// link for packets, and has no effect in a cluster of a few nodes.
+    /// About the most small writes per second on all peer links together. A tick that writes to many
+    /// peers lasts longer to keep to it, so it has no effect in a cluster of a few nodes.
     #[serde(default = "get_default_peer_writes_per_s")]
     pub peer_writes_per_s: NonZeroU32,
     /// This node as the others see it, if it is not a founder. It registers itself with these

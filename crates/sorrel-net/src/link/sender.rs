@@ -6,7 +6,6 @@
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use serde::Serialize;
 use sorrel_wire::codec;
@@ -61,8 +60,8 @@ pub(super) struct Queue {
 struct Batch {
     bytes: Vec<u8>,
     last_message_offset: usize,
-    /// See [`LinkSender::set_send_interval`].
-    send_interval: Duration,
+    /// The writer task has been woken for `bytes`.
+    is_flush_requested: bool,
     /// Repeats [`Queue::closed`], which has a lock of its own.
     is_closed: bool,
 }
@@ -70,12 +69,28 @@ struct Batch {
 impl LinkSender {
     /// Queues `frame` without waiting.
     pub fn try_send_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
-        self.0.push_frame(frame, self.0.capacity_bytes)
+        self.0.push_frame(frame, self.0.capacity_bytes, true)
+    }
+
+    /// Like [`Self::try_send_frame`], but `frame` waits for [`Self::flush_frames`], or until a
+    /// whole message is queued.
+    pub fn try_buffer_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
+        self.0.push_frame(frame, self.0.capacity_bytes, false)
+    }
+
+    /// Wakes the writer task for the queued frames. Returns whether there are any.
+    pub fn flush_frames(&self) -> bool {
+        let batch = self.0.lock_batch();
+        let has_frames = !batch.bytes.is_empty();
+        if has_frames {
+            self.0.request_flush(batch);
+        }
+        has_frames
     }
 
     /// Queues `frame` even if the queue is full, for a caller that has a bound of its own.
     pub fn force_send_frame<T: Serialize>(&self, frame: &T) -> Result<(), SendError> {
-        self.0.push_frame(frame, usize::MAX)
+        self.0.push_frame(frame, usize::MAX, true)
     }
 
     /// Queues `frame`, waiting while the queue is full. Cancel safe.
@@ -109,12 +124,6 @@ impl LinkSender {
     /// Returns the number of bytes that the writer task has not taken yet.
     pub fn get_queued_bytes(&self) -> usize {
         self.0.lock_batch().bytes.len()
-    }
-
-    /// Makes the writer wait for `interval` after each small write, so that a busy link sends fewer,
-    /// larger packets. A frame for an idle link still leaves at once.
-    pub fn set_send_interval(&self, interval: Duration) {
-        self.0.lock_batch().send_interval = interval;
     }
 
     /// Ends the link at once and discards queued frames. The reader then returns an error.
@@ -158,39 +167,45 @@ impl Queue {
         self.closed.cancelled().await;
     }
 
-    fn push_frame<T: Serialize>(&self, frame: &T, capacity_bytes: usize) -> Result<(), SendError> {
+    fn push_frame<T: Serialize>(
+        &self,
+        frame: &T,
+        capacity_bytes: usize,
+        should_flush: bool,
+    ) -> Result<(), SendError> {
         let frame_bytes = codec::get_encoded_size(frame);
         if frame_bytes > MAX_LINK_MESSAGE_BYTES {
             return Err(SendError::TooLarge { frame_bytes });
         }
         let mut batch = self.lock_batch();
         batch.check_room(capacity_bytes)?;
-        let was_empty = batch.bytes.is_empty();
         batch.push_frame(frame, frame_bytes);
-        drop(batch);
-        if was_empty {
-            self.not_empty.notify_one();
+        if should_flush || batch.bytes.len() >= TARGET_MESSAGE_BYTES {
+            self.request_flush(batch);
         }
         Ok(())
+    }
+
+    fn request_flush(&self, mut batch: MutexGuard<'_, Batch>) {
+        if !std::mem::replace(&mut batch.is_flush_requested, true) {
+            drop(batch);
+            self.not_empty.notify_one();
+        }
     }
 
     async fn write_batches(&self, mut stream: WriteHalf<LinkStream>) -> io::Result<()> {
         let mut bytes = Vec::new();
         loop {
+            // The tasks that were runnable before this one have added their frames by then.
             self.not_empty.notified().await;
-            // Lets the other runnable tasks add their frames to this batch.
-            tokio::task::yield_now().await;
-            let send_interval = {
+            {
                 let mut batch = self.lock_batch();
                 std::mem::swap(&mut batch.bytes, &mut bytes);
-                batch.send_interval
-            };
+                batch.is_flush_requested = false;
+            }
             self.not_full.notify_waiters();
             stream.write_all(&bytes).await?;
             stream.flush().await?;
-            if !send_interval.is_zero() && bytes.len() < TARGET_MESSAGE_BYTES {
-                tokio::time::sleep(send_interval).await;
-            }
             let retained_bytes = (2 * bytes.len()).clamp(MIN_RETAINED_BYTES, MAX_RETAINED_BYTES);
             bytes.clear();
             if bytes.capacity() > 2 * retained_bytes {

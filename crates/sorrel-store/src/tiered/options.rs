@@ -27,7 +27,8 @@ pub struct StoreOptions {
     pub merge_interval: Duration,
     /// Input bytes of one step of a merge, and so about the size of the largest run.
     pub slice_bytes: u64,
-    /// Least time between the starts of two group commits. An idle log commits at once.
+    /// Least time between the starts of two group commits. An idle log commits at once. It is zero
+    /// by default, because a caller that requests one sync per batch sets the rate itself.
     pub commit_interval: Duration,
 }
 
@@ -56,7 +57,7 @@ impl Default for StoreOptions {
             checkpoint_interval: Duration::from_secs(10),
             merge_interval: Duration::from_secs(180),
             slice_bytes: 1 << 30,
-            commit_interval: Duration::from_millis(4),
+            commit_interval: Duration::ZERO,
         }
     }
 }
