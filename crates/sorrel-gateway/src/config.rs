@@ -29,7 +29,8 @@ pub struct GatewayConfig {
     /// Sent to every device.
     #[serde(with = "relay_key_text")]
     pub relay_key: SignedRelayKey,
-    /// By default the number of CPUs, up to 4. Fewer threads form larger batches.
+    /// Most threads that serve connections. Each is used only when those before it are busy. By
+    /// default the number of CPUs, up to 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
     /// Whether every connection starts with a PROXY protocol header, version 1 or 2. Off by

@@ -77,6 +77,10 @@ impl FailureDetector {
         self.liveness
     }
 
+    pub fn is_ping_unanswered(&self) -> bool {
+        self.is_ping_unanswered
+    }
+
     /// Any message counts as the answer to a ping, which may be queued behind much data.
     pub fn record_message(&mut self) {
         if self.liveness != Liveness::Responsive {
@@ -96,7 +100,11 @@ impl FailureDetector {
     /// Accounts for `elapsed` time, and returns whether to send a ping now.
     pub fn advance(&mut self, elapsed: Duration, usage: LinkUsage, timeouts: &Timeouts) -> bool {
         let step = elapsed.min(MAX_TICK_STEP);
-        self.silence += step;
+        // An idle worker has long ticks. Before a ping, silence is not held against the node.
+        self.silence += match usage {
+            LinkUsage::Unused if !self.is_ping_unanswered => elapsed,
+            _ => step,
+        };
         if let LinkUsage::Writes = usage {
             self.write_silence += step;
         }
@@ -146,6 +154,14 @@ mod tests {
 
     fn advance(detector: &mut FailureDetector, elapsed: Duration) -> bool {
         detector.advance(elapsed, LinkUsage::Writes, &Timeouts::default())
+    }
+
+    #[test]
+    fn pings_an_unused_link_after_one_long_tick_without_suspecting_the_node() {
+        let (mut detector, timeouts) = (FailureDetector::new(), Timeouts::default());
+        assert!(detector.advance(Duration::from_secs(1), LinkUsage::Unused, &timeouts));
+        assert!(!detector.advance(Duration::from_secs(1), LinkUsage::Unused, &timeouts));
+        assert_eq!(detector.get_liveness(), Liveness::Responsive);
     }
 
     fn count_ticks_until(detector: &mut FailureDetector, expected: Liveness) -> u32 {

@@ -1,9 +1,9 @@
 //! The gateway: it terminates device connections and forwards sealed requests to relay nodes.
 //!
 //! It sees client addresses but no mailbox ID, has no key that opens a request, and stores
-//! nothing. One task admits connections and hands each to a worker thread. Workers share no
-//! request state: each has its own connections, node links and router. `docs/gateway.md` describes
-//! the behavior and the configuration.
+//! nothing. One task admits connections and hands each to a worker thread for its handshake. As few
+//! workers as the load allows then serve them. Workers share no request state: each has its own
+//! connections, node links and router. `docs/gateway.md` describes the behavior and the configuration.
 
 mod admission;
 mod admission_rate;
@@ -15,6 +15,7 @@ mod failure_detector;
 mod fair_queue;
 mod listener;
 mod metrics;
+mod placement;
 mod proxy_protocol;
 mod reserved_budget;
 mod round_trip;

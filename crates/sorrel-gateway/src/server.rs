@@ -25,7 +25,8 @@ use crate::discovery::Discovery;
 use crate::error::GatewayError;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
-use crate::worker::{Admitted, WorkerContext, run_worker};
+use crate::placement::WorkerLoads;
+use crate::worker::{Admitted, Established, WorkerContext, run_worker};
 
 const DEFAULT_MAX_WORKER_COUNT: usize = 4;
 
@@ -114,13 +115,18 @@ impl Gateway {
             services: JoinSet::new(),
             workers: JoinSet::new(),
         };
+        let (established_senders, established_receivers): (Vec<_>, Vec<_>) =
+            (0..worker_count).map(|_| mpsc::unbounded_channel()).unzip();
         let context = WorkerContext {
+            loads: Arc::new(WorkerLoads::new(worker_count)),
+            established_senders: established_senders.into(),
             config: gateway.config.subscribe(),
             acceptor: DeviceAcceptor::new(&credentials)?,
             connector: gateway.connector.clone(),
             metrics: Arc::clone(&metrics),
         };
-        let workers = (0..worker_count).map(|_| gateway.spawn_worker(context.clone()));
+        let workers = (established_receivers.into_iter().enumerate())
+            .map(|(index, established)| gateway.spawn_worker(index, context.clone(), established));
         let listener = Listener {
             workers: workers.collect::<io::Result<_>>()?,
             admission: Admission::new(config.limits, worker_count, Instant::now()),
@@ -188,12 +194,17 @@ impl Gateway {
             .collect()
     }
 
-    fn spawn_worker(&mut self, context: WorkerContext) -> io::Result<mpsc::Sender<Admitted>> {
+    fn spawn_worker(
+        &mut self,
+        index: usize,
+        context: WorkerContext,
+        established: mpsc::UnboundedReceiver<Established>,
+    ) -> io::Result<mpsc::Sender<Admitted>> {
         let (sender, receiver) = mpsc::channel(WORKER_QUEUE_LENGTH);
         let (result_sender, result_receiver) = oneshot::channel();
         std::thread::Builder::new()
             .name("gateway-worker".to_owned())
-            .spawn(move || result_sender.send(run_worker(context, receiver)))?;
+            .spawn(move || result_sender.send(run_worker(index, context, receiver, established)))?;
         self.workers.spawn(async {
             Ok(result_receiver
                 .await

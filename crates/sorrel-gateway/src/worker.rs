@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -15,22 +16,32 @@ use std::time::{Duration, Instant};
 use sorrel_net::AccessToken;
 use sorrel_net::device::{AcceptError, CloseReason, DeviceAcceptor, MessageSocket, SocketError};
 use sorrel_net::link::{LinkConnector, LinkError, LinkReader};
+use sorrel_net::tick::create_runtime_builder;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::NodeId;
+use sorrel_wire::relay_key::SignedRelayKey;
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::{MissedTickBehavior, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::admission::Permit;
 use crate::config::{GatewayConfig, NodeAddress, Timeouts};
 use crate::failure_detector::TICK_INTERVAL;
 use crate::metrics::Metrics;
+use crate::placement::{LoadSampler, WorkerLoads};
 use crate::router::{ConnectionId, Directive, LINK_QUEUE_BYTES, Router};
 
 /// For a device to receive its close reason.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a worker without connections runs its timers, which then only ping the nodes.
+const IDLE_TIMER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Least time between two moves of a connection. One that saturates any worker would never rest.
+const MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -42,6 +53,21 @@ pub(crate) struct Admitted {
     pub permits: (Permit, OwnedSemaphorePermit),
 }
 
+/// A connection that has completed its handshake.
+pub(crate) struct Established {
+    socket: MessageSocket,
+    access_token: AccessToken,
+    permits: (Permit, OwnedSemaphorePermit),
+    /// If it comes from a busy worker, the time of the move and the relay key that the device has.
+    last_move: Option<Box<(Instant, SignedRelayKey)>>,
+}
+
+/// Why a worker stops serving a connection.
+enum Departure {
+    Close(CloseReason),
+    Move { worker_index: usize },
+}
+
 /// What all workers have in common.
 #[derive(Clone)]
 pub(crate) struct WorkerContext {
@@ -49,12 +75,20 @@ pub(crate) struct WorkerContext {
     pub acceptor: DeviceAcceptor,
     pub connector: LinkConnector,
     pub metrics: Arc<Metrics>,
+    pub loads: Arc<WorkerLoads>,
+    /// One queue per worker. The permits of the connections bound them.
+    pub established_senders: Arc<[mpsc::UnboundedSender<Established>]>,
 }
 
 struct Worker {
+    index: usize,
     context: WorkerContext,
     timeouts: Timeouts,
     router: RefCell<Router>,
+    connection_added: Notify,
+    load_sampler: RefCell<LoadSampler>,
+    /// The total time of handshakes. All workers share those, so placement ignores it.
+    handshake_duration: Cell<Duration>,
 }
 
 /// Why a node link ended.
@@ -68,53 +102,55 @@ enum LinkEnd {
 
 /// Serves `connections` on the calling thread until that channel closes, then drains them.
 pub(crate) fn run_worker(
+    index: usize,
     context: WorkerContext,
     connections: mpsc::Receiver<Admitted>,
+    established: mpsc::UnboundedReceiver<Established>,
 ) -> io::Result<()> {
     let config = Arc::clone(&context.config.borrow());
-    let batch_interval = config.timeouts.batch;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(move || wait_for_batch(batch_interval))
-        .on_thread_unpark(|| WOKEN_AT.set(Some(Instant::now())))
-        .build_local(Default::default())?;
+    let runtime = create_runtime_builder(config.timeouts.batch).build_local(Default::default())?;
     let router = Router::new(&config, Arc::clone(&context.metrics), Instant::now());
     let worker = Rc::new(Worker {
+        index,
         context,
         timeouts: config.timeouts,
         router: RefCell::new(router),
+        connection_added: Notify::new(),
+        load_sampler: RefCell::new(LoadSampler::new(index, Instant::now())),
+        handshake_duration: Cell::default(),
     });
     runtime.block_on(async {
+        spawn_local(Rc::clone(&worker).run_timers());
         tokio::select! {
-            () = worker.run_ticks() => {}
             () = worker.follow_config() => {}
-            () = worker.serve_connections(connections) => {}
+            () = worker.serve_connections(connections, established) => {}
         }
     });
     Ok(())
 }
 
-thread_local! {
-    static WOKEN_AT: Cell<Option<Instant>> = const { Cell::new(None) };
-}
-
-/// Delays the next poll for input until `interval` after the last one. A wake-up and a link write
-/// cost more than forwarding a request, and this way many requests share them
-/// (`journal/gateway-threads-and-batching.md`).
-fn wait_for_batch(interval: Duration) {
-    if let Some(woken_at) = WOKEN_AT.get() {
-        std::thread::sleep(interval.saturating_sub(woken_at.elapsed()));
-    }
-}
-
 impl Worker {
-    async fn run_ticks(&self) {
-        let mut interval = tokio::time::interval(TICK_INTERVAL);
+    async fn run_timers(self: Rc<Self>) {
+        let mut interval = interval_at(tokio::time::Instant::now() + TICK_INTERVAL, TICK_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            interval.tick().await;
             self.router.borrow_mut().handle_tick(Instant::now());
+            self.sample_load();
+            if self.router.borrow().is_idle() {
+                let _ = timeout(IDLE_TIMER_INTERVAL, self.connection_added.notified()).await;
+            }
+            interval.tick().await;
         }
+    }
+
+    fn sample_load(&self) {
+        let busy_duration = Handle::current().metrics().worker_total_busy_duration(0);
+        self.load_sampler.borrow_mut().record_sample(
+            &self.context.loads,
+            busy_duration.saturating_sub(self.handshake_duration.get()),
+            self.router.borrow().count_connections(),
+            Instant::now(),
+        );
     }
 
     /// Keeps one link task per configured node. Returns when the gateway is dropped.
@@ -195,10 +231,30 @@ impl Worker {
         }
     }
 
-    async fn serve_connections(self: &Rc<Self>, mut connections: mpsc::Receiver<Admitted>) {
+    async fn serve_connections(
+        self: &Rc<Self>,
+        mut connections: mpsc::Receiver<Admitted>,
+        mut established: mpsc::UnboundedReceiver<Established>,
+    ) {
         let tasks = TaskTracker::new();
-        while let Some(admitted) = connections.recv().await {
-            tasks.spawn_local(Rc::clone(self).serve_connection(admitted));
+        loop {
+            tokio::select! {
+                admitted = connections.recv(), if !established.is_closed() => match admitted {
+                    Some(admitted) => {
+                        tasks.spawn_local(Rc::clone(self).accept_connection(admitted));
+                    }
+                    // Connections in transit still arrive, and later ones stay with their sender.
+                    None => established.close(),
+                },
+                connection = established.recv() => {
+                    let Some(mut connection) = connection else { break };
+                    if connection.socket.move_to_current_runtime().is_ok() {
+                        tasks.spawn_local(Rc::clone(self).serve_connection(connection));
+                    } else {
+                        self.context.metrics.closed_connections.increment("move");
+                    }
+                }
+            }
         }
         tasks.close();
         self.router.borrow_mut().start_draining(Instant::now());
@@ -206,22 +262,70 @@ impl Worker {
         let _ = timeout(self.timeouts.write + CLOSE_TIMEOUT, tasks.wait()).await;
     }
 
-    /// The handshake and the close are boxed, so that an open connection's task stays small.
-    async fn serve_connection(self: Rc<Self>, admitted: Admitted) {
+    /// The handshake is boxed, so that an open connection's task stays small.
+    async fn accept_connection(self: Rc<Self>, admitted: Admitted) {
         let metrics = &self.context.metrics;
         let Admitted { stream, permits } = admitted;
-        let (mut socket, access_token) = match Box::pin(self.run_handshake(stream)).await {
+        let handshake = Box::pin(self.time_handshake(stream));
+        let (socket, access_token) = match handshake.await {
             Ok(connection) => connection,
             Err(reason) => return metrics.rejected_connections.increment(reason),
         };
         metrics.accepted_connections.inc();
-        let id = self.router.borrow_mut().add_connection(
+        let connection = Established {
+            socket,
             access_token,
-            permits.0.find_reserved_budget(),
-            Instant::now(),
-        );
-        let result = poll_fn(|context| self.poll_connection(id, &mut socket, context)).await;
-        self.router.borrow_mut().remove_connection(id);
+            permits,
+            last_move: None,
+        };
+        if let Some(connection) = self.hand_over(connection, self.context.loads.select_worker()) {
+            self.serve_connection(connection).await;
+        }
+    }
+
+    /// Returns `connection` if it stays here: `worker_index` is this worker, or is stopping.
+    fn hand_over(&self, connection: Established, worker_index: usize) -> Option<Established> {
+        if worker_index == self.index {
+            return Some(connection);
+        }
+        let result = self.context.established_senders[worker_index].send(connection);
+        result.err().map(|error| error.0)
+    }
+
+    /// The close is boxed, like the handshake.
+    async fn serve_connection(self: Rc<Self>, mut connection: Established) {
+        let metrics = &self.context.metrics;
+        let result = loop {
+            let last_move = connection.last_move.as_deref();
+            let movable_at = last_move.map(|(moved_at, _)| *moved_at + MOVE_INTERVAL);
+            let id = self.router.borrow_mut().add_connection(
+                connection.access_token.clone(),
+                connection.permits.0.find_reserved_budget(),
+                last_move.map(|(_, relay_key)| *relay_key),
+                Instant::now(),
+            );
+            self.connection_added.notify_one();
+            let socket = &mut connection.socket;
+            let result =
+                poll_fn(|context| self.poll_connection(id, socket, movable_at, context)).await;
+            let result = result.and_then(|departure| {
+                if let Departure::Move { .. } = departure {
+                    self.prepare_move(id, &mut connection)?;
+                }
+                Ok(departure)
+            });
+            self.router.borrow_mut().remove_connection(id);
+            match result {
+                Ok(Departure::Move { worker_index }) => {
+                    match self.hand_over(connection, worker_index) {
+                        Some(returned) => connection = returned,
+                        None => return,
+                    }
+                }
+                Ok(Departure::Close(reason)) => break Ok(reason),
+                Err(error) => break Err(error),
+            }
+        };
         let reason = match result {
             Ok(reason) => reason,
             Err(SocketError::MessageTooLarge) => CloseReason::MessageTooLarge,
@@ -232,8 +336,34 @@ impl Worker {
             .closed_connections
             .increment(get_close_label(reason));
         // The connection ends whether or not the device learns why.
-        let _ = Box::pin(timeout(CLOSE_TIMEOUT, socket.close(reason))).await;
-        drop(permits);
+        let _ = Box::pin(timeout(CLOSE_TIMEOUT, connection.socket.close(reason))).await;
+    }
+
+    fn prepare_move(
+        &self,
+        id: ConnectionId,
+        connection: &mut Established,
+    ) -> Result<(), SocketError> {
+        let (mut router, now) = (self.router.borrow_mut(), Instant::now());
+        connection.last_move = Some(Box::new((now, router.prepare_move(id, now))));
+        while let Some(message) = router.pop_message(id, now) {
+            connection.socket.queue_message(message)?;
+        }
+        Ok(())
+    }
+
+    async fn time_handshake(
+        &self,
+        stream: std::net::TcpStream,
+    ) -> Result<(MessageSocket, AccessToken), &'static str> {
+        let mut handshake = pin!(self.run_handshake(stream));
+        poll_fn(|context| {
+            let start = Instant::now();
+            let result = handshake.as_mut().poll(context);
+            (self.handshake_duration).set(self.handshake_duration.get() + start.elapsed());
+            result
+        })
+        .await
     }
 
     /// The error is the `reason` label of the rejection.
@@ -262,8 +392,9 @@ impl Worker {
         &self,
         id: ConnectionId,
         socket: &mut MessageSocket,
+        movable_at: Option<Instant>,
         context: &mut Context<'_>,
-    ) -> Poll<Result<CloseReason, SocketError>> {
+    ) -> Poll<Result<Departure, SocketError>> {
         let mut router = self.router.borrow_mut();
         let now = Instant::now();
         router.check_output_progress(id, || socket.sample_transfer(), now);
@@ -276,9 +407,19 @@ impl Worker {
             }
             let was_blocked = socket.get_unflushed_bytes() > 0;
             match router.poll_directive(id, context.waker(), now) {
-                Directive::Close(reason) => return Poll::Ready(Ok(reason)),
+                Directive::Close(reason) => return Poll::Ready(Ok(Departure::Close(reason))),
                 Directive::Pause => return Poll::Pending,
                 Directive::Read => {}
+            }
+            // A connection that has just had traffic moves more load than a silent one.
+            let mut sampler = self.load_sampler.borrow_mut();
+            if sampler.is_shedding()
+                && !was_blocked
+                && movable_at.is_none_or(|movable_at| now >= movable_at)
+                && router.is_movable(id)
+                && let Some(worker_index) = sampler.take_move(&self.context.loads)
+            {
+                return Poll::Ready(Ok(Departure::Move { worker_index }));
             }
             let previous_bytes = socket.get_received_bytes();
             if let Poll::Ready(message) = socket.poll_receive(context)? {

@@ -131,6 +131,10 @@ impl ConnectionTable {
         &mut self.connections[id.0]
     }
 
+    pub fn len(&self) -> usize {
+        self.connections.len()
+    }
+
     pub fn list_ids(&self) -> Vec<ConnectionId> {
         let entries = self.connections.iter();
         entries.map(|(index, _)| ConnectionId(index)).collect()
@@ -287,6 +291,11 @@ impl Connection {
         self.message_index += 1;
         self.frame_bucket.take(frame_count.max(1) as f64, now);
         self.byte_bucket.take(message_bytes as f64, now);
+    }
+
+    /// Returns whether it has neither an open write nor output, and is not closing.
+    pub fn is_quiescent(&self) -> bool {
+        self.writes.is_empty() && self.output_bytes == 0 && self.close_reason.is_none()
     }
 
     /// Records bytes of an incomplete message.

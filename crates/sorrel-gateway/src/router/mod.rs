@@ -110,18 +110,21 @@ impl Router {
         }
     }
 
-    /// Registers a connection and queues the relay key as its first frame.
+    /// Registers a connection and queues the relay key as its first frame, unless it is `sent_key`.
     pub fn add_connection(
         &mut self,
         access_token: AccessToken,
         reserved_budget: Option<ReservedBudget>,
+        sent_key: Option<SignedRelayKey>,
         now: Instant,
     ) -> ConnectionId {
         // A reload may have revoked the token during the handshake.
         let is_revoked = !self.access_tokens.contains(&access_token);
         let id = self.connections.insert(access_token, reserved_budget, now);
-        self.connections
-            .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
+        if sent_key != Some(self.relay_key) {
+            self.connections
+                .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
+        }
         if is_revoked {
             self.connections.close(id, CloseReason::Unauthorized);
         }
@@ -139,6 +142,26 @@ impl Router {
         }
         self.connections.remove(id);
         self.metrics.connections.dec();
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Returns whether another worker could take over the connection now. A move costs a majority
+    /// read for each subscription, which overloaded nodes cannot spare.
+    pub fn is_movable(&mut self, id: ConnectionId) -> bool {
+        self.queue.is_empty() && self.connections.get_mut(id).is_quiescent()
+    }
+
+    /// Ends the subscriptions of a connection that moves, since they belong to this worker's links.
+    /// Returns the relay key that the device has. The caller takes the remaining output.
+    pub fn prepare_move(&mut self, id: ConnectionId, now: Instant) -> SignedRelayKey {
+        for tag in self.connections.get_mut(id).subscriptions.list_link_tags() {
+            self.request_resubscription(tag, now);
+        }
+        self.metrics.moved_connections.inc();
+        self.relay_key
     }
 
     /// Returns the next message for the device.
@@ -265,6 +288,11 @@ impl Router {
         self.metrics
             .output_bytes
             .inc_by(bytes[1] - reported_bytes[1]);
+    }
+
+    /// Returns whether [`Self::handle_tick`] has nothing to do but to ping unused links.
+    pub fn is_idle(&self) -> bool {
+        self.count_connections() == 0 && self.nodes.is_settled()
     }
 
     /// Closes connections whose token `config` omits, and sends a changed relay key to the others.

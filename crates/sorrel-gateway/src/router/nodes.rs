@@ -94,6 +94,12 @@ impl NodeTable {
         self.nodes.iter().any(|node| node.link.is_some())
     }
 
+    /// Returns whether every node is ready and has answered its pings.
+    pub fn is_settled(&self) -> bool {
+        let has_answered = |link: &(_, FailureDetector)| !link.1.is_ping_unanswered();
+        (self.nodes.iter()).all(|node| node.is_ready() && node.link.iter().all(has_answered))
+    }
+
     pub fn count_nodes(&self) -> usize {
         self.nodes.len()
     }

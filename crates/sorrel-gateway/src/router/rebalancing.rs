@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use sorrel_wire::frame::{DownstreamBody, DownstreamFrame, Failure, GatewayFrame, NodeId, Tag};
 
-use super::{LINK_TAG_BITS, Router};
+use super::{ConnectionId, LINK_TAG_BITS, Router};
 use crate::failure_detector::TICK_INTERVAL;
 
 /// The displaced subscriptions of one home node.
@@ -70,16 +70,22 @@ impl Router {
         }
         for (home_id, tag) in self.nodes.take_due_subscriptions() {
             self.metrics.rebalanced_subscriptions.inc();
-            let origin = self.cancel_subscription(tag).origin;
-            self.connections.get_mut(origin.connection_id).next_home_id = Some(home_id);
-            // Nothing has failed, so `failures_total` does not count it.
-            let frame = GatewayFrame::Forward(DownstreamFrame {
-                tag: origin.device_tag,
-                body: DownstreamBody::Failure(Failure::Unavailable),
-            });
-            self.connections
-                .send_frame(origin.connection_id, &frame, now);
+            let id = self.request_resubscription(tag, now);
+            self.connections.get_mut(id).next_home_id = Some(home_id);
         }
+    }
+
+    /// Ends a subscription so that its device subscribes again, and returns the connection.
+    pub(super) fn request_resubscription(&mut self, tag: Tag, now: Instant) -> ConnectionId {
+        let origin = self.cancel_subscription(tag).origin;
+        // Nothing has failed, so `failures_total` does not count it.
+        let frame = GatewayFrame::Forward(DownstreamFrame {
+            tag: origin.device_tag,
+            body: DownstreamBody::Failure(Failure::Unavailable),
+        });
+        self.connections
+            .send_frame(origin.connection_id, &frame, now);
+        origin.connection_id
     }
 }
 

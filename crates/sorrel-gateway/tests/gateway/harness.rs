@@ -123,7 +123,10 @@ impl Harness {
             requests,
             _directory: directory,
         };
-        harness.wait_for_metric("node_links", NODE_COUNT).await;
+        let worker_count = harness.config.worker_threads.map_or(1, usize::from);
+        harness
+            .wait_for_metric("node_links", worker_count * NODE_COUNT)
+            .await;
         harness
     }
 
@@ -181,6 +184,7 @@ impl ScriptedNode {
         let is_refusing = Arc::new(AtomicBool::new(false));
         let refuses_links = Arc::clone(&is_refusing);
         let task = tokio::spawn(async move {
+            let mut links = tokio::task::JoinSet::new();
             loop {
                 let (stream, _) = accept_connection(&listener).await;
                 if refuses_links.load(Ordering::SeqCst) {
@@ -190,23 +194,26 @@ impl ScriptedNode {
                     continue;
                 };
                 let (mut reader, sender) = link.split(usize::MAX);
-                while let Ok(message) = reader.read_message().await {
-                    for frame in decode_frames(&message) {
-                        if let GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) =
-                            frame.unwrap()
-                        {
-                            let sender = sender.clone();
-                            let _ = requests.send(NodeRequest {
-                                node_index,
-                                tag,
-                                body,
-                                sender,
-                            });
-                        } else if !skips_pongs.load(Ordering::Relaxed) {
-                            let _ = sender.try_send_frame(&NodeLinkFrame::Pong);
+                let (requests, skips_pongs) = (requests.clone(), Arc::clone(&skips_pongs));
+                links.spawn(async move {
+                    while let Ok(message) = reader.read_message().await {
+                        for frame in decode_frames(&message) {
+                            if let GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) =
+                                frame.unwrap()
+                            {
+                                let sender = sender.clone();
+                                let _ = requests.send(NodeRequest {
+                                    node_index,
+                                    tag,
+                                    body,
+                                    sender,
+                                });
+                            } else if !skips_pongs.load(Ordering::Relaxed) {
+                                let _ = sender.try_send_frame(&NodeLinkFrame::Pong);
+                            }
                         }
                     }
-                }
+                });
             }
         });
         Self {

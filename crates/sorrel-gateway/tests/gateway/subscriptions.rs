@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sorrel_wire::frame::UpstreamBody;
+use sorrel_wire::frame::{DownstreamBody, Failure, UpstreamBody};
 
 use crate::harness::*;
 
@@ -13,6 +13,42 @@ async fn establish_subscription(harness: &mut Harness, device: &mut Device) -> N
     request.answer(create_push(1));
     assert_eq!(device.receive().await, (1, create_push(1)));
     request
+}
+
+#[tokio::test]
+async fn serves_connections_on_one_worker_until_it_is_busy() {
+    let mut harness = Harness::start(|config| {
+        config.worker_threads = 2.try_into().ok();
+        config.limits.connection_frames_per_s = std::num::NonZeroU32::MAX;
+    })
+    .await;
+    let [mut quiet_device, mut device] = [harness.connect().await, harness.connect().await];
+    establish_subscription(&mut harness, &mut quiet_device).await;
+    let old_request = establish_subscription(&mut harness, &mut device).await;
+
+    // These frames cost the gateway much more than the device, and have no answer.
+    let message = encode_request(9, UpstreamBody::Unsubscribe).repeat(10_000);
+    let saturate_worker = async {
+        loop {
+            device.send_bytes(message.clone()).await;
+        }
+    };
+    tokio::select! {
+        () = saturate_worker => {}
+        () = harness.wait_for_metric("moved_connections_total", 1) => {}
+    }
+
+    let unavailable = DownstreamBody::Failure(Failure::Unavailable);
+    assert_eq!(device.receive().await, (1, unavailable));
+    let request = harness.receive_request().await;
+    assert_eq!(
+        (request.tag, request.body),
+        (old_request.tag, UpstreamBody::Unsubscribe)
+    );
+    establish_subscription(&mut harness, &mut device).await;
+    harness.assert_write_succeeds(&mut device).await;
+    quiet_device.assert_only_pong().await;
+    assert_eq!(harness.get_metric("connections").await, 2);
 }
 
 #[tokio::test]
