@@ -116,7 +116,7 @@ class ChangeFailed(DeviceEvent):
 
 @dataclass(frozen=True)
 class SilentMemberAbandoned(DeviceEvent):
-    """`waiting` named a member whose directory is gone, so the user removes it by force."""
+    """The device is held up by a member whose directory is gone, so the user removes it by force."""
 
     member_id: str
 

@@ -25,7 +25,7 @@ def find_failure_cause(
 ) -> str | None:
     device = group.devices[event.device]
     is_leaving = isinstance(event, events.ChangeFailed) and event.command == "leave"
-    if group.may_be_removed(device) and not is_leaving:
+    if group.is_removed(device) or (group.may_be_removed(device) and not is_leaving):
         return "removal of the device"
     if isinstance(event, events.ErrorReported):
         if device.invalid_input_count > 0:

@@ -162,6 +162,9 @@ def _commit_removal(group: GroupState, target_id: str, time: float) -> None:
         return
     removers = {removal.remover for removal in group.removals if removal.target_id == target_id}
     targets = [device for device in group.devices.values() if target_id in device.list_active_ids()]
+    if not removers.isdisjoint(targets):
+        # It has left, so any other member may be the custodian.
+        removers = {device for device in group.devices.values() if not device.is_backup}
     for blob in group.blobs.values():
         for target in targets:
             if target.is_backup or not removers or not is_intact_holder(group, target, blob):

@@ -1,10 +1,12 @@
 """The end of every scenario: the devices stay connected until nothing is missing.
 
 No running device is restarted, and none sends. The only action is the one that the product asks of
-the user: a forced removal of a dead member that a device is rightly waiting for.
+the user: a forced removal of a dead member that a device is rightly waiting for, or whose full
+mailbox cannot be evicted.
 """
 
 from functools import partial
+from typing import Any
 
 from .. import events
 from ..checker.delivery_rules import is_next_blob, list_missing_blobs
@@ -32,7 +34,9 @@ async def _is_converged(group: Group) -> bool:
     statuses = {device: await device.get_status() for device in group.list_live_devices()}
     devices = group.list_remaining_devices()
     for device in devices:
-        if dead_id := _find_awaited_dead_member(group, device):
+        if dead_id := _find_awaited_dead_member(group, device) or _find_full_dead_member(
+            group, statuses[device]
+        ):
             group.record_event(events.SilentMemberAbandoned(device.name, dead_id))
             await group.try_remove_member(device, dead_id, is_forced=True)
             return False
@@ -63,14 +67,28 @@ async def _is_delivered(group: Group, device: Device) -> bool:
     )
 
 
+def _find_full_dead_member(group: Group, status: dict[str, Any]) -> str | None:
+    """Eviction needs two holders, and the copies of one device count as one."""
+    if len({device.original_id for device in group.state.list_remaining_devices()}) > 1:
+        return None
+    full_ids = [
+        member["id"] for member in status["members"] if member["refusal"] and member["queued"]
+    ]
+    return _select_dead_member(group, full_ids)
+
+
+def _select_dead_member(group: Group, member_ids: list[str]) -> str | None:
+    dead_ids = set(member_ids) - set(group.state.removal_times)
+    dead_ids -= {device.device_id for device in group.list_remaining_devices()}
+    # An ID that no directory has reported yet belongs to a live copy.
+    return min(filter(group.state.list_directories, dead_ids), default=None)
+
+
 def _find_awaited_dead_member(group: Group, device: Device) -> str | None:
     if not isinstance(device.last_drain, events.Waiting):
         return None
     state, devices = group.state.devices[device.name], group.list_remaining_devices()
-    dead_ids = set(device.last_drain.silent_ids) - set(group.state.removal_times)
-    dead_ids -= {other.device_id for other in devices}
-    # An ID that no directory has reported yet belongs to a live copy.
-    dead_id = min(filter(group.state.list_directories, dead_ids), default=None)
+    dead_id = _select_dead_member(group, device.last_drain.silent_ids)
     if dead_id is None:
         return None
     for blob in list_missing_blobs(group.state, state):

@@ -171,7 +171,7 @@ class Device:
     async def receive_by_command(self) -> bool:
         """Returns whether `recv` succeeded, which promises as much as `synced`. `run` must be stopped."""
         member_count = len((await self.get_status())["members"])
-        arguments = ["--json", *(["--after", self.cursor] if self.cursor else [])]
+        arguments = ["--json", "--timeout=3s", *(["--after", self.cursor] if self.cursor else [])]
         self._record_event(events.SessionStarted(self.name, self.cursor))
         try:
             output, is_synced = await run_command(*self._build_arguments("recv"), *arguments), True

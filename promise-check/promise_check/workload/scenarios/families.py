@@ -68,6 +68,21 @@ async def _send(group: Group, device: Device) -> None:
     await group.sleep_up_to(0.5)
 
 
+async def _fill_mailboxes(group: Group, device: Device) -> None:
+    await group.start_devices([device])
+    send_burst(group, device, 6, size=group.settings.mailbox_quota_bytes // 5)
+    await group.sleep_up_to(1)
+
+
+async def _receive(group: Group, device: Device) -> None:
+    await group.stop_devices([device])
+    await device.receive_by_command()
+
+
+async def _leave(group: Group, device: Device) -> None:
+    await group.try_remove_member(device, device.device_id)
+
+
 async def _stop(group: Group, device: Device) -> None:
     await group.stop_devices([device])
 
@@ -166,6 +181,13 @@ def _choose_kill_time(group: Group) -> float:
     return group.random.uniform(0.01, 0.3) if group.random.random() < 0.2 else COMMAND_TIMEOUT_S
 
 
-COMMON_WEIGHTS: dict[Operation, int] = {_send: 8, _stop: 4, _sync: 3, _prune: 2}
-ROSTER_WEIGHTS: dict[Operation, int] = {_add: 3, _remove: 3, _replace: 3, _destroy: 1}
+COMMON_WEIGHTS: dict[Operation, int] = {
+    _send: 8,
+    _stop: 4,
+    _sync: 3,
+    _receive: 1,
+    _prune: 2,
+    _fill_mailboxes: 1,
+}
+ROSTER_WEIGHTS: dict[Operation, int] = {_add: 3, _remove: 3, _replace: 3, _leave: 1, _destroy: 1}
 COPY_WEIGHTS: dict[Operation, int] = {_back_up: 3, _restore: 4, _clone: 2, _remove_previous_id: 2}
