@@ -27,8 +27,10 @@ pub struct NodeOptions {
     pub mailbox_quota_cells: u64,
     /// Most live cells on this node, besides the limit of its disk.
     pub capacity_cells: Option<u64>,
-    /// Cells per second that repair may fetch, and separately that shard moves may copy.
+    /// Cells per second that repair and joins may fetch.
     pub repair_cells_per_s: u64,
+    /// Cells per second that shard moves may copy, if that is less.
+    pub move_cells_per_s: u64,
     /// Cells per second that the scrub verifies.
     pub scrub_cells_per_s: u64,
     /// Least lifetime of a tombstone.
@@ -177,7 +179,7 @@ pub struct Counters {
     pub confirmed_updates: u64,
     /// Updates that this node coordinated and refused.
     pub refused_updates: u64,
-    /// Probes that this node coordinated and answered.
+    /// Probes and reads of markers that this node coordinated and answered.
     pub answered_probes: u64,
     /// Writes that this node coordinated and answered with `Sealed`, seals included.
     pub sealed_writes: u64,

@@ -1,11 +1,13 @@
 //! Directed tests of the node's state machine, in virtual time.
 
+mod busy;
 mod cluster;
 mod cold_reads;
 mod drains;
 mod gossip;
 mod malformed;
 mod map;
+mod markers;
 mod membership;
 mod pods;
 mod quota;
