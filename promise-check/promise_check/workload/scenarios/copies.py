@@ -37,6 +37,14 @@ async def run_clone(group: Group) -> None:
         await group.destroy_device(group.random.choice([original, clone]))
 
 
+async def run_clone_with_backlog(group: Group) -> None:
+    """Both copies upload the same outbox, which exceeds the quota of a member that is gone."""
+    original, sleeper, *_ = await group.create_devices(4, WEEK_S)
+    await group.destroy_device(sleeper)
+    send_burst(group, original, 8, size=group.settings.mailbox_quota_bytes // 5)
+    await group.start_devices([await group.open_copy(await group.back_up_device(original))])
+
+
 async def run_connected_clone(group: Group) -> None:
     """A clone is suspended while its original reads the mailbox. It reconnects without a restart."""
     original, peer = await group.create_devices(2, WEEK_S)
