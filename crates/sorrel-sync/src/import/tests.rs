@@ -60,17 +60,19 @@ fn sign_removal_with_head(author: &Identity, target: &Identity, head: Position) 
 }
 
 #[test]
-fn skips_first_entry_of_removed_device() {
+fn skips_first_entry_of_removed_device_and_tells_it() {
     let ([first, second, removed], relay) =
         ([1, 2, 3].map(create_identity), &mut Default::default());
     let stale = found_group(&[&first, &second, &removed]);
     let entries = [&stale[..], &[sign_remove(&first, &removed, &[])]].concat();
-    upgrade_device(relay, &removed, &stale);
+    let mut removed = upgrade_device(relay, &removed, &stale);
 
     let [mut first, mut second] =
         [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
 
     assert!(first.events.contains(&Event::UpgradeConflict));
+    relay.run_devices(&mut [&mut removed]);
+    assert_eq!(removed.device.get_sync_state(), SyncState::Removed);
     assert_one_group(relay, &mut [&mut first, &mut second]);
 }
 
@@ -201,6 +203,30 @@ fn delivers_only_records_that_removal_keeps() {
         sleeper.device.get_sync_state(),
         SyncState::Synced { members: 2 }
     );
+}
+
+#[test]
+fn delivers_records_of_device_that_its_own_target_has_removed() {
+    let [sleeper, remover, removed] = [1, 2, 3].map(create_identity);
+    let relay = &mut TestRelay::default();
+    upload_record(relay, [&remover, &sleeper], START, "sent");
+    for [author, target] in [[&remover, &removed], [&removed, &remover]] {
+        upload_status(
+            relay,
+            [author, &sleeper],
+            &[],
+            &[sign_remove(author, target, &[])],
+        );
+    }
+
+    let mut sleeper = upgrade_device(
+        relay,
+        &sleeper,
+        &found_group(&[&sleeper, &remover, &removed]),
+    );
+
+    assert_eq!(sleeper.list_blobs_from(remover.device_id), ["sent"]);
+    assert_eq!(sleeper.list_member_ids().len(), 1);
 }
 
 #[test]
