@@ -142,6 +142,13 @@ CORRECT_HISTORIES: dict[str, Events] = {
     ],
     "a fork": COMPLETE_FORK,
     "a restore": [*RESTORE_B, receive_blob(1, "b'"), e.Synced("b'", 3)],
+    "a copy that leaves under its new ID": [
+        *RESTORE_B[:-3],
+        e.RemovalStarted("b'", "B"),
+        e.RestoreReported("b'", "B2"),
+        e.RemovalReported("b'"),
+        e.RemovalFinished("b'", "B2"),
+    ],
     "a new device": [*NEW_DEVICE, *HISTORY, e.Synced("c", 3)],
     "a refused removal": [
         *COMPLETE_PAIR,

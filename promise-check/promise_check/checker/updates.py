@@ -119,9 +119,9 @@ def _apply_roster_event(
             if len(device.list_active_ids()) == 1 and group.may_be_removed(device):
                 _commit_removal(group, device.device_id, time)
         case events.RestoreReported():
-            _apply_device_id(device, event.device_id)
+            _apply_device_id(group, device, event.device_id)
         case events.MembersListed():
-            _apply_device_id(device, event.device_id)
+            _apply_device_id(group, device, event.device_id)
             if device.device_id in event.member_ids:
                 device.former_member_ids |= set(device.listed_ids or []) - set(event.member_ids)
             device.listed_ids = event.member_ids
@@ -139,9 +139,14 @@ def _apply_roster_event(
                     blob.custodian_sets.append(successors)
 
 
-def _apply_device_id(device: DeviceState, device_id: str | None) -> None:
-    if device_id is not None and device_id not in device.device_ids:
-        device.device_ids.append(device_id)
+def _apply_device_id(group: GroupState, device: DeviceState, device_id: str | None) -> None:
+    if device_id is None or device_id in device.device_ids:
+        return
+    # `leave` syncs first, so a copy leaves under its new ID.
+    for removal in group.removals:
+        if removal.remover is device and removal.target_id == device.device_id:
+            removal.target_id = device_id
+    device.device_ids.append(device_id)
 
 
 def _apply_failed_removal(

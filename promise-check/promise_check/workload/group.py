@@ -153,6 +153,7 @@ class Group:
         self.record_event(events.RemovalStarted(remover.name, target_id, is_forced))
         is_removed = await self._run_change(remover, target_id, arguments, kill_after_s, timeout_s)
         if is_removed:
+            target_id = remover.device_id if arguments[0] == "leave" else target_id
             self.record_event(events.RemovalFinished(remover.name, target_id))
         return is_removed
 
@@ -290,6 +291,7 @@ class Group:
             )
         except CommandError as error:
             is_killed = error.exit_code is None
+            target_id = device.device_id if arguments[0] == "leave" else target_id
             is_pending = is_killed or "stays pending" in str(error)
             self.record_event(
                 events.ChangeFailed(device.name, arguments[0], target_id, str(error), is_pending)
