@@ -457,6 +457,7 @@ impl App {
         }
         let member = group.get_member(self.member);
         member.set_idle(session.driver.is_idle());
+        member.sync_state = Some(session.driver.get_device().get_sync_state());
         member.connection_state = session.driver.get_connection_state().clone();
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use sorrel_client::ConnectionState;
-use sorrel_sync::{Device, DeviceError, DeviceId, LinkCode};
+use sorrel_sync::{Device, DeviceError, DeviceId, LinkCode, SyncState};
 use sorrel_wire::MailboxId;
 use tokio::sync::Notify;
 
@@ -45,6 +45,8 @@ pub(super) struct MemberState {
     pub synced_member_count: Option<usize>,
     pub is_idle: bool,
     pub connection_state: ConnectionState,
+    /// For the description of a device that is not synced.
+    pub sync_state: Option<SyncState>,
     /// The error that ended the device's task.
     pub failure: Option<String>,
     /// Set once the device is destroyed: the member that removes it and inherits its roster changes.
@@ -286,7 +288,7 @@ impl GroupState {
                     member.synced_member_count,
                     member.connection_state.get_error(),
                 ) {
-                    (None, None) => "it is not synced".to_owned(),
+                    (None, None) => format!("it is not synced: {:?}", member.sync_state),
                     (None, Some(error)) => format!("it is not connected: {error}"),
                     (Some(count), _) => format!(
                         "it counts {count} members, not {}",
