@@ -313,6 +313,15 @@ fn fails_and_counts_stalled_sends_at_full_age_when_majority_stays_down() {
 }
 
 #[test]
+fn finishes_the_additions_of_devices_that_are_destroyed_while_offline() {
+    let events = "[[event]]\nat_s = 0\nkind = \"relay_outage\"\nduration_s = 2\nwindow_s = 0\n\
+                  [[event]]\nat_s = 0.5\nkind = \"add_devices\"\nshare = 1\nwindow_s = 0\n\
+                  [[event]]\nat_s = 1\nkind = \"remove_devices\"\nshare = 1\n";
+    let harness = Harness::new(&(PAIRS_WORKLOAD.replace("drain_s = 240", "drain_s = 90") + events));
+    harness.expect_success("run workload.toml --dir cluster --report report.json --threads 2");
+}
+
+#[test]
 fn retries_refused_sends_during_drain() {
     let harness =
         Harness::new(&PAIRS_WORKLOAD.replace("drain_s =", "quota_bytes = 32768\ndrain_s ="));

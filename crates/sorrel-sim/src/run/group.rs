@@ -243,10 +243,18 @@ impl GroupState {
         }
     }
 
-    /// Gives `change` to `index` or, if that device is destroyed, to its remover.
+    /// Gives `change` to `index` or, if that device is destroyed, to its remover or another member.
     pub fn assign_roster_change(&mut self, mut index: u16, change: RosterChange) {
         while let Some(remover) = self.get_member(index).remover {
             index = remover;
+        }
+        // The remover may be a device that waits for this very addition.
+        if !self.tracker.is_member(index) {
+            let members =
+                (0..self.members.len() as u16).filter(|other| self.tracker.is_member(*other));
+            let substitute =
+                members.max_by_key(|other| self.members[usize::from(*other)].is_running());
+            index = substitute.unwrap_or(index);
         }
         let member = self.get_member(index);
         member.due_roster_changes.push(change);
