@@ -30,6 +30,7 @@ mod shard;
 mod space;
 mod state;
 mod summaries;
+mod unsealed_cache;
 mod version_1;
 mod view;
 

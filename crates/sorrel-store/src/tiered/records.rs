@@ -145,8 +145,19 @@ impl TieredStore {
         }
     }
 
+    pub(super) fn read_seal(&mut self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
+        if (self.state.unsealed_cache).contains(&self.state.hasher, mailbox_id) {
+            return Ok(false);
+        }
+        let is_sealed = self.find_seal(mailbox_id)?;
+        if !is_sealed {
+            (self.state.unsealed_cache).insert(&self.state.hasher, mailbox_id);
+        }
+        Ok(is_sealed)
+    }
+
     /// Every version after a sealed one is sealed, so runs without the seal need no read.
-    pub(super) fn read_seal(&self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
+    fn find_seal(&self, mailbox_id: &MailboxId) -> Result<bool, StoreError> {
         let shard = self.state.get_shard(mailbox_id);
         let mut memtables = shard
             .get_visible_frozen()

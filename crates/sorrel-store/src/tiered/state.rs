@@ -11,6 +11,7 @@ use super::marker::Generations;
 use super::memtable::Body;
 use super::records::{RecordCache, RecordChange};
 use super::shard::Shard;
+use super::unsealed_cache::UnsealedCache;
 use crate::{MailboxRange, ShardId, StoreConfig, StoreOptions, Update};
 
 pub(super) struct State {
@@ -19,6 +20,7 @@ pub(super) struct State {
     pub shards: Vec<Shard>,
     pub metadata: BTreeMap<Vec<u8>, Vec<u8>>,
     pub record_cache: RecordCache,
+    pub unsealed_cache: UnsealedCache,
     /// Memory of the active memtables.
     pub active_bytes: usize,
     /// Body buffers for reuse. The last was freed most recently, so it may still be in a cache.
@@ -38,6 +40,7 @@ impl State {
                 .collect(),
             metadata: BTreeMap::new(),
             record_cache: RecordCache::new(options),
+            unsealed_cache: UnsealedCache::new(options),
             active_bytes: 0,
             spare_bodies: Vec::new(),
         }
@@ -66,6 +69,9 @@ impl State {
     }
 
     pub fn prefetch_update(&self, update: &Update<'_>) {
+        if !update.append.is_empty() {
+            (self.unsealed_cache).prefetch_slot(&self.hasher, &update.mailbox_id);
+        }
         self.get_shard(&update.mailbox_id)
             .prefetch_update(&self.hasher, update);
     }
@@ -94,6 +100,9 @@ impl State {
         if let Some(change) = &record_change {
             self.record_cache
                 .replace_record(mailbox_id, Some(&change.record));
+            if change.record.is_sealed {
+                self.unsealed_cache.remove(&self.hasher, mailbox_id);
+            }
         }
         let (mut cells, mut tombstones) = (cells.peekable(), tombstones.peekable());
         self.edit_shard(

@@ -79,6 +79,22 @@ fn seal_check_and_shard_summary_need_no_read() {
 }
 
 #[test]
+fn repeated_seal_check_finds_a_new_seal() {
+    let mut store = Node::create(StoreOptions::default()).store;
+    for mailbox_id in [create_mailbox_id(1), MailboxRange::ALL.first] {
+        for is_sealed in [false, true] {
+            let record = create_record(is_sealed, 0, 16);
+            let update = Update::from_record(mailbox_id, &record);
+            store.apply_update(update).unwrap();
+            for _ in 0..2 {
+                assert_eq!(store.is_sealed(&mailbox_id).unwrap(), is_sealed);
+                store.write_checkpoint().unwrap();
+            }
+        }
+    }
+}
+
+#[test]
 fn record_in_use_needs_no_read_after_a_checkpoint() {
     let mut node = Node::create(StoreOptions::default());
     node.store.set_read_mode(ReadMode::CachedOnly);

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId, codec};
 
 use crate::tiered::records::RecordChange;
 use crate::{CellKey, ShardId};
@@ -60,13 +60,13 @@ pub fn encode_update<'a>(
         output.push(u8::from(*was_live));
     }
     if let Some(change) = record_change {
-        postcard::to_io(change, output).expect("record changes serialize");
+        codec::encode_into(change, output);
     }
 }
 
 pub fn encode_control(output: &mut Vec<u8>, control: &Control) {
     output.push(CONTROL_TAG);
-    postcard::to_io(control, output).expect("control records serialize");
+    codec::encode_into(control, output);
 }
 
 /// Removes one record from the front of `input`. `None` means that it is malformed.

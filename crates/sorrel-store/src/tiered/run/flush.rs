@@ -126,7 +126,8 @@ fn write_memtable(
     let mut records: Vec<_> = memtable.records.iter().collect();
     records.sort_unstable_by_key(|(mailbox_id, _)| u128::from_be_bytes(mailbox_id.0));
     for (mailbox_id, record) in records {
-        writer.add_record(*mailbox_id, record)?;
+        let summary = (context.config.digest_key).summarize_record(mailbox_id, record);
+        writer.add_record(*mailbox_id, record, summary.digest)?;
     }
     Ok(())
 }

@@ -68,10 +68,9 @@ impl Merge {
             .collect();
         while let Some((run, entry)) = read_newest_entry(&mut scanners)? {
             context.yield_to_flush()?;
-            writer.add_record(
-                entry.mailbox_id,
-                &run.read_record(entry, ReadMode::Blocking)?,
-            )?;
+            let (mailbox_id, digest) = (entry.mailbox_id, entry.digest);
+            let record = run.read_record(entry, ReadMode::Blocking)?;
+            writer.add_record(mailbox_id, &record, digest)?;
         }
         let run = writer.finish_run()?;
         if run.is_some() {

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sorrel_wire::MailboxId;
 use sorrel_wire::aead::{AeadKey, TAG_BYTES};
+use sorrel_wire::{MailboxId, codec};
 
 use super::Run;
 use super::filter::{FilterBlocks, FilterProbe};
@@ -95,7 +95,7 @@ impl RecordEncoder {
             inline_value: if is_inline { &record.value[..] } else { &[] },
             large_value: (!is_inline).then(|| self.seal_bytes(key, &record.value)),
         };
-        postcard::to_io(&entry, &mut self.page).expect("page entries serialize");
+        codec::encode_into(&entry, &mut self.page);
         self.last_id = Some(mailbox_id);
         self.hashes.push(hashes.record);
         self.hashes.extend(record.is_sealed.then_some(hashes.seal));

@@ -17,7 +17,7 @@ use crate::tiered::context::Context;
 use crate::tiered::manifest::FORMAT_VERSION;
 use crate::tiered::marker::{Generations, Marker};
 use crate::tiered::memtable::to_cell_id;
-use crate::{MailboxRange, Record, ShardId, StoreError, Summary};
+use crate::{Digest, MailboxRange, Record, ShardId, StoreError, Summary};
 
 /// A run under construction.
 pub(super) struct RunWriter<'a, 'context> {
@@ -126,12 +126,16 @@ impl<'a, 'context> RunWriter<'a, 'context> {
         }
     }
 
-    /// Adds a record. Records follow all mailboxes, in ID order.
-    pub fn add_record(&mut self, mailbox_id: MailboxId, record: &Record) -> Result<(), StoreError> {
-        let summary = (self.context.config.digest_key).summarize_record(&mailbox_id, record);
+    /// Adds `record`, whose digest is `digest`. Records follow all mailboxes, in ID order.
+    pub fn add_record(
+        &mut self,
+        mailbox_id: MailboxId,
+        record: &Record,
+        digest: Digest,
+    ) -> Result<(), StoreError> {
         self.descriptor.last_id = self.descriptor.last_id.max(mailbox_id);
         let hashes = self.context.hasher.hash_record(&mailbox_id);
-        (self.records).add_record(&self.key, (mailbox_id, record), summary.digest, hashes);
+        (self.records).add_record(&self.key, (mailbox_id, record), digest, hashes);
         if self.records.output.len() >= WRITE_BYTES {
             self.output.append_tail(&mut self.records.output)?;
         }
