@@ -75,9 +75,10 @@ The first 1,500 `delivery` seeds passed. Each defect below is fixed, and the rat
 
 Lifecycle seeds 1000000 to 1049999 passed on their first run, at commit e9f8c07: 408,730 epochs, 108,224 restores and clones,
 and 5.6 million blobs in inboxes. 8,718 seeds had a loss report; `docs/simulation.md` has the counts by reason. 75 runs ended early,
-because no running member had the right to remove a lost one. Seeds 1050000 to 1059999 passed at efd9f6b.
+because no running member had the right to remove a lost one. Seeds 1050000 to 1059999 passed at efd9f6b, and the next 10,000 at 6d7ec8f.
 
 Two of 3,000 `relay-wipe` seeds still fail there. In 2100227 the wipe takes the statuses for a fully evicted device, whose mailbox
 nobody probes. In 2101925 it takes a welcome, and the adder's own drain restores the seal whose absence would start the replay.
+Two of the next 2,000 fail likewise: 2104032 as the first, and 2103759 as the second, for a member that is three epochs behind.
 
 A seed takes about 0.14 CPU-seconds in a release build, of which two fifths are the public-key operations of sealed channels.
