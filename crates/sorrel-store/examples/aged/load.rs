@@ -24,6 +24,8 @@ pub const RELEASE_CELLS: u32 = 7_866;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
+
 /// A returning device downloads 10,000 cells per second.
 const PAGE_INTERVAL: Duration = Duration::from_micros(6400);
 
@@ -111,6 +113,7 @@ impl Load {
         let (mut rng, start) = (ChaCha8Rng::seed_from_u64(1), Instant::now());
         let (mut send_time, mut page_time, mut maintenance_time) = (start, start, start);
         let mut drain_time = start + rates.drain_interval / 2;
+        let mut progress_time = start + PROGRESS_INTERVAL;
         let end = start + rates.duration;
         while send_time < end || !self.parked.is_empty() || !self.unconfirmed.is_empty() {
             let now = Instant::now();
@@ -136,6 +139,16 @@ impl Load {
                 let (merges, results) = (self.store.get_usage().merges, &mut self.results);
                 results.max_layer_count = results.max_layer_count.max(merges.max_layer_count);
                 results.max_debt_bytes = results.max_debt_bytes.max(merges.debt_bytes);
+            }
+            if now >= progress_time {
+                progress_time += PROGRESS_INTERVAL;
+                eprintln!(
+                    "seconds={} refused={} max_confirm_ms={} {:?}",
+                    (now - start).as_secs(),
+                    self.results.refused_count,
+                    self.results.confirm_micros.max() / 1000,
+                    self.store.get_usage().merges
+                );
             }
             self.poll_store()?;
             std::thread::park_timeout(Duration::from_millis(1));
