@@ -15,6 +15,8 @@ mod device;
 mod envelope;
 mod error;
 mod exchange;
+#[cfg(test)]
+mod format_tests;
 mod group;
 mod history;
 mod identities;
@@ -36,6 +38,8 @@ mod roster;
 mod session;
 mod shares;
 mod storage;
+#[cfg(test)]
+mod test_support;
 mod time;
 mod timers;
 mod timing;

@@ -2,7 +2,8 @@
 //!
 //! The peer would otherwise find its old mailbox unsealed and empty, and stay in its epoch for good.
 
-use sorrel_wire::mailbox::WriteOperation;
+use rand::seq::IteratorRandom;
+use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
 
 use crate::context::Context;
@@ -17,19 +18,31 @@ use crate::storage::StorageResult;
 pub(crate) struct Replay {
     /// The next epoch whose beginning is repeated.
     next_epoch: Option<u64>,
+    /// The relay has lost something. Until then each epoch is only checked.
+    has_loss: bool,
     step: Option<(Step, Requests)>,
 }
 
 enum Step {
+    /// A probe for the seal with which this epoch began.
+    Check(u64),
     /// The claims of an entry, and of the invalid ones before it.
-    Claim(Epoch, SlotValue),
+    Claim(Box<Epoch>, SlotValue),
     /// Its seals and its welcome.
     Finish,
 }
 
 impl Replay {
-    /// Repeats the log from the oldest epoch that `peer_id` may be in.
-    pub fn start(&mut self, peer_id: DeviceId, undrained_epoch: u64, roster: &Roster) {
+    /// Repeats the log from the oldest epoch that `peer_id` may be in. Without `has_loss`, it starts
+    /// at the first epoch whose seal is gone.
+    pub fn start(
+        &mut self,
+        peer_id: DeviceId,
+        undrained_epoch: u64,
+        has_loss: bool,
+        roster: &Roster,
+    ) {
+        self.has_loss |= has_loss;
         // A device that has never answered may lack its welcome too.
         let is_new = roster
             .get_listing(peer_id)
@@ -52,7 +65,16 @@ impl Replay {
                 let Some(responses) = requests.poll(context) else {
                     return Ok(());
                 };
-                if let Some((Step::Claim(epoch, expected), _)) = self.step.take() {
+                let step = self.step.take();
+                if let Some((Step::Check(number), _)) = step
+                    && !responses
+                        .iter()
+                        .all(|response| matches!(response, WriteResponse::Sealed))
+                {
+                    self.has_loss = true;
+                    self.next_epoch = self.next_epoch.min(Some(number));
+                }
+                if let Some((Step::Claim(epoch, expected), _)) = step {
                     let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
                     if has_other_entry(&epoch, &values, &expected, roster, context)? {
                         roster.mark_forked();
@@ -68,10 +90,21 @@ impl Replay {
                 .take()
                 .filter(|&number| Some(number) <= roster.get_epoch())
             else {
+                self.has_loss = false;
                 return Ok(());
             };
             self.next_epoch = Some(number + 1);
             let previous = Epoch::load(number - 1, &mut context.database)?;
+            if !self.has_loss {
+                // A reader may have sealed some of the mailboxes again, so the choice is random.
+                let members = roster.iterate_members_of(previous.number);
+                let (device_id, _) = members.choose(&mut context.rng).expect("it has a member");
+                let address = roster.derive_address(&previous, device_id);
+                let cell_ids = Vec::new();
+                let requests = Requests::new(&address, WriteOperation::Probe { cell_ids });
+                self.step = Some((Step::Check(number), requests));
+                continue;
+            }
             let epoch = Epoch::load(number, &mut context.database)?;
             let Some((attempt, entry)) = &epoch.entry else {
                 continue;
@@ -87,7 +120,7 @@ impl Replay {
             }
             let address = previous.get_slot(*attempt).get_address();
             requests.push(&address, WriteOperation::ClaimSlot(expected.clone()));
-            self.step = Some((Step::Claim(epoch, expected), requests));
+            self.step = Some((Step::Claim(Box::new(epoch), expected), requests));
         }
     }
 }
