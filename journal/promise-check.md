@@ -123,3 +123,65 @@ On e374a68, through a wrapper that drops `--force`, without relay faults:
 Three of these first passed on that release. `connected_clone` needed its connection reset, since the socket of a
 suspended process buffers the pushes, and a large burst instead left a visible gap. `early_removal` needed a longer
 transfer. `roll_back_machine` needed the lagging node to stop before the snapshot, not after it had seen the next start.
+
+The rewritten device passed every scripted scenario at the first run. The random families and the faults found these:
+
+| Finding | Now held by |
+|---|---|
+| A snapshot of a running device whose original then only sent was not detected: a false `synced`, and once 5 sent blobs lost without a report. | `restore_after_sends` |
+| `run` printed `synced` a second before its blobs while `remove` used the same directory. | `family_*` |
+| A branch that a clone had signed under the recipient's own ID was never acknowledged. | `clone`, `family_*` |
+| A waiting device and its one online peer exchanged 8 kB/s for ever, so `remove --timeout=3s` never returned. | `family_*`; three scripted attempts did not reproduce it |
+| An original and its clone both uploaded one outbox, and nobody released a sleeper's full mailbox: 6 of 16 groups stalled. | `clone_with_backlog` |
+| After a machine's rollback no blob was lost (0 of 76 groups), but the node voted in the control group before its witnesses had confirmed, and the Raft logs diverged. | `roll_back_machine` |
+
+The check itself was wrong three times: a range that follows a loss of unknown size covers the same blobs again, a copy
+leaves under its new ID, and `leave` succeeds on a device that is already removed.
+
+## Steps on several machines
+
+Devices and the relay run on separate machines, and anything may inject the faults.
+
+1. [Deploy](../docs/operations.md#deploy) a relay with `--mailbox-quota 2MiB`. Six nodes in three zones with `--pod-size 3` form two
+   pods, and each zone is a minority of every shard.
+2. On each device machine, start one or more workloads, each with its own seed and directory:
+
+   ```sh
+   promise-check/run workload --sorrel PATH --relay URL --seed N --duration-s 600 --output-directory DIR
+   ```
+
+   That runs one group of each scenario, and writes about 30 MB of history a minute. `--volumes` adds the devices' disk
+   faults. Add one with `--scenarios absent_sender --groups 30`, which is the most sensitive to a loss in the relay.
+3. Meanwhile cut power, pause, partition and resize the relay, and fill its disks. Wipe or roll back only a
+   minority of disks, and only after `sorrel cluster status --wait`. Undo every fault when the
+   duration ends. Device machines may be partitioned, but must keep running.
+4. For the `quorum` rule, list the periods in which no shard had a majority, in Unix times that lie inside each by more
+   than the clock skew:
+
+   ```json
+   {"format_version": 1}
+   {"time": 1800000010.0, "group": null, "type": "QuorumLost"}
+   {"time": 1800000025.0, "group": null, "type": "QuorumRestored"}
+   ```
+
+5. Judge each history with that file. A group lies in one history, so they can stay on their machines.
+
+   ```sh
+   promise-check/run verify DIR/history.jsonl outages.jsonl
+   ```
+
+6. Extract the device IDs from each history, and copy them to the relay's machines:
+
+   ```sh
+   grep -E 'format_version|"Device(Created|Added)"' DIR/history.jsonl > devices-N.jsonl
+   ```
+
+7. On each of those, save `/metrics` to a file, and scan as root. A graceful stop empties the log, so scan before and after it:
+
+   ```sh
+   promise-check/run scan --histories devices-*.jsonl --pids PID --live-data-directories DIR \
+       --logs FILE... --client-addresses IP...
+   promise-check/run scan --histories devices-*.jsonl --data-directories DIR
+   ```
+
+   Unlike `local`, it does not search a node's memory for client addresses.

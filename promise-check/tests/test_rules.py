@@ -149,6 +149,7 @@ CORRECT_HISTORIES: dict[str, Events] = {
         e.RemovalReported("b'"),
         e.RemovalFinished("b'", "B2"),
     ],
+    "leaving after a removal": [*COMPLETE_TRIO, *REMOVE_C, *remove_devices("c", "c", False)],
     "a new device": [*NEW_DEVICE, *HISTORY, e.Synced("c", 3)],
     "a refused removal": [
         *COMPLETE_PAIR,

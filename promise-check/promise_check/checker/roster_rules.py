@@ -53,9 +53,10 @@ def check_removal(group: GroupState, event: events.Event) -> Iterator[str]:
     elif isinstance(event, events.Synced):
         if device.session and device.session.start_time > removal_time:
             yield f"{device.name} reported synced after its removal"
+    elif event.target_id == device.device_id:
+        return  # Leaving again changes nothing.
     elif (event.target_id, device.device_id) in group.successful_removals:
-        if event.target_id != device.device_id:
-            yield f"{device.name} and {event.target_id} have removed each other"
+        yield f"{device.name} and {event.target_id} have removed each other"
     elif removal_time < math.inf and all(other.remover is not device for other in group.removals):
         yield f"{device.name} removed {event.target_id} after its own removal"
 
