@@ -1,5 +1,6 @@
 //! Checkpoints: move the memory tier into runs, commit a manifest, and free a log file.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -290,6 +291,8 @@ fn clear_memtables(memtables: Vec<Arc<Memtable>>, mut unused_bodies: Vec<Body>) 
     let memtables = memtables.into_iter().map(clear_memtable).collect();
     unused_bodies.truncate(bodies.len() / 2);
     bodies.append(&mut unused_bodies);
+    // Appends then fill them in address order, which the CPU's prefetcher can follow.
+    bodies.sort_unstable_by_key(|body| Reverse(body.as_ptr()));
     Event::MemtablesCleared { memtables, bodies }
 }
 
