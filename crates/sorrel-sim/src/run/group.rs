@@ -9,7 +9,7 @@ use std::{
 };
 
 use sorrel_client::ConnectionState;
-use sorrel_sync::{Device, DeviceError, DeviceId, LinkCode};
+use sorrel_sync::{Device, DeviceError, DeviceId, LinkCode, SyncState};
 use sorrel_wire::MailboxId;
 use tokio::sync::Notify;
 
@@ -45,6 +45,8 @@ pub(super) struct MemberState {
     pub synced_member_count: Option<usize>,
     pub is_idle: bool,
     pub connection_state: ConnectionState,
+    /// For the description of a device that is not synced.
+    pub sync_state: Option<SyncState>,
     /// The error that ended the device's task.
     pub failure: Option<String>,
     /// Set once the device is destroyed: the member that removes it and inherits its roster changes.
@@ -241,10 +243,18 @@ impl GroupState {
         }
     }
 
-    /// Gives `change` to `index` or, if that device is destroyed, to its remover.
+    /// Gives `change` to `index` or, if that device is destroyed, to its remover or another member.
     pub fn assign_roster_change(&mut self, mut index: u16, change: RosterChange) {
         while let Some(remover) = self.get_member(index).remover {
             index = remover;
+        }
+        // The remover may be a device that waits for this very addition.
+        if !self.tracker.is_member(index) {
+            let members =
+                (0..self.members.len() as u16).filter(|other| self.tracker.is_member(*other));
+            let substitute =
+                members.max_by_key(|other| self.members[usize::from(*other)].is_running());
+            index = substitute.unwrap_or(index);
         }
         let member = self.get_member(index);
         member.due_roster_changes.push(change);
@@ -286,7 +296,7 @@ impl GroupState {
                     member.synced_member_count,
                     member.connection_state.get_error(),
                 ) {
-                    (None, None) => "it is not synced".to_owned(),
+                    (None, None) => format!("it is not synced: {:?}", member.sync_state),
                     (None, Some(error)) => format!("it is not connected: {error}"),
                     (Some(count), _) => format!(
                         "it counts {count} members, not {}",
