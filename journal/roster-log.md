@@ -74,3 +74,35 @@ The read stores nothing. A copy that wrote a marker before it knew would make it
 | A copy left out of its heads the blobs that it took for queued, which its original had sent. | Seeds | A peer that needs the heads gets the true ones. |
 | A restored backup carried out a removal that its original had rejected. | 2 of 6,000 seeds | A copy rejects inherited changes. |
 | A new member did not know that a former author had had a copy, and reported too narrow a loss. | 1 of 6,000 seeds | The heads name those authors. |
+| A copy released its inherited blobs as a custodian, past those that it had yet to upload, and a sleeper's full mailbox then kept them queued. | Black-box check, 6 of 16 | Each identity's stream is released like the current one. |
+| A holder polled a member that waited behind a gap after each of its answers. | Black-box check | At most one poll per `R`/4. |
+| A group in which no member had heads reported `synced` over known gaps. | 1 of 2,000 seeds | They are reported at once. |
+
+## Size
+
+The crate was expected to shrink, and has grown. Lines in `src/`:
+
+| | Version 1 | Now |
+|---|---|---|
+| Protocol | 12,400 | 14,400 |
+| Import of version 1, with its roster rules | 0 | 2,400 |
+| Unit tests and simulation hooks | 2,400 | 2,600 |
+
+The cutoffs, home mailboxes and leases left the protocol, but the import must keep the old roster rules to judge an old mailbox. The
+protocol gained what version 1 did not have: slots and seals, tokens and markers, several identities per storage, stored changes with
+results, loss reports and recovery, the replay of the log after a relay loss, and reassembly in bounded memory. Explicit inputs for
+each component also take more lines than one shared `Device` did.
+
+## Cost on the device
+
+Alternating runs of `cargo bench -p sorrel --bench device` against e374a68 on a quiet machine, medians of three, in a group of 3:
+
+| ms | e374a68 | Now | Why |
+|---|---|---|---|
+| First send of a process | 4 | 11 | A token is confirmed first. |
+| Drain of one blob, with opening | 17 | 30 | Not examined. |
+| Join with one blob | 48 | 110 | Three slots and the seals, and the new device polls for its welcome. |
+| Send, drain, join of 10,000 blobs | 530, 300, 660 | 510, 300, 690 | |
+| Send, drain, join of 16 MiB | 460, 420, 890 | 480, 390, 700 | |
+
+A repair asked an offline holder first in 6 of 9 runs, and in none before, which adds 300 ms.
