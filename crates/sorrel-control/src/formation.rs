@@ -17,7 +17,7 @@ use super::client::{
     COMMIT_TIMEOUT, Reports, Target, get_survey_interval, list_all_targets, list_member_targets,
     list_targets,
 };
-use super::protocol::{Recovery, Refusal, Request};
+use super::protocol::{ControlRole, Recovery, Refusal, Request};
 use super::raft::{Admission, Command, MemberId};
 use super::voters::select_voters;
 use super::{ControlPlane, TICK_INTERVAL};
@@ -199,6 +199,9 @@ fn list_required_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
 }
 
 /// Returns whether the newest group has a quorum if all silent nodes return with their disks.
+///
+/// A restarted voter reports itself as a learner until its Raft starts. It may be waiting for one of
+/// `lost_ids`, which only a commit would end, so a recovery does not count it.
 fn is_group_viable(map: &ClusterMap, reports: &Reports, lost_ids: &BTreeSet<NodeId>) -> bool {
     let start_version = map.find_group().map(|group| group.group_id.start_version);
     let members = reports.values().filter_map(|report| report.member.as_ref());
@@ -209,7 +212,10 @@ fn is_group_viable(map: &ClusterMap, reports: &Reports, lost_ids: &BTreeSet<Node
         return false;
     };
     view.has_quorum(|voter| match reports.get(&voter.node_id) {
-        Some(report) => report.find_member_id() == Some(voter),
+        Some(report) => report.member.as_ref().is_some_and(|member| {
+            let may_await_lost_node = !lost_ids.is_empty() && member.role == ControlRole::Learner;
+            member.admission.member_id == voter && !may_await_lost_node
+        }),
         None => !lost_ids.contains(&voter.node_id),
     })
 }

@@ -24,7 +24,7 @@ const VERIFICATION_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Member {
     store: GroupStore,
-    /// Unset after a restart, until the other voters have confirmed that `store` is current.
+    /// Unset after a restart, until [`Self::verify_state`] has succeeded.
     running: OnceLock<Result<(Raft, StateMachine), RaftError<Types, ConfigError>>>,
     logged_role: Mutex<Option<ControlRole>>,
 }
@@ -194,7 +194,7 @@ impl Member {
         if self.is_replaced_in(&map) {
             return Err(DiscardReason::Replaced);
         }
-        let is_verified = self.running.get().is_none() && self.ask_witnesses(client, &map).await;
+        let is_verified = self.running.get().is_none() && self.verify_state(client, core).await;
         if self.store.is_rolled_back() {
             return Err(DiscardReason::RolledBack);
         }
@@ -217,9 +217,16 @@ impl Member {
         map.get_version() >= admission.map_version && !is_listed
     }
 
-    /// Learns what every reachable voter remembers of this member. Returns whether those voters
-    /// and this member form a quorum, without which it could not be of use anyway.
-    async fn ask_witnesses(&self, client: &Client, map: &ClusterMap) -> bool {
+    /// Merges the write counts of every reachable voter, and returns whether Raft may start.
+    ///
+    /// Those voters and this member must form a quorum. That quorum may lack the only voter that
+    /// knows of a rollback, so the node's witnesses must also have confirmed its start. They cannot
+    /// confirm an unregistered incarnation, and registering it needs Raft. In that case every voter
+    /// must answer instead.
+    async fn verify_state(&self, client: &Client, core: &CoreHandle) -> bool {
+        let Some((status, map)) = core.query_status().await else {
+            return false;
+        };
         let own_id = self.get_id();
         let view = self.store.find_view();
         // The log may be too old to name the current voters, and so may the map.
@@ -229,9 +236,9 @@ impl Member {
             .chain(map.list_group_voters());
         let mut node_ids: BTreeSet<_> = node_ids.collect();
         node_ids.remove(&own_id.node_id);
-        let reports = client.collect_reports(list_targets(map, node_ids)).await;
-        let witnesses: Vec<_> = (reports.into_values())
-            .filter_map(|report| report.member)
+        let reports = client.collect_reports(list_targets(&map, node_ids)).await;
+        let witnesses: Vec<_> = (reports.values())
+            .filter_map(|report| report.member.as_ref())
             .filter(|witness| witness.admission.group_id == self.get_admission().group_id)
             .collect();
         for witness in &witnesses {
@@ -239,12 +246,21 @@ impl Member {
         }
         let views = witnesses.iter().filter_map(|witness| witness.view.as_ref());
         let newest_view = views.chain(&view).max_by_key(|view| view.log_index);
-        newest_view.is_some_and(|view| {
-            view.has_quorum(|voter| {
+        let Some(view) = newest_view else {
+            return false;
+        };
+        let registered = map.find_node(own_id.node_id).map(|node| node.incarnation);
+        let is_confirmed = match registered == Some(status.incarnation) {
+            true => status.awaited_witnesses.is_empty(),
+            false => (view.list_voters().iter()).all(|voter| {
+                voter.node_id == own_id.node_id || reports.contains_key(&voter.node_id)
+            }),
+        };
+        is_confirmed
+            && view.has_quorum(|voter| {
                 voter == own_id
                     || (witnesses.iter()).any(|other| other.admission.member_id == voter)
             })
-        })
     }
 
     fn log_role(&self) {

@@ -189,6 +189,20 @@ async fn recovers_from_one_survivor_after_a_majority_is_gone_for_good() {
 }
 
 #[tokio::test]
+async fn recovers_when_the_restarted_voters_await_a_lost_witness() {
+    let (directory, mut cluster, mut client) = start_cluster(3).await;
+    wait_for_replicas(&cluster, 1).await;
+    kill_nodes(&mut cluster, &[0, 1, 2]).await;
+    for index in [0, 1] {
+        cluster.restart(ProcessId::Node(index)).await.unwrap();
+    }
+    run_command("recover", directory.path(), &["--lost", "2"]).await;
+    cluster.restart(ProcessId::Node(2)).await.unwrap();
+    wait_for_replicas(&cluster, 1).await;
+    client.assert_delivery(&cluster).await;
+}
+
+#[tokio::test]
 async fn starts_without_a_founder_that_is_declared_lost() {
     let (directory, mut cluster, _) = start_cluster(4).await;
     kill_nodes(&mut cluster, &[0]).await;

@@ -188,6 +188,13 @@ async fn machine_snapshot_does_not_vote_with_a_replica_that_was_down() {
     let node_status = status.nodes[0].status.as_ref().unwrap();
     assert_eq!(node_status.awaited_witnesses, [NodeId(1)]);
     assert_eq!(node_status.voting_shard_count, 0);
+    // Its Raft vote and log are rolled back too.
+    let log = &read_log(&cluster, 0)[log_bytes..];
+    assert!(
+        !log.contains("role=Voter") && !log.contains("role=Leader"),
+        "{log}"
+    );
+    assert_eq!(status.find_leader(), None);
 
     cluster.restart(current).await.unwrap();
     let status = wait_for_replicas(&cluster, 3).await;
