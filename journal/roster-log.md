@@ -105,4 +105,5 @@ Alternating runs of `cargo bench -p sorrel --bench device` against e374a68 on a 
 | Send, drain, join of 10,000 blobs | 530, 300, 660 | 510, 300, 690 | |
 | Send, drain, join of 16 MiB | 460, 420, 890 | 480, 390, 700 | |
 
-A repair asked an offline holder first in 6 of 9 runs, and in none before, which adds 300 ms.
+A repair asked an offline holder first in 5 of 9 runs, which adds 300 ms: one drain makes all peers equally recent. The
+author, which has released the records, now wins that tie.

@@ -359,6 +359,7 @@ impl Repair {
                 !self.awaits_answer(peer_id),
                 presence,
                 has_claim,
+                ranges.iter().any(|range| range.author == peer_id),
             )
         });
         context.timers.stop(Timer::Repair);
