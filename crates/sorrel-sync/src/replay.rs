@@ -2,6 +2,8 @@
 //!
 //! The peer would otherwise find its old mailbox unsealed and empty, and stay in its epoch for good.
 
+use std::collections::BTreeSet;
+
 use rand::seq::IteratorRandom;
 use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
@@ -21,6 +23,8 @@ pub(crate) struct Replay {
     next_epoch: Option<u64>,
     /// The relay has lost something. Until then each epoch is only checked.
     has_loss: bool,
+    /// The epochs whose welcome is checked too.
+    welcome_epochs: BTreeSet<u64>,
     step: Option<(Step, Requests)>,
 }
 
@@ -48,6 +52,8 @@ impl Replay {
         let is_new = roster
             .get_listing(peer_id)
             .is_some_and(|listing| listing.first_epoch == undrained_epoch);
+        self.welcome_epochs
+            .extend(is_new.then_some(undrained_epoch));
         let epoch = (undrained_epoch + u64::from(!is_new)).max(roster.get_first_epoch() + 1);
         self.next_epoch = Some(
             self.next_epoch
@@ -73,9 +79,12 @@ impl Replay {
                 };
                 let step = self.step.take();
                 if let Some((Step::Check(number), _)) = step
-                    && !responses
-                        .iter()
-                        .all(|response| matches!(response, WriteResponse::Sealed))
+                    && !responses.iter().all(|response| {
+                        matches!(
+                            response,
+                            WriteResponse::Sealed | WriteResponse::Slot(Some(_))
+                        )
+                    })
                 {
                     self.has_loss = true;
                     self.next_epoch = self.next_epoch.min(Some(number));
@@ -101,17 +110,22 @@ impl Replay {
             };
             self.next_epoch = Some(number + 1);
             let previous = Epoch::load(number - 1, &mut context.database)?;
+            let epoch = Epoch::load(number, &mut context.database)?;
             if !self.has_loss {
                 // A reader may have sealed some of the mailboxes again, so the choice is random.
                 let members = roster.iterate_members_of(previous.number);
                 let (device_id, _) = members.choose(&mut context.rng).expect("it has a member");
                 let address = roster.derive_address(&previous, device_id);
                 let cell_ids = Vec::new();
-                let requests = Requests::new(&address, WriteOperation::Probe { cell_ids });
+                let mut requests = Requests::new(&address, WriteOperation::Probe { cell_ids });
+                if self.welcome_epochs.remove(&number)
+                    && let Some((slot, _)) = roster.build_welcome(&epoch)
+                {
+                    requests.push(&slot.get_address(), WriteOperation::ReadSlot);
+                }
                 self.step = Some((Step::Check(number), requests));
                 continue;
             }
-            let epoch = Epoch::load(number, &mut context.database)?;
             let Some((attempt, entry)) = &epoch.entry else {
                 continue;
             };

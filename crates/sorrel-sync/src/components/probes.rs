@@ -66,6 +66,14 @@ impl Components {
             || self.links.is_exchanging(peer_id)
             || self.repair.awaits_answer(peer_id)
             || self.shares.get_request(peer_id).is_some()
+            || self.is_evicted(peer_id)
+    }
+
+    /// Returns whether only a status tells `peer_id` of some own records.
+    fn is_evicted(&self, peer_id: DeviceId) -> bool {
+        let id = self.outbox.get_current_stream().get_branch_id();
+        let marks = self.history.get_marks(id, peer_id);
+        marks.acknowledged < marks.released
     }
 
     fn awaits_acknowledgment(&self, peer_id: DeviceId) -> bool {
