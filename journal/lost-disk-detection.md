@@ -47,14 +47,14 @@ those that the second needs, and the disk state must fix them in advance.
 | One designated witness | It cannot be replaced while it is down, so half of the ordinary restarts would wait. |
 | More than half of a stored set that follows the live neighbors | Chosen. Changes use joint consensus: both sets apply until half of the old one has recorded the change. |
 | That, and a witness that never stopped may vouch alone | Wrong if it was cut off during the first start. |
-| The same, only if all its dials to the node were refused | Wrong behind a firewall that rejects in both directions, and it depends on timing. Not built. |
+| The same, only if all its dials to the node were refused | Added. Wrong only behind a firewall that rejects in both directions, or for a start of under 2 s. |
 
-**The cost.** With three nodes the set has two members, and a start needs both. So node 0 waits if node 1 stops
-after it, or within about 0.2 s before it. That run cannot be told from the one in which node 0 had started with
-node 1 while node 2 was down or cut off, and was then restored. Safety wins, because the wait ends with node 1's
-return or with `recover --lost`, while a false `synced` or a forked roster is permanent. Five existing tests
-restarted a node in that state. They now let the first outage be noticed, or cut the node off instead of stopping
-it; their assertions are unchanged.
+**The cost.** With three nodes the set has two members. The first version (`2fa3de2`) needed both, so after two
+crashes one restart was not enough, and five existing tests had to be reordered. That is an ordinary failure, while
+a two-way rejecting firewall, a rollback and an outage together are not. So refused dials now count as evidence, and
+those tests have their original order. Without such evidence the node waits: that run cannot be told from one in which
+it had started with the other witness and was then restored. Safety wins there, because the wait ends with a restart
+or with `recover --lost`, while a false `synced` or a forked roster is permanent.
 
 **Found while building.**
 

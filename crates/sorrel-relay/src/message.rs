@@ -51,7 +51,12 @@ pub enum PeerMessage {
     /// Asks the receiver to record the sender's history durably.
     WitnessRequest(Box<WitnessRequest>),
     /// The history of a `WitnessRequest` is durable, and contradicts nothing that was recorded.
-    WitnessReceipt(DiskHistory),
+    WitnessReceipt {
+        /// From the request.
+        history: DiskHistory,
+        /// The sender has heard the receiver, or had its dials refused, since a confirmed start.
+        knows_every_start: bool,
+    },
 }
 
 /// The effect of an ack, which a replica applies entirely or not at all.
@@ -372,7 +377,7 @@ impl PeerMessage {
     pub fn is_control(&self) -> bool {
         match self {
             Self::Heartbeat(_) | Self::Map(_) | Self::MapRequest => true,
-            Self::WitnessRequest(_) | Self::WitnessReceipt(_) => true,
+            Self::WitnessRequest(_) | Self::WitnessReceipt { .. } => true,
             Self::Tunnel(message) => matches!(
                 **message,
                 TunnelMessage::Request {

@@ -213,7 +213,10 @@ impl ClusterMap {
         version: MapVersion,
     ) -> Result<(), ChangeError> {
         let node = self.find_member(node_id)?;
-        if node.incarnation == incarnation {
+        // A late proposal of a dead node must not make it a witness again, which others would await.
+        let is_leaving_lost =
+            node.incarnation == Incarnation::LOST && node.state == NodeState::Draining;
+        if node.incarnation == incarnation || is_leaving_lost {
             return Err(ChangeError::Obsolete);
         }
         node.incarnation = incarnation;

@@ -71,10 +71,20 @@ impl Components {
                 self.subscriptions.close_gateway(gateway_id);
             }
             Input::PeerConnected(node_id) => {
-                context.peers.get_peer(node_id).record_connection();
+                let peer = context.peers.get_peer(node_id);
+                peer.record_connection();
+                peer.contact.record_connection(context.now);
                 heartbeats::send_heartbeat(context, node_id);
                 context.witnesses.handle_new_link();
                 self.handle_link_change(context, node_id);
+            }
+            Input::PeerRefused(node_id) => {
+                context
+                    .peers
+                    .get_peer(node_id)
+                    .contact
+                    .record_refusal(context.now);
+                self.handle_disconnection(context, node_id);
             }
             Input::PeerDisconnected(node_id) => self.handle_disconnection(context, node_id),
             Input::Peer(node_id, message) => {
@@ -208,9 +218,10 @@ impl Components {
             PeerMessage::WitnessRequest(request) => {
                 context.handle_witness_request(node_id, &request)?
             }
-            PeerMessage::WitnessReceipt(history) => {
-                context.handle_witness_receipt(node_id, history)?
-            }
+            PeerMessage::WitnessReceipt {
+                history,
+                knows_every_start,
+            } => context.handle_witness_receipt(node_id, history, knows_every_start)?,
             PeerMessage::Heartbeat(heartbeat) => {
                 match heartbeats::handle_heartbeat(context, node_id, &heartbeat) {
                     Finding::Nothing => {}

@@ -85,6 +85,10 @@ pub fn handle_heartbeat(context: &mut Context, node_id: NodeId, heartbeat: &Hear
     let peer = context.peers.get_peer(node_id);
     let needs_answer = !peer.is_heard() || heartbeat.map_version < version;
     peer.record_heartbeat(context.now, is_intact, heartbeat.is_receiving);
+    if is_intact && is_neighbor {
+        peer.contact
+            .record_heartbeat(context.now, heartbeat.history.position > LogPosition(0));
+    }
     peer.map_version = Some(heartbeat.map_version);
     peer.space_level = heartbeat.space_level;
     if needs_answer {

@@ -52,6 +52,8 @@ pub enum Input {
     PeerConnected(NodeId),
     /// The link to the peer has ended, or [`Action::Connect`] has failed.
     PeerDisconnected(NodeId),
+    /// A dial has failed because no process listens at the peer's address.
+    PeerRefused(NodeId),
     /// A message from a peer.
     Peer(NodeId, PeerMessage),
     /// A committed map from the control plane. Ignored unless it is newer than the node's.
@@ -65,7 +67,7 @@ pub enum Action {
     Gateway(GatewayId, GatewayEvent),
     /// Send the message, or drop it if the link is closed or its queue is full.
     Send(NodeId, PeerMessage),
-    /// Dial the peer at this address, and report `PeerConnected` or `PeerDisconnected`.
+    /// Dial the peer at this address, and report `PeerConnected`, `PeerRefused` or `PeerDisconnected`.
     Connect(NodeId, String),
     /// Close the link to the peer, which has stopped answering. Report nothing.
     Disconnect(NodeId),

@@ -5,6 +5,7 @@ mod acceptor;
 mod anti_entropy;
 mod cold_reads;
 mod components;
+mod contact;
 mod context;
 mod coordinator;
 mod damage;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
 
+use super::contact::Contact;
 use crate::map::{ClusterMap, MapVersion};
 use crate::message::SpaceLevel;
 
@@ -39,6 +40,7 @@ pub struct Peer {
     /// The newest version that the peer has reported or was sent on the current link.
     pub map_version: Option<MapVersion>,
     pub space_level: SpaceLevel,
+    pub contact: Contact,
     link: Link,
     /// The last attempt to connect failed.
     is_down: bool,
@@ -77,6 +79,10 @@ impl Peers {
 
     pub fn is_live(&self, node_id: NodeId) -> bool {
         self.get_live_since(node_id).is_some()
+    }
+
+    pub fn has_refused(&self, node_id: NodeId) -> bool {
+        (self.peers.get(&node_id)).is_some_and(|peer| peer.contact.has_refused())
     }
 
     pub fn is_down(&self, node_id: NodeId) -> bool {

@@ -4,6 +4,8 @@
 //! recorded its start, so of two starts from one snapshot, the second meets a witness of the first.
 //! The set follows the live neighbors, so a peer that was already down is not needed. Half of the
 //! old set records each change, so a snapshot from before the change is exposed too.
+//!
+//! Exactly half are enough if one of them [knows every start](super::contact) of the node.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_store::{LogPosition, Store, StoreError};
 use sorrel_wire::frame::NodeId;
 
+use super::contact::MAX_CONTACT_GAP;
 use super::context::Context;
 use super::heartbeats;
 use super::identity::{WITNESS_TIMEOUT, is_rollback};
@@ -32,6 +35,8 @@ pub struct Witnesses {
     pending_position: Option<LogPosition>,
     /// The nodes that have durably recorded `pending_position`.
     receipts: BTreeSet<NodeId>,
+    /// One of them knows every start of this node.
+    has_informed_receipt: bool,
     next_request_at: Duration,
 }
 
@@ -57,6 +62,7 @@ impl Witnesses {
             pending_position: Some(save_value(store, RECORD_KEY, &record)?),
             record,
             receipts: BTreeSet::new(),
+            has_informed_receipt: false,
             next_request_at: Duration::ZERO,
         })
     }
@@ -124,7 +130,19 @@ impl Context {
             self.identity.record_history(node_id, history);
             self.identity.save_observed(&mut self.store)?;
             let position = self.store.get_applied_position();
-            self.send_when_durable(position, node_id, PeerMessage::WitnessReceipt(history));
+            let knows_every_start = self
+                .peers
+                .get_peer(node_id)
+                .contact
+                .knows_every_start(self.now);
+            self.send_when_durable(
+                position,
+                node_id,
+                PeerMessage::WitnessReceipt {
+                    history,
+                    knows_every_start,
+                },
+            );
         }
         Ok(())
     }
@@ -133,12 +151,14 @@ impl Context {
         &mut self,
         node_id: NodeId,
         history: DiskHistory,
+        knows_every_start: bool,
     ) -> Result<(), StoreError> {
         let current = self.identity.get_history(history.position);
         let pending_position = self.witnesses.pending_position;
         if history == current && pending_position.is_some_and(|pending| pending <= history.position)
         {
             self.witnesses.receipts.insert(node_id);
+            self.witnesses.has_informed_receipt |= knows_every_start;
         }
         self.verify_shards()
     }
@@ -153,9 +173,11 @@ impl Context {
             let doubled_count = 2 * members.intersection(receipts).count();
             doubled_count + usize::from(is_half_enough) > members.len() || members.is_empty()
         };
-        if !self.witnesses.is_start_confirmed() {
+        let is_start = !self.witnesses.is_start_confirmed();
+        if is_start {
+            let is_half_enough = self.can_start_with_half();
             let mut sets = std::iter::once(&record.members).chain(&record.next_members);
-            if !sets.all(|members| has_majority(members, false)) {
+            if !sets.all(|members| has_majority(members, is_half_enough)) {
                 return Ok(());
             }
         } else if record.next_members.is_none() || !has_majority(&record.members, true) {
@@ -166,7 +188,21 @@ impl Context {
         if let Some(members) = record.next_members.take() {
             record.members = members;
         }
-        self.save_witness_record()
+        self.save_witness_record()?;
+        if is_start {
+            for node_id in self.peers.list_neighbors() {
+                heartbeats::send_heartbeat(self, node_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// No missing witness may go on believing that it knows every start. So each must have stopped, or
+    /// have had a gap in its contact while this process listened.
+    fn can_start_with_half(&self) -> bool {
+        self.witnesses.has_informed_receipt
+            && (self.now >= self.identity.get_start_time() + 2 * MAX_CONTACT_GAP
+                || (self.list_missing_receipts().iter()).all(|id| self.peers.has_refused(*id)))
     }
 
     /// Starts a change if the live neighbors are not the witnesses.

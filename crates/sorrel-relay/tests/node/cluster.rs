@@ -424,12 +424,11 @@ impl Cluster {
                 if self.paused.contains(&peer) {
                     return;
                 }
-                if self.blocked.contains(&(index, peer))
-                    || self.blocked.contains(&(peer, index))
-                    || !self.nodes.contains_key(&peer)
-                {
+                if self.blocked.contains(&(index, peer)) || self.blocked.contains(&(peer, index)) {
                     self.in_flight
                         .push((index, Input::PeerDisconnected(peer_id)));
+                } else if !self.nodes.contains_key(&peer) {
+                    self.in_flight.push((index, Input::PeerRefused(peer_id)));
                 } else if self.links.insert(get_link(index, peer)) {
                     self.in_flight.push((index, Input::PeerConnected(peer_id)));
                     self.in_flight.push((peer, Input::PeerConnected(source_id)));

@@ -110,10 +110,10 @@ fn scrub_finds_and_refetches_a_corrupt_cell() {
     assert_eq!(cluster.count_cells(1), 500);
 }
 
-/// Confirms cell 0 on nodes 0 and 1, damages it on node 0, and reconnects node 2 without it. Returns
+/// Confirms cell 0 on nodes 0 and 1, damages it on node 0, and starts node 2 without it. Returns
 /// the disk of node 1, which is down.
 fn damage_the_only_reachable_copy(cluster: &mut Cluster) -> MemoryStore {
-    cluster.isolate_node(2);
+    let stale_store = cluster.kill_node(2);
     cluster.store_cells(0, MAILBOX, 0..2);
     let key = CellKey {
         mailbox_id: MAILBOX,
@@ -122,7 +122,7 @@ fn damage_the_only_reachable_copy(cluster: &mut Cluster) -> MemoryStore {
     assert!(cluster.get_node(0).get_store_mut().corrupt_cell(&key));
     cluster.run_for(SECOND / 100);
     let intact_store = cluster.kill_node(1);
-    cluster.blocked.clear();
+    cluster.start_node(2, stale_store);
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.get_status(0).counters.corrupt_cells, 1);
     intact_store

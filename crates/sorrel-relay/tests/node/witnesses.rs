@@ -143,6 +143,48 @@ fn nodes_restart_while_another_replica_stays_down() {
 }
 
 #[test]
+fn node_returns_after_two_crashes_only_if_the_third_node_kept_contact() {
+    let interruptions: [(fn(&mut Cluster), bool); 4] = [
+        (|_| {}, true),
+        (|cluster| _ = cluster.paused.insert(2), false),
+        (|cluster| cluster.block_link(0, 2), false),
+        (|cluster| restart_node(cluster, 2), false),
+    ];
+    for (interrupt_node_2, is_available) in interruptions {
+        let mut cluster = start_settled(3, 1);
+        let [store, _] = [0, 1].map(|index| cluster.kill_node(index));
+        interrupt_node_2(&mut cluster);
+        cluster.run_for(5 * SECOND);
+        cluster.paused.clear();
+        cluster.blocked.clear();
+        cluster.run_for(5 * SECOND);
+        cluster.start_node(0, store);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(is_voting(&cluster, 0), is_available);
+    }
+}
+
+/// After its pause, node 2 finds heartbeats of the first process, and then has its dials refused.
+#[test]
+fn paused_node_does_not_confirm_a_rollback_that_it_has_missed() {
+    let mut cluster = start_settled(3, 1);
+    let snapshot = take_snapshot(&mut cluster, 0);
+    cluster.paused.insert(2);
+    cluster.run_for(2 * SECOND);
+    restart_node(&mut cluster, 0);
+    cluster.wait_until(|cluster| is_voting(cluster, 0));
+    cluster.store_cells(0, MAILBOX, 0..10);
+    [0, 1]
+        .into_iter()
+        .for_each(|index| drop(cluster.kill_node(index)));
+    cluster.paused.clear();
+    cluster.run_for(SECOND);
+    cluster.start_node(0, snapshot);
+    cluster.run_for(10 * SECOND);
+    assert!(!is_voting(&cluster, 0));
+}
+
+#[test]
 fn four_nodes_restart_together_without_any_one_of_them() {
     for down_index in 0..4 {
         let mut cluster = start_settled(4, 8);
@@ -157,13 +199,15 @@ fn four_nodes_restart_together_without_any_one_of_them() {
 
 #[test]
 fn start_is_confirmed_only_by_durable_records() {
-    for slow_index in [0, 1] {
+    for slow_indexes in [&[0][..], &[1, 2]] {
         let mut cluster = start_settled(3, 1);
         let store = cluster.kill_node(0);
         cluster.run_for(SECOND);
         cluster.start_node(0, store);
         for is_sync_manual in [true, false] {
-            (cluster.get_node(slow_index).get_store_mut()).set_manual_sync(is_sync_manual);
+            for index in slow_indexes {
+                (cluster.get_node(*index).get_store_mut()).set_manual_sync(is_sync_manual);
+            }
             cluster.run_for(5 * SECOND);
             assert_eq!(is_voting(&cluster, 0), !is_sync_manual);
         }
@@ -198,7 +242,7 @@ fn witness_is_not_replaced_while_it_is_down() {
 #[test]
 fn unconfirmed_start_finishes_no_join() {
     let mut cluster = start_settled(3, 1);
-    cluster.drop_filter = |message| matches!(message, PeerMessage::WitnessReceipt(_));
+    cluster.drop_filter = |message| matches!(message, PeerMessage::WitnessReceipt { .. });
     cluster.add_node(3);
     let (shard, from, to) = (SHARD, NodeId(2), NodeId(3));
     cluster.commit_change(&MapChange::StartMove { shard, from, to });

@@ -208,7 +208,7 @@ impl Gateway {
         };
         match event {
             LinkEvent::Opened(_) => self.record_answer(world, node_id),
-            LinkEvent::Closed => self.fail_link(world, node_id),
+            LinkEvent::Closed | LinkEvent::Refused => self.fail_link(world, node_id),
             LinkEvent::Received(bytes) => match codec::decode(&bytes).expect("a frame decodes") {
                 NodeLinkFrame::Forward(DownstreamFrame { tag, body }) => match body {
                     DownstreamBody::Response(sealed) => {

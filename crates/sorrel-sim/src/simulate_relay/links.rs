@@ -21,6 +21,8 @@ pub(super) enum LinkEvent {
     Received(Vec<u8>),
     /// The connection has ended, or the dial has failed.
     Closed,
+    /// No process has accepted the dial.
+    Refused,
 }
 
 impl Links {
@@ -94,7 +96,11 @@ impl Links {
             PacketBody::Close if is_current || is_dialed => {
                 self.open.remove(&peer);
                 self.dials.remove(&peer);
-                Some(LinkEvent::Closed)
+                Some(if is_dialed {
+                    LinkEvent::Refused
+                } else {
+                    LinkEvent::Closed
+                })
             }
             _ => {
                 world.reset_connection(self.address, peer, packet);

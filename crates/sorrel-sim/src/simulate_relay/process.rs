@@ -132,6 +132,7 @@ impl Process {
         let input = match event {
             LinkEvent::Opened(_) => Input::PeerConnected(peer_id),
             LinkEvent::Closed => Input::PeerDisconnected(peer_id),
+            LinkEvent::Refused => Input::PeerRefused(peer_id),
             LinkEvent::Received(bytes) => {
                 let message = codec::decode(&bytes).expect("a peer's message decodes");
                 Input::Peer(peer_id, message)

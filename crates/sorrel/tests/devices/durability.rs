@@ -16,20 +16,15 @@ const NODES: [ProcessId; 3] = [ProcessId::Node(0), ProcessId::Node(1), ProcessId
 #[tokio::test]
 async fn reports_nothing_sent_while_two_of_three_replicas_are_down() {
     let mut relay = TestRelay::start().await;
-    // Node 0 can restart without node 1 only if that is no longer its witness.
-    relay.cluster.kill(NODES[1]).await.unwrap();
-    wait_until(async || {
-        let status = relay.cluster.get_status().await.unwrap();
-        (status.nodes[0].status.as_ref()).is_some_and(|status| status.witness_count == 1)
-    })
-    .await;
     let [sender, recipient] = relay
         .create_closed_group(["a", "b"], LONG_RELEASE_AFTER)
         .await;
     let mut process = DeviceProcess::start(&sender);
     process.wait_for_event(json!({"event": "synced"})).await;
     let _recipient = DeviceProcess::start(&recipient);
-    relay.cluster.kill(NODES[0]).await.unwrap();
+    for node in &NODES[..2] {
+        relay.cluster.kill(*node).await.unwrap();
+    }
 
     process.send_blob("key", b"first").await;
     process.wait_for_event(json!({"event": "queued"})).await;
