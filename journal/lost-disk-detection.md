@@ -64,3 +64,6 @@ or with `recover --lost`, while a false `synced` or a forked roster is permanent
 
 `simulate-relay` has the fault `hidden-rollback`. 600 seeds with all faults and 400 with it and six others pass, and
 it finds a false `caught_up` once the witnesses' evidence is filtered out.
+
+One seed found a wait without end: a dead node's late registration replaced the operator's declaration that it was
+lost, so its peer awaited it as a witness. The map now rejects that for a lost node that is draining.
