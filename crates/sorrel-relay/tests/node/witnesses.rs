@@ -144,7 +144,8 @@ fn nodes_restart_while_another_replica_stays_down() {
 
 #[test]
 fn node_returns_after_two_crashes_only_if_the_third_node_kept_contact() {
-    let interruptions: [(fn(&mut Cluster), bool); 4] = [
+    type Interruption = fn(&mut Cluster);
+    let interruptions: [(Interruption, bool); 4] = [
         (|_| {}, true),
         (|cluster| _ = cluster.paused.insert(2), false),
         (|cluster| cluster.block_link(0, 2), false),
