@@ -99,7 +99,7 @@ Tried and dropped; the code was not kept. Each ran twice at 2 KiB and 12,000 sen
 | Change, side by side on a busy machine | Result |
 |---|---|
 | jemalloc instead of mimalloc, whose free lists miss the cache | 150 µs against 156, with 16% more resident memory |
-| Fat LTO and one codegen unit | 190 µs against 202, and a build of 6 minutes instead of 3 |
+| Fat LTO and one codegen unit | 190 µs against 202, and a build of 6 minutes instead of 3. [Adopted later](slots-seals-tokens.md#cpu-on-the-reference-mix). |
 
 Rejected on paper:
 

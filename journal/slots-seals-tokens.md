@@ -58,6 +58,30 @@ nearly empty set, and small records are inline and prefetched. At 300,000 mailbo
 overflowed, and acks read pages. It now holds 447,000 by default, and a node with more online mailboxes pays that read
 again. A marked append costs a record change, as an ack does.
 
+## CPU on the reference mix
+
+With markers, a confirmed send cost 494 µs of node CPU against 419 in 0.1.0 (seed 2, `--rate-scale 3 --no-drain`, a quiet
+machine). The figures below are single pairs of simultaneous runs of `sorrel-sim run --no-drain --threads 4 --start-file`
+under `perf record`: seed 2, 5,000 devices, 5,000 sends/s for 20 s, data on tmpfs, and a load average of 50 to 70 on 32 cores.
+Only the figures of one pair are comparable. There the gap was 311 against 287 µs.
+
+| Change | Node CPU per confirmed send | In the profile |
+|---|---|---|
+| A cache of unsealed mailbox IDs | 366 to 343 µs for the first three together | 7.5 µs less |
+| Body buffers reused in address order | | 4 µs less |
+| Merges copy a record's digest; records are encoded with `codec` | | About 1 µs less |
+| Fat LTO and one codegen unit | 377 to 355 µs; gateways 151 to 146 | |
+| One codegen unit with thin LTO | 320 µs against 305 with fat LTO. Dropped. | |
+| Prefetching a third slot of the memtable's tables | No gain. Dropped. | 4.8 to 4.6 µs in `locate_cell` |
+| A purge delay of 10 s in mimalloc | 342 to 341 µs. Dropped. | As many page faults |
+
+The profile explains only half of the first gain, so the rest may be noise. The guess had been that tokens, markers and
+the hash of priorities were the cost. It was the seal check: seals are rare per mailbox, but nearly every layer has one, so
+each append probed every layer. Tokens and markers take about 7 µs, and the hash is not among the top entries.
+
+Merges still take 5 to 10 µs more than in 0.1.0. With 16,000 devices at 10,000 sends/s for 15 s they took 51 µs against 7,
+and the nodes' files 6.5 GB against 2.7. That pair did not run simultaneously, and the cause was not isolated.
+
 ## Checks
 
 Twenty deliberate defects, such as a vote before its fsync or a tombstone without its token, were run against the node
