@@ -35,7 +35,7 @@ to the group. The options were compared on paper.
 | Read own blobs after a sequence number | A restored device that has sent again gets the lost branch later, below that number. |
 | Read all own blobs whenever their count differs from the app's | Chosen. It costs one pass per restore. |
 
-The same test found two more. A new directory whose file equalled the first version of a deleted note lost
+The same trial found two more. A new directory whose file equalled the first version of a deleted note lost
 that file, because equal changes are one; such a file now names the deletions as its parents. And a change left
 the app's queue when it entered the outbox, so a second run exited with 0 while the relay still refused it.
 
