@@ -79,6 +79,9 @@ The profile explains only half of the first gain, so the rest may be noise. The 
 the hash of priorities were the cost. It was the seal check: seals are rare per mailbox, but nearly every layer has one, so
 each append probed every layer. Tokens and markers take about 7 µs, and the hash is not among the top entries.
 
+With these changes and the nodes' and gateways' new tick (`68e3e38` with fat LTO), three pairs against 0.1.0 gave 236, 275
+and 256 µs against 306, 363 and 325 for nodes, and 96, 107 and 101 against 149, 161 and 155 for gateways.
+
 Merges still take 5 to 10 µs more than in 0.1.0. With 16,000 devices at 10,000 sends/s for 15 s they took 51 µs against 7,
 and the nodes' files 6.5 GB against 2.7. That pair did not run simultaneously, and the cause was not isolated.
 
