@@ -15,7 +15,8 @@ rounds instead of sleeping. The driver was the future of `block_on`, and waking 
   then orders a tick: readers, the driver, sealing, writers, sleep. The log commits once per tick.
 - **Length.** The largest of `batch_interval_us`; that value times the input rate over 10,000/s, up to threefold; and the written
   peer links over `peer_writes_per_s`.
-- **Link pool.** It starts after 250 ms above 95% load, instead of 40 ms above 90%.
+- **Link pool.** It starts after 40 ms above 90% load, as before. The rows called *Now* used 250 ms above 95%, which was
+  [taken back](#the-later-link-pool).
 - **Gateway threads.** Handshakes use all workers. A connection then goes to the first worker below 50% load and 32,768
   connections. A worker above 75% moves up to 1,000 connections per second, whose devices subscribe again.
 - **Idle.** A gateway worker without connections runs its timers once a second instead of 100 times.
@@ -115,3 +116,17 @@ These latencies are timer waits only. The p99 rose from 14 to 23 ms before this 
 | Moving connections back when the load falls | Each move costs a subscription. New connections refill the first worker. |
 | The fsync on the node's thread | It saves one hand-off, but a slow disk would stop pushes and pings. |
 | No timer on an idle node, or on a gateway with silent connections | Heartbeats (100 ms) and the detection of failed nodes (10 ms) depend on them. |
+
+## The later link pool
+
+On three nodes it cost the tail. `reference.toml` with seed 2 and `--rate-scale 3 --no-drain` (8,900 confirmed sends/s), three
+alternating runs on a quiet machine of 32 vCPUs:
+
+| Build | CPU | p99 confirm, ms |
+|---|---|---|
+| 0.1.0 | 588, 557, 548 | 36, 26, 30 |
+| 6535975, with the pool after 250 ms above 95% | 523, 497, 452 | 1,090, 89, 99 |
+
+Single runs of 20 s without LTO, on another machine, then gave a p99 of 66 ms for 0.1.0, 92 ms for that build, and 60 ms with the pool
+after 40 ms above 90%. So that threshold stays, at about 70 µs per send on 30 machines. Gateway threads that fill only to 25% or 10%
+gave 55 and 57 ms, which is within the noise.

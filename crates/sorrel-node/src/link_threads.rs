@@ -16,10 +16,10 @@ use tokio::time::{Instant, sleep};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
-/// The links move to the pool once the node's thread has been this busy for this long. A shorter
-/// period mistakes a burst for saturation, and each move lasts a [`RETURN_PERIOD`] or more.
-const SATURATED_LOAD: f64 = 0.95;
-const SATURATED_PERIOD: Duration = Duration::from_millis(250);
+/// The links move to the pool once the node's thread has been this busy for this long. A longer
+/// period saves CPU, and lets bursts exceed the latency limit (`journal/one-tick.md`).
+const SATURATED_LOAD: f64 = 0.9;
+const SATURATED_PERIOD: Duration = Duration::from_millis(40);
 
 /// They return once all threads together have been less busy than this for this long. One thread
 /// does the same work in about three quarters of the time.
