@@ -130,3 +130,14 @@ alternating runs on a quiet machine of 32 vCPUs:
 Single runs of 20 s without LTO, on another machine, then gave a p99 of 66 ms for 0.1.0, 92 ms for that build, and 60 ms with the pool
 after 40 ms above 90%. So that threshold stays, at about 70 µs per send on 30 machines. Gateway threads that fill only to 25% or 10%
 gave 55 and 57 ms, which is within the noise.
+
+With that threshold, three alternating runs of 30 s (`--enrolment in-process`, no LTO, no violation):
+
+| Build | CPU | Confirm p50, ms | p99, ms |
+|---|---|---|---|
+| 0.1.0 | 460, 425, 460 | 9, 8, 9 | 38, 44, 41 |
+| Now | 438, 429, 406 | 16, 17, 15 | 69, 55, 58 |
+| A tick of at most 1.5 ms instead of 3 (two runs, not kept) | 465, 495 | 14, 14 | 56, 49 |
+
+**The tail is still worse than in 0.1.0, and above the limit at this load.** Before the tick (5a6af0f) it was 33 to 41 ms on the first
+machine, at 12% more CPU than 0.1.0. The longer tick explains only part of it.
