@@ -31,6 +31,7 @@ pub type Files = BTreeMap<PathBuf, Vec<u8>>;
 pub struct Fixtures {
     directory: PathBuf,
     allows_creation: bool,
+    is_superseded: bool,
 }
 
 impl Fixtures {
@@ -40,6 +41,17 @@ impl Fixtures {
         Self {
             directory: root.join(format).join(format!("v{version}")),
             allows_creation: std::env::var_os(CREATE_VARIABLE).is_some(),
+            is_superseded: false,
+        }
+    }
+
+    /// Selects a version that a later one has replaced. Nothing is created in it, and its samples
+    /// need not cover the enum variants that were appended since.
+    pub fn for_superseded_version(format: &str, version: u32) -> Self {
+        Self {
+            allows_creation: false,
+            is_superseded: true,
+            ..Self::new(format, version)
         }
     }
 

@@ -36,7 +36,7 @@ impl Fixtures {
         let samples = text.split_terminator("\n\n");
         let covered = samples.flat_map(|sample| check_sample::<T>(name, sample));
         let new_samples = format_new_samples::<T>(fixed_values, covered.collect());
-        if !new_samples.is_empty() {
+        if !new_samples.is_empty() && !self.is_superseded {
             assert!(
                 self.allows_creation,
                 "fixture={name} lacks these samples; {CREATE_VARIABLE}=1 appends them:\n{new_samples}"

@@ -21,6 +21,7 @@ fn open_fixtures(directory: &TempDir, allows_creation: bool) -> Fixtures {
     Fixtures {
         directory: directory.path().to_owned(),
         allows_creation,
+        is_superseded: false,
     }
 }
 

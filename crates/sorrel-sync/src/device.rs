@@ -37,6 +37,7 @@ use crate::error::{CloseReason, DeviceError};
 use crate::identities::Profile;
 use crate::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
 use crate::import::convert_database;
+use crate::migration::{self, MIN_READABLE_VERSION};
 use crate::session::Session;
 use crate::storage::{Storage, StorageResult};
 use crate::time::{Backoff, Timestamp};
@@ -62,6 +63,8 @@ pub struct Device<S> {
     components: Box<Components>,
     /// What the components have to do before the next transaction uses them.
     refresh: Refresh,
+    /// A commit of this process has found the entries at [`FORMAT_VERSION`].
+    is_migrated: bool,
     relay_tag: RelayTag,
     requests: AppRequests,
     reconnect_backoff: Backoff,
@@ -114,7 +117,7 @@ impl<S: Storage> Device<S> {
         Ok(device)
     }
 
-    /// Opens the device in `storage`. It writes only to upgrade an earlier format, and resumes its
+    /// Opens the device in `storage`. It writes only to convert version 1, and resumes its
     /// outbox once it is connected.
     pub fn open(storage: S, runtime: RuntimeConfig, now: Timestamp) -> Result<Self, DeviceError> {
         let mut device = Self::load(storage, None, &runtime, now)?;
@@ -221,15 +224,25 @@ impl<S: Storage> Device<S> {
     /// Processes the inputs and the expired timers, and makes the result durable.
     pub fn commit(&mut self, now: Timestamp) -> Result<(), DeviceError> {
         let (requests, mut reported) = (self.requests, self.committed.reported.clone());
-        let (sync_state, events) = self.transact(|components, context| {
+        let was_migrated = self.is_migrated;
+        let (sync_state, events, is_migrated) = self.transact(|components, context| {
             context.timers.advance(now);
+            let is_migrated =
+                was_migrated || !migration::is_migration_pending(&mut context.database)?;
+            if !is_migrated {
+                migration::migrate_components(components, context)?;
+            }
             components.run(requests, context)?;
             let sync_state = components.compute_sync_state(context)?;
             let events = reported.derive_events(components, &sync_state, &mut context.database)?;
             components.save(context)?;
+            if !is_migrated {
+                migration::finish_migration(&mut context.database)?;
+            }
             context.database.commit()?;
-            Ok((sync_state, events))
+            Ok((sync_state, events, is_migrated))
         })?;
+        self.is_migrated = is_migrated;
         let is_drained = sync_state != SyncState::Draining;
         if is_drained {
             self.reconnect_backoff = Backoff::default();
@@ -323,6 +336,7 @@ impl<S: Storage> Device<S> {
             && components.roster.is_finished();
         Ok(Self {
             refresh: Refresh::None,
+            is_migrated: false,
             relay_tag: derive_relay_tag(&runtime.relay_verifying_key),
             requests: AppRequests::default(),
             reconnect_backoff: Backoff::default(),
@@ -395,10 +409,10 @@ fn load_components(
     let (database, version_key) = (&mut context.database, Key::new(Table::Version));
     database.begin()?;
     match (database.get(version_key)?, &creation) {
-        (Some(FORMAT_VERSION), None) => {}
+        (Some(MIN_READABLE_VERSION..=FORMAT_VERSION), None) => {}
         (Some(1), None) => {
             convert_database(database)?;
-            database.put(version_key, &FORMAT_VERSION)?;
+            database.put(version_key, &MIN_READABLE_VERSION)?;
             database.commit()?;
             database.begin()?;
         }

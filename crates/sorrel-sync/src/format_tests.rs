@@ -1,4 +1,4 @@
-//! The stored fixtures of version 2: a device's entries, the messages between devices, the values in
+//! The stored fixtures from version 2 on: a device's entries, the messages between devices, the values in
 //! slots, and the derivations. `import` has those of version 1.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, WriteKey, codec};
 
-use crate::database::{Database, Singleton, Table};
+use crate::database::{Database, FORMAT_VERSION, Singleton, Table};
 use crate::envelope::{CellKey, CellSealer, Fragment, MessageKind};
 use crate::history::{BranchId, InboxBounds, Origin, StoredContent, StoredRecord};
 use crate::identity::Secret;
@@ -28,9 +28,10 @@ use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
 use crate::time::{Clock, Instant};
 use crate::*;
 
-const ALL_SINGLETONS: [Singleton; 23] = {
+/// Those of version 2 come first.
+const ALL_SINGLETONS: &[Singleton] = {
     use Singleton::*;
-    [
+    &[
         Clock,
         Timers,
         RelayKey,
@@ -57,9 +58,10 @@ const ALL_SINGLETONS: [Singleton; 23] = {
     ]
 };
 
-const ALL_TABLES: [Table; 16] = {
+/// Those of version 2 come first.
+const ALL_TABLES: &[Table] = {
     use Table::*;
-    [
+    &[
         Version,
         Identities,
         Record,
@@ -132,19 +134,29 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
 }
 
 /// A file's name has the number that starts the key, so it pins that too.
-#[test]
-fn decodes_version_2_values() {
-    let fixtures = Fixtures::new("device-entries", 2);
-    for singleton in ALL_SINGLETONS {
+fn assert_value_samples(fixtures: &Fixtures, singletons: &[Singleton], tables: &[Table]) {
+    for &singleton in singletons {
         let name = format!("singleton-{}-{singleton:?}.txt", singleton as u8);
-        select_singleton_check(singleton)(&fixtures, &name.to_lowercase());
+        select_singleton_check(singleton)(fixtures, &name.to_lowercase());
     }
-    for table in ALL_TABLES {
+    for &table in tables {
         if let Some(check) = select_table_check(table) {
             let name = format!("table-{}-{table:?}.txt", table as u8);
-            check(&fixtures, &name.to_lowercase());
+            check(fixtures, &name.to_lowercase());
         }
     }
+}
+
+#[test]
+fn decodes_version_2_values() {
+    let fixtures = Fixtures::for_superseded_version("device-entries", 2);
+    assert_value_samples(&fixtures, &ALL_SINGLETONS[..23], &ALL_TABLES[..16]);
+}
+
+#[test]
+fn decodes_version_3_values() {
+    let fixtures = Fixtures::new("device-entries", 3);
+    assert_value_samples(&fixtures, ALL_SINGLETONS, ALL_TABLES);
 }
 
 #[test]
@@ -214,18 +226,48 @@ fn create_stopped_group() -> (TestRelay, [Entries; 4]) {
     (relay, [founder, dormant_device, backup, added])
 }
 
-/// It covers the layout of the keys, and the derivations of the mailboxes, the tokens and the links.
+fn load_stopped_group(version: u32) -> (TestRelay, [Entries; 4]) {
+    let fixtures = match version {
+        FORMAT_VERSION => Fixtures::new("device-entries", version),
+        _ => Fixtures::for_superseded_version("device-entries", version),
+    };
+    let bytes = fixtures.read_file("group.bin", || codec::encode(&create_stopped_group()));
+    codec::decode(&bytes).unwrap()
+}
+
+fn read_version(entries: &Entries) -> u32 {
+    codec::decode(&entries[0].1).unwrap()
+}
+
 #[test]
 fn continues_version_2_group() {
-    let fixtures = Fixtures::new("device-entries", 2);
-    let bytes = fixtures.read_file("group.bin", || codec::encode(&create_stopped_group()));
-    let (mut relay, entries): (TestRelay, [Entries; 4]) = codec::decode(&bytes).unwrap();
+    assert_group_continues(2);
+}
+
+#[test]
+fn continues_version_3_group() {
+    assert_group_continues(3);
+}
+
+#[test]
+fn reads_version_2_entries_without_writing() {
+    let (mut relay, [_, entries, ..]) = load_stopped_group(2);
+    let storage = SharedStorage::from_entries(entries.clone());
+
+    let mut process = relay.open_device(&storage).unwrap();
+
+    assert!(!process.list_inbox().is_empty());
+    assert_eq!(storage.list_entries(), entries);
+}
+
+/// It covers the layout of the keys, and the derivations of the mailboxes, the tokens and the links.
+fn assert_group_continues(version: u32) {
+    let (mut relay, entries) = load_stopped_group(version);
+    assert_eq!(entries.each_ref().map(read_version), [version; 4]);
     let tables = BTreeSet::from_iter(entries.iter().flat_map(list_tables));
     // The others need a long backlog or a device of version 1, and are only scanned.
-    assert_eq!(
-        tables,
-        ALL_TABLES[..13].iter().map(|&table| table as u8).collect()
-    );
+    let expected_tables = ALL_TABLES[..13].iter().map(|&table| table as u8);
+    assert!(tables.is_superset(&expected_tables.collect()));
     let [mut founder, mut dormant_device, mut backup, mut added] = entries.map(|entries| {
         relay
             .open_device(&SharedStorage::from_entries(entries))
@@ -255,6 +297,7 @@ fn continues_version_2_group() {
             process.device.get_sync_state(),
             SyncState::Synced { members: 4 }
         );
+        assert_eq!(read_version(&list_entries(process)), FORMAT_VERSION);
         assert!(index == 0 || process.list_blobs_from(founder_id) == expected_blobs);
     }
     assert!(
@@ -269,9 +312,7 @@ fn continues_version_2_group() {
 /// The original has not run again, so only its stored token shows that the backup is one.
 #[test]
 fn recognizes_foreign_version_2_token() {
-    let fixtures = Fixtures::new("device-entries", 2);
-    let bytes = fixtures.read_file("group.bin", || codec::encode(&create_stopped_group()));
-    let (mut relay, [_, _, backup, _]): (TestRelay, [Entries; 4]) = codec::decode(&bytes).unwrap();
+    let (mut relay, [_, _, backup, _]) = load_stopped_group(2);
     let mut backup = relay
         .open_device(&SharedStorage::from_entries(backup))
         .unwrap();

@@ -26,6 +26,7 @@ mod links;
 mod liveness;
 mod membership;
 mod message;
+mod migration;
 mod outbox;
 mod outgoing;
 mod reader;
