@@ -30,7 +30,7 @@ impl ControlPlane {
     pub(super) async fn watch_disk(&self) -> Infallible {
         loop {
             sleep(PROBE_INTERVAL).await;
-            let directory = self.state_file.with_file_name(".");
+            let directory = self.state_file.get_path().with_file_name(".");
             if self.has_write_failed.load(Ordering::SeqCst)
                 && let Ok(Ok(())) = spawn_blocking(move || write_probe(&directory)).await
             {

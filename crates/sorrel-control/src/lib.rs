@@ -25,7 +25,6 @@ mod status_text;
 mod voters;
 
 use std::fmt;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
@@ -86,7 +85,7 @@ pub struct ControlPlane {
     config: ControlConfig,
     registration: Option<MemberConfig>,
     key_epochs: Vec<u32>,
-    state_file: PathBuf,
+    state_file: raft::StateFile,
     core: CoreHandle,
     client: Arc<Client>,
     member: RwLock<Option<Arc<Member>>>,
@@ -112,7 +111,7 @@ impl ControlPlane {
         connector: LinkConnector,
         core: CoreHandle,
     ) -> Result<Arc<Self>, ControlError> {
-        let state_file = config.data_directory.join(STATE_FILE_NAME);
+        let state_file = raft::StateFile::locate(&config.data_directory.join(STATE_FILE_NAME))?;
         let member = GroupStore::open(&state_file)?.map(|store| Arc::new(Member::new(store)));
         Ok(Arc::new(Self {
             node_id: config.node_id,

@@ -46,6 +46,12 @@ pub enum NodeError {
     #[error("credentials_directory is inside data_directory")]
     CredentialsInDataDirectory,
 
+    /// A volume was mounted or unmounted at the path, or the directory was moved.
+    #[error(
+        "data_directory={0:?} is no longer the directory that the node opened; mount its volume before the node starts"
+    )]
+    DataDirectoryReplaced(PathBuf),
+
     /// The credentials directory could not be read.
     #[error(transparent)]
     Credentials(#[from] NodeCredentialsError),

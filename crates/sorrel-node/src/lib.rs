@@ -3,6 +3,7 @@
 //! One task owns the node and its store. Each link has a task that does TLS, decoding and channel
 //! cryptography, and hands over everything that it has read as one batch.
 
+mod directory_watch;
 mod driver;
 mod error;
 mod gateway_link;
@@ -31,6 +32,7 @@ use tokio::task::JoinSet;
 pub use error::NodeError;
 pub use startup::check_node_config;
 
+use self::directory_watch::DirectoryWatch;
 use self::driver::{Driver, Handle, StoreSignal};
 use self::link_threads::LinkThreads;
 use self::startup::open_node;
@@ -83,10 +85,12 @@ async fn serve_store(
         let store_signal = Arc::clone(&store_signal);
         Arc::new(move || store_signal.raise())
     };
+    let directory_watch = DirectoryWatch::new(&config.data_directory)?;
     let node = open_node(config, &credentials.secrets, notifier)?;
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = sorrel_control::connect_core(node.get_map());
     let control = ControlPlane::open(config, &credentials.secrets, connector.clone(), core).await?;
+    directory_watch.check_path()?;
     let link_threads = LinkThreads::start(config.worker_threads)?;
     let scheduler = link_threads.create_scheduler();
     let (driver, handle) = Driver::new(node, config, connector, store_signal, port, scheduler);
@@ -133,6 +137,7 @@ async fn serve_store(
         Some(result) = driver_task.join_next() => {
             result.expect("the driver does not panic").map_err(NodeError::from)
         }
+        error = directory_watch.wait_for_replacement() => Err(error),
         never = forward_shutdown => match never {},
         never = link_threads.follow_load() => match never {},
         Some(result) = control_task.join_next() => {

@@ -68,7 +68,10 @@ fn run_future<T>(future: impl Future<Output = T>) -> T {
 
 fn copy_stored_directory() -> TempDir {
     Fixtures::new("control-state", 1).copy_directory("data", |directory| {
-        let mut store = GroupStore::new(&directory.join(STATE_FILE_NAME), ADMISSION);
+        let mut store = GroupStore::new(
+            &super::StateFile::locate(&directory.join(STATE_FILE_NAME)).unwrap(),
+            ADMISSION,
+        );
         let mut snapshot = StoredSnapshot::default();
         snapshot.meta.last_log_id = Some(build_log_id(2));
         snapshot.map = Some(build_sample_map().into());
@@ -85,7 +88,9 @@ fn copy_stored_directory() -> TempDir {
 #[test]
 fn opens_version_1_state_file() {
     let directory = copy_stored_directory();
-    let store = GroupStore::open(&directory.path().join(STATE_FILE_NAME));
+    let store = GroupStore::open(
+        &super::StateFile::locate(&directory.path().join(STATE_FILE_NAME)).unwrap(),
+    );
     let mut store = store.unwrap().unwrap();
 
     assert_eq!(store.get_admission(), ADMISSION);
@@ -113,7 +118,7 @@ fn refuses_state_file_of_unknown_version() {
     fs::write(&path, bytes).unwrap();
 
     assert_refusal(directory.path(), "is not in format_version", || {
-        GroupStore::open(&path)
+        GroupStore::open(&super::StateFile::locate(&path).unwrap())
     });
 }
 

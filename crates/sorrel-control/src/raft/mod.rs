@@ -5,6 +5,7 @@ mod format_tests;
 #[cfg(test)]
 mod mutation_tests;
 mod network;
+mod state_file;
 mod state_machine;
 mod store;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::frame::NodeId;
 
 pub use network::{Network, RaftRequest, RaftResponse, handle_raft_request};
+pub use state_file::StateFile;
 pub use state_machine::StateMachine;
 pub use store::{GroupStore, StateFileError};
 

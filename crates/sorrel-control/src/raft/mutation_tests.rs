@@ -77,7 +77,7 @@ async fn edited_state_file_is_rejected_or_safe_to_load() {
         let mut edited = mutate_bytes(&bytes[..bytes.len() - CHECKSUM_BYTES], &mut rng);
         edited.extend(compute_checksum(&edited));
         fs::write(&path, edited).unwrap();
-        let mut store = match GroupStore::open(&path) {
+        let mut store = match GroupStore::open(&super::StateFile::locate(&path).unwrap()) {
             Err(StateFileError::Incompatible(_)) => continue,
             result => result.unwrap().expect("the checksum is right"),
         };

@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::fs::{self, File};
 use std::io;
 use std::ops::RangeBounds;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -16,10 +15,10 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
 use openraft::{EntryPayload, LogState, OptionalSend, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use sorrel_net::config::write_file_atomically;
 use sorrel_wire::codec;
 use sorrel_wire::keys::derive_bytes;
 
+use super::state_file::{StateFile, build_io_error};
 use super::{Admission, Types, VoterView, WriteCounts};
 use sorrel_relay::map::ClusterMap;
 
@@ -52,7 +51,7 @@ pub enum StateFileError {
 pub struct GroupStore(Arc<Shared>);
 
 struct Shared {
-    path: PathBuf,
+    file: StateFile,
     /// Held during a write. The value is true once the store is closed.
     write_lock: Mutex<bool>,
     has_write_failed: AtomicBool,
@@ -81,8 +80,8 @@ pub struct StoredSnapshot {
 }
 
 impl GroupStore {
-    /// Returns an empty store. Its first write replaces whatever `path` holds.
-    pub fn new(path: &Path, admission: Admission) -> Self {
+    /// Returns an empty store. Its first write replaces whatever `file` holds.
+    pub fn new(file: &StateFile, admission: Admission) -> Self {
         let state = State {
             admission,
             write_count: 0,
@@ -92,23 +91,22 @@ impl GroupStore {
             entries: BTreeMap::new(),
             snapshot: None,
         };
-        Self::from_state(path, state)
+        Self::from_state(file, state)
     }
 
     /// Returns `None` if the file is missing or corrupt.
-    pub fn open(path: &Path) -> Result<Option<Self>, StateFileError> {
-        let bytes = match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result.map_err(|cause| build_io_error(path, cause))?,
+    pub fn open(file: &StateFile) -> Result<Option<Self>, StateFileError> {
+        let (path, Some(bytes)) = (file.get_path(), file.read_bytes()?) else {
+            return Ok(None);
         };
         let parts = bytes.split_last_chunk();
         let Some((body, _)) = parts.filter(|(body, checksum)| compute_checksum(body) == **checksum)
         else {
             tracing::error!(?path, "deleting a file that fails its checksum");
-            return delete_durably(path).map(|()| None);
+            return file.delete_durably().map(|()| None);
         };
         match codec::decode(body) {
-            Ok((FORMAT_VERSION, state)) => Ok(Some(Self::from_state(path, state))),
+            Ok((FORMAT_VERSION, state)) => Ok(Some(Self::from_state(file, state))),
             _ => Err(StateFileError::Incompatible(path.to_owned())),
         }
     }
@@ -214,14 +212,14 @@ impl GroupStore {
 
     /// Deletes the file of a closed store.
     pub async fn delete_file(&self) -> Result<(), StateFileError> {
-        let path = self.0.path.clone();
-        let result = tokio::task::spawn_blocking(move || delete_durably(&path)).await;
-        result.map_err(|error| build_io_error(&self.0.path, error.into()))?
+        let file = self.0.file.clone();
+        let result = tokio::task::spawn_blocking(move || file.delete_durably()).await;
+        result.map_err(|error| build_io_error(self.0.file.get_path(), error.into()))?
     }
 
-    fn from_state(path: &Path, state: State) -> Self {
+    fn from_state(file: &StateFile, state: State) -> Self {
         Self(Arc::new(Shared {
-            path: path.to_owned(),
+            file: file.clone(),
             write_lock: Mutex::new(false),
             has_write_failed: AtomicBool::new(false),
             write_counts: Mutex::new(state.write_counts.clone()),
@@ -261,7 +259,7 @@ impl GroupStore {
             state.write_counts = store.0.write_counts.lock().expect("not poisoned").clone();
             let mut bytes = codec::encode(&(FORMAT_VERSION, &state));
             bytes.extend(compute_checksum(&bytes));
-            write_file_atomically(&store.0.path, bytes).inspect_err(|_| {
+            store.0.file.write_bytes(&bytes).inspect_err(|_| {
                 *is_closed = true;
                 store.0.has_write_failed.store(true, Ordering::SeqCst);
             })?;
@@ -342,17 +340,4 @@ impl RaftLogStorage<Types> for GroupStore {
 
 pub(super) fn compute_checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
     derive_bytes("control state", &[body])
-}
-
-fn delete_durably(path: &Path) -> Result<(), StateFileError> {
-    let delete = || match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.and_then(|()| File::open(path.with_file_name("."))?.sync_all()),
-    };
-    delete().map_err(|cause| build_io_error(path, cause))
-}
-
-fn build_io_error(path: &Path, cause: io::Error) -> StateFileError {
-    let path = path.to_owned();
-    StateFileError::Io { path, cause }
 }

@@ -48,7 +48,10 @@ pub(super) fn create_store() -> (TempDir, GroupStore) {
         log_index: 0,
         map_version: MapVersion(2),
     };
-    let store = GroupStore::new(&directory.path().join("state"), admission);
+    let store = GroupStore::new(
+        &super::StateFile::locate(&directory.path().join("state")).unwrap(),
+        admission,
+    );
     (directory, store)
 }
 
@@ -67,13 +70,17 @@ async fn keeps_a_vote_across_restarts_and_detects_its_rollback() {
     store.save_vote(&expected_vote).await.unwrap();
     let witnessed_counts = store.get_write_counts();
 
-    let mut intact = GroupStore::open(&path).unwrap().unwrap();
+    let mut intact = GroupStore::open(&super::StateFile::locate(&path).unwrap())
+        .unwrap()
+        .unwrap();
     intact.merge_write_counts(&witnessed_counts);
     assert_eq!(intact.read_vote().await.unwrap(), Some(expected_vote));
     assert!(!intact.is_rolled_back());
 
     fs::write(&path, old_bytes).unwrap();
-    let rolled_back = GroupStore::open(&path).unwrap().unwrap();
+    let rolled_back = GroupStore::open(&super::StateFile::locate(&path).unwrap())
+        .unwrap()
+        .unwrap();
     rolled_back.merge_write_counts(&witnessed_counts);
     assert!(rolled_back.is_rolled_back());
 }
@@ -89,7 +96,11 @@ async fn deletes_a_file_with_any_byte_flipped_or_cut_off() {
         flipped[index] ^= 1;
         for damaged in [&flipped, &bytes[..index]] {
             fs::write(&path, damaged).unwrap();
-            assert!(GroupStore::open(&path).unwrap().is_none());
+            assert!(
+                GroupStore::open(&super::StateFile::locate(&path).unwrap())
+                    .unwrap()
+                    .is_none()
+            );
             assert!(!path.exists());
         }
     }

@@ -1,16 +1,18 @@
 //! The operating system's file system.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
+
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
 
 use super::{Access, File, FileSystem};
 
-/// A directory on a real disk.
+/// A directory on a real disk. Names are resolved through its descriptor, so a volume that is
+/// mounted at its path later is never touched.
 pub struct DiskFileSystem {
-    path: PathBuf,
     directory: fs::File,
 }
 
@@ -37,12 +39,16 @@ impl DiskFileSystem {
         }
     }
 
-    /// Opens an existing directory without locking it, for inspection.
+    /// Opens an existing directory without locking it.
     pub fn open_unlocked(path: &Path) -> io::Result<Self> {
         Ok(Self {
-            path: path.to_owned(),
             directory: fs::File::open(path)?,
         })
+    }
+
+    fn open_at(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        let mode = Mode::RUSR | Mode::WUSR;
+        Ok(openat(&self.directory, name, flags | OFlags::CLOEXEC, mode)?.into())
     }
 }
 
@@ -67,7 +73,7 @@ fn sync_ancestors(path: &Path) -> io::Result<()> {
 /// alignment than [`super::BLOCK_BYTES`]. The latter would fail each write and not the `fcntl`.
 #[cfg(target_os = "linux")]
 fn enable_direct_io(file: &fs::File) -> io::Result<()> {
-    use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
+    use rustix::fs::{StatxFlags, fcntl_setfl, statx};
     // Before Linux 6.1, and on some file systems, both fields are 0.
     let alignment_bytes = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
         .map_or(0, |status| {
@@ -84,27 +90,25 @@ fn enable_direct_io(file: &fs::File) -> io::Result<()> {
 
 impl FileSystem for DiskFileSystem {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+        let mut names = Vec::new();
+        for entry in Dir::read_from(&self.directory)? {
+            names.push(entry?.file_name().to_string_lossy().into_owned());
+        }
+        names.retain(|name| name != "." && name != "..");
+        Ok(names)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let mut options = OpenOptions::new();
-        options
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600);
-        Ok(Arc::new(options.open(self.path.join(name))?))
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC;
+        Ok(Arc::new(self.open_at(name, flags)?))
     }
 
     fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        let file = OpenOptions::new()
-            .read(true)
-            .write(access == Access::Direct)
-            .open(self.path.join(name))?;
+        let flags = match access {
+            Access::Direct => OFlags::RDWR,
+            Access::Read | Access::DirectRead => OFlags::RDONLY,
+        };
+        let file = self.open_at(name, flags)?;
         #[cfg(target_os = "linux")]
         if access != Access::Read {
             enable_direct_io(&file)?;
@@ -113,11 +117,11 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.path.join(name), self.path.join(new_name))
+        Ok(renameat(&self.directory, name, &self.directory, new_name)?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(unlinkat(&self.directory, name, AtFlags::empty())?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -299,3 +299,24 @@ fn refuses_a_locked_directory_another_key_and_another_configuration() {
     open_store(other_config, STORAGE_KEY).unwrap();
     assert!(foreign_file.exists());
 }
+
+#[test]
+fn leaves_a_directory_that_replaces_its_own_unchanged() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, hidden) = (root.path().join("data"), root.path().join("hidden"));
+    let open_store = |path| {
+        let (config, options) = (create_config(), StoreOptions::default());
+        TieredStore::open(path, config, STORAGE_KEY, options, Arc::new(|| {})).unwrap()
+    };
+    let mut store = open_store(&directory);
+    std::fs::rename(&directory, &hidden).unwrap();
+    std::fs::create_dir(&directory).unwrap();
+
+    let cells = [crate::common::create_cell(0)];
+    let update = sorrel_store::Update::from_appends(create_mailbox_id(0), &cells);
+    store.apply_update(update).unwrap();
+    store.write_checkpoint().unwrap();
+    drop(store);
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
+    assert_eq!(open_store(&hidden).get_usage().cell_count, 1);
+}

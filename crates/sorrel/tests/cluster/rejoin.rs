@@ -311,3 +311,32 @@ async fn cluster_returns_after_every_disk_is_erased() {
     wait_for_replicas(&cluster, 1).await;
     client.assert_delivery(&cluster).await;
 }
+
+#[tokio::test]
+async fn node_stops_and_leaves_a_volume_unchanged_that_is_mounted_after_its_start() {
+    let (_directory, mut cluster, mut client) = start_cluster(3).await;
+    wait_for_replicas(&cluster, 1).await;
+    let (id, data_directory) = (ProcessId::Node(2), get_data_directory(&cluster, 2));
+    let volume = data_directory.with_file_name("volume");
+    cluster.terminate(&[id]).await.unwrap();
+    fs::rename(&data_directory, &volume).unwrap();
+    let read_files = |directory: &Path| {
+        let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+        let files = entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap()));
+        std::collections::BTreeMap::from_iter(files)
+    };
+    let expected_files = read_files(&volume);
+    cluster.restart(id).await.unwrap();
+    wait_for_replicas(&cluster, 1).await;
+
+    // Like a mount, the renames change what the path resolves to, and no open descriptor.
+    fs::rename(&data_directory, volume.with_file_name("mount-point")).unwrap();
+    fs::rename(&volume, &data_directory).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while !read_log(&cluster, 2).contains("is no longer the directory") {
+        assert!(Instant::now() < deadline, "the node did not stop");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(read_files(&data_directory) == expected_files);
+    client.assert_delivery(&cluster).await;
+}
