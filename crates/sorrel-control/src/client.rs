@@ -1,6 +1,6 @@
 //! Sends requests over control links, which it keeps open for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -146,24 +146,26 @@ impl Client {
         let mut asked = BTreeMap::new();
         let mut reports = Reports::new();
         let mut map: Option<Arc<ClusterMap>> = None;
+        let mut fetched_ids = BTreeSet::new();
         let mut targets = seeds;
         while !targets.is_empty() {
             asked.extend(targets.iter().cloned());
             reports.extend(self.collect_reports(targets).await);
-            let known_version = map
-                .as_ref()
-                .map_or(MapVersion::NONE, |map| map.get_version());
-            while let Some((node_id, _)) = (reports.iter())
-                .filter(|(_, report)| report.status.map_version > known_version)
-                .max_by_key(|(_, report)| report.status.map_version)
+            while let Some((node_id, known_version)) =
+                find_newer_map(&reports, map.as_deref(), &fetched_ids)
             {
-                let (node_id, request) = (*node_id, Request::GetReport { known_version });
+                let request = Request::GetReport { known_version };
                 let report = self.fetch_report((node_id, &asked[&node_id]), &request);
-                if let Some(newer_map) = report.await.and_then(|report| report.map) {
-                    map = Some(newer_map);
-                    break;
+                match report.await {
+                    Some(report) => {
+                        fetched_ids.insert(node_id);
+                        let is_newer = |new: &Arc<ClusterMap>| {
+                            map.as_ref().is_none_or(|map| new.is_newer_than(map))
+                        };
+                        map = report.map.filter(is_newer).or(map);
+                    }
+                    None => drop(reports.remove(&node_id)),
                 }
-                reports.remove(&node_id);
             }
             targets = map.as_deref().map(list_all_targets).unwrap_or_default();
             targets.retain(|(node_id, _)| !asked.contains_key(node_id));
@@ -195,6 +197,46 @@ impl Client {
             is_open.then_some(link)
         })
     }
+}
+
+/// Returns a node outside `fetched_ids` whose map may be newer than `map`, and the version that its map
+/// must exceed. Only the report of a member shows its history.
+fn find_newer_map(
+    reports: &Reports,
+    map: Option<&ClusterMap>,
+    fetched_ids: &BTreeSet<NodeId>,
+) -> Option<(NodeId, MapVersion)> {
+    let history = map.and_then(ClusterMap::find_history);
+    let version = map.map_or(MapVersion::NONE, ClusterMap::get_version);
+    let candidates = reports.iter().filter(|(id, _)| !fetched_ids.contains(id));
+    let candidates = candidates.map(|(node_id, report)| {
+        let member = report.member.as_ref();
+        let member_history = member.map(|member| member.admission.group_id.get_history());
+        // A member of a lesser history may have a map of this one already.
+        (
+            (member_history.max(history), report.status.map_version),
+            *node_id,
+        )
+    });
+    let (rank, node_id) = candidates
+        .max()
+        .filter(|(rank, _)| *rank > (history, version))?;
+    let known_version = if rank.0 == history {
+        version
+    } else {
+        MapVersion::NONE
+    };
+    Some((node_id, known_version))
+}
+
+/// Returns the nodes that a report names as silent and `map` has no entry for. They were added to the
+/// cluster, so they may hold a newer map.
+pub fn list_unknown_peers(map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
+    let peers = reports
+        .values()
+        .flat_map(|report| &report.status.silent_peers);
+    let node_ids = peers.map(|(node_id, _)| *node_id);
+    node_ids.filter(|id| map.find_node(*id).is_none()).collect()
 }
 
 /// A node and its address.

@@ -105,6 +105,13 @@ impl CoreHandle {
         Arc::clone(&self.map.borrow().map)
     }
 
+    /// Returns once the map has changed since the last call.
+    pub(crate) async fn wait_for_map_change(&mut self) {
+        if self.map.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     pub(crate) fn get_map_and_topology(&self) -> (Arc<ClusterMap>, Arc<Topology>) {
         let PublishedMap { map, topology, .. } = &*self.map.borrow();
         let topology = topology.get_or_init(|| Arc::new(Topology::new(map)));

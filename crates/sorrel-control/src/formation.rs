@@ -1,13 +1,14 @@
 //! Starts a control group: the first one, or the successor of one that lost its majority for good.
 //!
 //! Silence never starts a group, because the old one may be running behind a partition. Every node
-//! that matters must answer, or be declared lost by an operator. The old group's members are then
+//! that anyone knows of must answer, or be declared lost by an operator. The old group's members are then
 //! deleted, so it cannot commit again, and the new group continues from the newest map.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use openraft::BasicNode;
 use sorrel_wire::frame::NodeId;
@@ -15,13 +16,14 @@ use tokio::time::sleep;
 
 use super::client::{
     COMMIT_TIMEOUT, Reports, Target, get_survey_interval, list_all_targets, list_member_targets,
-    list_targets,
+    list_targets, list_unknown_peers,
 };
 use super::protocol::{ControlRole, Recovery, Refusal, Request};
 use super::raft::{Admission, Command, MemberId};
 use super::voters::select_voters;
 use super::{ControlPlane, TICK_INTERVAL};
-use sorrel_relay::map::{ClusterMap, Incarnation, MapChange};
+use sorrel_relay::MemberConfig;
+use sorrel_relay::map::{ClusterMap, GroupId, History, Incarnation, MapChange, NodeState};
 
 /// How often the initiator checks that the group can still reach a quorum.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,45 +60,48 @@ impl ControlPlane {
             return Err(Refusal::NotWritable);
         }
         let Recovery { lost_ids, members } = recovery.unwrap_or(&NO_RECOVERY);
-        let mut seeds = list_all_targets(&self.core.get_map());
-        seeds.extend(list_member_targets(members));
+        let own_map = self.core.get_map();
+        let members = [&self.added_nodes.list_unknown_nodes(&own_map), &members[..]].concat();
+        let mut seeds = list_all_targets(&own_map);
+        seeds.extend(list_member_targets(&members));
         let seeds: Vec<_> = BTreeMap::from_iter(seeds).into_iter().collect();
 
-        let (reports, map) = self.survey_required_nodes(&seeds, lost_ids).await?;
+        let (reports, map) = self.survey_nodes(&seeds, lost_ids).await?;
         let is_chosen = recovery.is_some() || find_initiator(&map) == Some(self.node_id);
         if !is_chosen || is_group_viable(&map, &reports, lost_ids) {
-            return Ok(());
+            return check_answers(list_required_nodes(&map), &reports, lost_ids);
         }
+        check_answers(
+            list_known_nodes(&map, &members, &reports),
+            &reports,
+            lost_ids,
+        )?;
         self.dissolve_members(&map, &seeds, &reports).await?;
         // A member may have applied further entries before it was deleted.
-        let (reports, map) = self.survey_required_nodes(&seeds, lost_ids).await?;
+        let (reports, map) = self.survey_nodes(&seeds, lost_ids).await?;
+        check_answers(
+            list_known_nodes(&map, &members, &reports),
+            &reports,
+            lost_ids,
+        )?;
         if reports.values().any(|report| report.member.is_some()) {
             return Err(Refusal::Unavailable);
         }
-        let mut map = Arc::unwrap_or_clone(map);
-        let additions = members.iter().cloned().map(MapChange::AddNode);
-        for change in additions.chain(lost_ids.iter().copied().map(declare_lost)) {
-            // A rejected change is one that the map has already.
-            let _ = map.apply_change(&change);
-        }
-        self.start_group(map, &reports).await
+        let history = (map.find_history()).unwrap_or_else(|| begin_history(lost_ids));
+        let map = update_members(Arc::unwrap_or_clone(map), members, lost_ids);
+        self.start_group(map, history, &reports).await
     }
 
-    async fn survey_required_nodes(
+    async fn survey_nodes(
         &self,
         seeds: &[Target],
         lost_ids: &BTreeSet<NodeId>,
     ) -> Result<(Reports, Arc<ClusterMap>), Refusal> {
         let (reports, map) = self.client.survey_cluster(seeds.to_vec()).await;
         let map = map.ok_or(Refusal::Unavailable)?;
-        if let Some(node_id) = lost_ids.iter().find(|id| reports.contains_key(id)) {
-            return Err(Refusal::NotLost(*node_id));
-        }
-        let mut missing_ids = list_required_nodes(&map);
-        missing_ids.retain(|id| !reports.contains_key(id) && !lost_ids.contains(id));
-        match missing_ids.is_empty() {
-            true => Ok((reports, map)),
-            false => Err(Refusal::Unreachable(missing_ids.into_iter().collect())),
+        match lost_ids.iter().find(|id| reports.contains_key(id)) {
+            Some(node_id) => Err(Refusal::NotLost(*node_id)),
+            None => Ok((reports, map)),
         }
     }
 
@@ -122,14 +127,19 @@ impl ControlPlane {
     }
 
     /// The group starts with this node as its only voter. The others join as learners.
-    async fn start_group(&self, mut map: ClusterMap, reports: &Reports) -> Result<(), Refusal> {
+    async fn start_group(
+        &self,
+        mut map: ClusterMap,
+        history: History,
+        reports: &Reports,
+    ) -> Result<(), Refusal> {
         let node = map.find_node(self.node_id).ok_or(Refusal::Unavailable)?;
         let member_id = MemberId::generate(self.node_id);
         let members = BTreeMap::from([(member_id, BasicNode::new(&node.address))]);
         let own_ids = BTreeSet::from([self.node_id]);
         let mut voters = select_voters(&map, &own_ids, |id| reports.contains_key(&id));
         voters.insert(self.node_id);
-        let group_id = map.start_group(rand::random(), voters);
+        let group_id = map.start_group(history.build_nonce(rand::random()), voters);
         let admission = Admission {
             group_id,
             member_id,
@@ -183,6 +193,70 @@ pub fn declare_lost(node_id: NodeId) -> MapChange {
     }
 }
 
+/// Returns the history of a group that starts now from the initial map.
+fn begin_history(lost_ids: &BTreeSet<NodeId>) -> History {
+    let time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let time_s = time_s.try_into().unwrap_or(u32::MAX);
+    match lost_ids.is_empty() {
+        true => History::Automatic(Reverse(time_s)),
+        false => History::Declared(time_s),
+    }
+}
+
+/// Adds `members` to `map`, and records `lost_ids`. One without an address is recorded as removed, so
+/// that the nodes drop it from their lists of added nodes.
+fn update_members(
+    mut map: ClusterMap,
+    members: Vec<MemberConfig>,
+    lost_ids: &BTreeSet<NodeId>,
+) -> ClusterMap {
+    // A rejected change is one that the map has already.
+    for member in members {
+        let _ = map.apply_change(&MapChange::AddNode(member));
+    }
+    for &node_id in lost_ids {
+        let member = MemberConfig {
+            node_id,
+            address: String::new(),
+            zone: String::new(),
+        };
+        let state = NodeState::Removed;
+        let change = match map.apply_change(&MapChange::AddNode(member)) {
+            Ok(()) => MapChange::SetNodeState { node_id, state },
+            Err(_) => declare_lost(node_id),
+        };
+        let _ = map.apply_change(&change);
+    }
+    map
+}
+
+/// Fails unless each of `node_ids` has answered or is among `lost_ids`.
+fn check_answers(
+    mut node_ids: BTreeSet<NodeId>,
+    reports: &Reports,
+    lost_ids: &BTreeSet<NodeId>,
+) -> Result<(), Refusal> {
+    node_ids.retain(|id| !reports.contains_key(id) && !lost_ids.contains(id));
+    match node_ids.is_empty() {
+        true => Ok(()),
+        false => Err(Refusal::Unreachable(node_ids.into_iter().collect())),
+    }
+}
+
+/// Returns the nodes that must answer before a group starts. `map` may be the initial one, or come from
+/// a node that was down for long, so a node that it gives no shard or lacks may hold the newest.
+fn list_known_nodes(
+    map: &ClusterMap,
+    members: &[MemberConfig],
+    reports: &Reports,
+) -> BTreeSet<NodeId> {
+    let member_ids = members.iter().map(|member| member.node_id);
+    let mut node_ids = list_unknown_peers(map, reports);
+    node_ids.extend(member_ids.filter(|id| map.find_node(*id).is_none()));
+    node_ids.extend((map.list_nodes().map(|(id, _)| id)).filter(|id| !map.is_lost(*id)));
+    node_ids
+}
+
 /// Returns the one node that may start a group by itself.
 fn find_initiator(map: &ClusterMap) -> Option<NodeId> {
     let founders = map.list_nodes().map(|(node_id, _)| node_id);
@@ -203,10 +277,11 @@ fn list_required_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
 /// A restarted voter reports itself as a learner until its Raft starts. It may be waiting for one of
 /// `lost_ids`, which only a commit would end, so a recovery does not count it.
 fn is_group_viable(map: &ClusterMap, reports: &Reports, lost_ids: &BTreeSet<NodeId>) -> bool {
-    let start_version = map.find_group().map(|group| group.group_id.start_version);
+    let get_rank = |group_id: GroupId| (group_id.get_history(), group_id.start_version);
+    let rank = map.find_group().map(|group| get_rank(group.group_id));
     let members = reports.values().filter_map(|report| report.member.as_ref());
     let views = members
-        .filter(|member| Some(member.admission.group_id.start_version) >= start_version)
+        .filter(|member| Some(get_rank(member.admission.group_id)) >= rank)
         .filter_map(|member| Some((member.admission.group_id, member.view.as_ref()?)));
     let Some((_, view)) = views.max_by_key(|(group_id, view)| (*group_id, view.log_index)) else {
         return false;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::client::Reports;
+use super::client::{Reports, list_unknown_peers};
 use super::protocol::Report;
 use super::voters::get_voter_count;
 use super::{ControlRole, GatewayStatus};
@@ -30,7 +30,10 @@ pub fn list_replication_problems(map: &ClusterMap, reports: &Reports) -> Vec<Str
             "{synced_count} of {replica_count} replicas are caught up"
         ));
     }
-    problems.extend(find_group_problem(map, reports).map(str::to_owned));
+    if let Some(problem) = find_group_problem(map, reports) {
+        problems.push(problem.to_owned());
+        problems.extend(find_unknown_peer_problem(map, reports));
+    }
     problems
 }
 
@@ -67,6 +70,22 @@ pub fn find_failure_problem(reports: &Reports) -> Option<String> {
     let write_count = failed_count + answered_count;
     (failed_count >= MIN_FAILED_WRITE_COUNT && failed_count > write_count / 100)
         .then(|| format!("{failed_count} of {write_count} writes failed in the last 5 s"))
+}
+
+/// Names the added nodes that keep a control group from starting, although `map` lacks them.
+fn find_unknown_peer_problem(map: &ClusterMap, reports: &Reports) -> Option<String> {
+    let node_ids = list_unknown_peers(map, reports).into_iter();
+    let node_ids = Vec::from_iter(
+        node_ids
+            .filter(|id| !reports.contains_key(id))
+            .map(|id| id.0),
+    );
+    (!node_ids.is_empty()).then(|| {
+        format!(
+            "node_ids={node_ids:?} were added to the cluster and do not answer; start them, or run \
+             `sorrel cluster recover` and name those that are lost"
+        )
+    })
 }
 
 /// The leader's voters must be those in the map, be enough, and all vote.

@@ -5,6 +5,7 @@
 //! path waits for this crate. `docs/control-plane.md` has the rules and their reasons.
 
 mod activity;
+mod added_nodes;
 mod client;
 mod core_port;
 mod disk_check;
@@ -29,12 +30,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
+use sorrel_net::config::ConfigError;
 use sorrel_net::link::LinkConnector;
 use sorrel_net::secrets::NodeSecrets;
 use sorrel_wire::frame::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use activity::GATEWAY_REPORT_LIFETIME;
+pub use added_nodes::save_added_nodes;
 pub use core_port::{CoreHandle, CorePort, CoreRequest, connect_core};
 pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
@@ -42,6 +45,7 @@ pub use raft::StateFileError;
 pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
 
 use self::activity::Activity;
+use self::added_nodes::AddedNodes;
 use self::client::Client;
 use self::member::Member;
 use self::raft::{Admission, GroupStore, MemberId};
@@ -58,12 +62,20 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The same on a node that is not a member, which only has idle links to close.
 const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How long a node stays out of a group that was dissolved on it. That covers the invitations in
+/// flight. A later one shows that the group has a quorum after all, because its recovery was refused.
+const DISSOLUTION_TIMEOUT: Duration = client::COMMIT_TIMEOUT.saturating_mul(2);
+
 /// Why the control plane stopped its node.
 #[derive(Debug, thiserror::Error)]
 pub enum ControlError {
     /// The state of the control group could not be read or deleted.
     #[error(transparent)]
     StateFile(#[from] StateFileError),
+
+    /// A node with an empty disk cannot read its list of added nodes.
+    #[error("{0}; copy this file from another node or from the operator's directory")]
+    AddedNodes(#[from] ConfigError),
 
     /// The node's credentials are from before a rotation of the relay key.
     #[error(
@@ -84,13 +96,14 @@ pub struct ControlPlane {
     node_id: NodeId,
     config: ControlConfig,
     registration: Option<MemberConfig>,
+    added_nodes: AddedNodes,
     key_epochs: Vec<u32>,
     state_file: raft::StateFile,
     core: CoreHandle,
     client: Arc<Client>,
     member: RwLock<Option<Arc<Member>>>,
-    /// Held while `member` is replaced. The value is the last group that was dissolved here.
-    admission_lock: tokio::sync::Mutex<Option<GroupId>>,
+    /// Held while `member` is replaced. The value is the last group that was dissolved here, and when.
+    admission_lock: tokio::sync::Mutex<Option<(GroupId, Instant)>>,
     /// Held while this node forms a group.
     formation_lock: tokio::sync::Mutex<()>,
     hints: Mutex<Hints>,
@@ -117,6 +130,7 @@ impl ControlPlane {
             node_id: config.node_id,
             config: config.control,
             registration: config.member.clone(),
+            added_nodes: AddedNodes::load(config, &core.get_map())?,
             key_epochs: secrets.relay_keys.iter().map(|key| key.key_epoch).collect(),
             state_file,
             core,
@@ -139,6 +153,7 @@ impl ControlPlane {
             error = self.watch_relay_key() => error,
             never = self.watch_disk() => match never {},
             never = self.watch_group() => match never {},
+            never = self.added_nodes.follow_map(self.core.clone()) => match never {},
             never = self.forward_proposals() => match never {},
             never = self.send_periodic_requests() => match never {},
             never = self.manage_voters() => match never {},
@@ -206,7 +221,10 @@ impl ControlPlane {
         }
         let previous = self.find_member();
         let is_stale = |member: &Arc<Member>| !admission.is_later_than(&member.get_admission());
-        if *dissolved_group == Some(admission.group_id) || previous.as_ref().is_some_and(is_stale) {
+        let is_dissolved = dissolved_group.is_some_and(|(group_id, dissolved_at)| {
+            group_id == admission.group_id && dissolved_at.elapsed() < DISSOLUTION_TIMEOUT
+        });
+        if is_dissolved || previous.as_ref().is_some_and(is_stale) {
             return Err(Refusal::WrongMember);
         }
         if let Some(previous) = previous {
@@ -227,7 +245,9 @@ impl ControlPlane {
         group_to_dissolve: Option<GroupId>,
     ) -> Result<bool, StateFileError> {
         let mut dissolved_group = self.admission_lock.lock().await;
-        *dissolved_group = group_to_dissolve.or(*dissolved_group);
+        if let Some(group_id) = group_to_dissolve {
+            *dissolved_group = Some((group_id, Instant::now()));
+        }
         let member = self.find_member();
         if let Some(member) = member.filter(|member| member.get_id() == member_id) {
             member.stop().await;

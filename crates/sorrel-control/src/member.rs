@@ -168,7 +168,7 @@ impl Member {
     /// disks were rolled back than the group can detect, and the core's map replaces its own.
     pub async fn catch_up(&self, core: &CoreHandle) -> Option<Arc<ClusterMap>> {
         let seen_map = core.get_map();
-        let is_current = |map: &Arc<ClusterMap>| map.get_version() >= seen_map.get_version();
+        let is_current = |map: &Arc<ClusterMap>| !seen_map.is_newer_than(map);
         if let Some(map) = self.find_map().filter(is_current) {
             return Some(map);
         }
@@ -214,7 +214,8 @@ impl Member {
             group.group_id == admission.group_id
                 && group.voters.contains(&admission.member_id.node_id)
         });
-        map.get_version() >= admission.map_version && !is_listed
+        let history = Some(admission.group_id.get_history());
+        (map.find_history(), map.get_version()) >= (history, admission.map_version) && !is_listed
     }
 
     /// Merges the write counts of every reachable voter, and returns whether Raft may start.

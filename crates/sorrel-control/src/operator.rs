@@ -8,7 +8,9 @@ use sorrel_net::link::LinkConnector;
 use sorrel_wire::frame::NodeId;
 use tokio::time::{Instant, sleep};
 
-use super::client::{CallError, Client, get_survey_interval, list_member_targets};
+use super::client::{
+    CallError, Client, get_survey_interval, list_member_targets, list_unknown_peers,
+};
 use super::formation::declare_lost;
 use super::protocol::{Outcomes, Recovery, Request, Response};
 use super::{ClusterStatus, Refusal};
@@ -67,6 +69,10 @@ pub enum OperatorError {
         /// All founders.
         node_count: usize,
     },
+
+    /// Only a new cluster may start without nodes that the operator has not named.
+    #[error("the cluster is not new: node_id={} was added to it", .0.0)]
+    NotNew(NodeId),
 
     /// A node refused the request.
     #[error(transparent)]
@@ -133,11 +139,20 @@ impl Operator {
 
     /// Declares that the disks of `lost_ids` are gone for good, and replaces the control group if
     /// they were its majority. Their shards continue from the replicas that survive.
-    pub async fn recover_cluster(&self, lost_ids: &BTreeSet<NodeId>) -> Result<(), OperatorError> {
+    ///
+    /// Those of `removed_ids` that an erased or outdated node takes for members count as lost too.
+    pub async fn recover_cluster(
+        &self,
+        lost_ids: &BTreeSet<NodeId>,
+        removed_ids: &BTreeSet<NodeId>,
+    ) -> Result<(), OperatorError> {
         let seeds = list_member_targets(&self.seeds);
         let (reports, map) = self.client.survey_cluster(seeds.clone()).await;
         let map = map.ok_or(OperatorError::NoAnswer)?;
-        let mut unknown_ids = lost_ids.clone();
+        let mut member_ids = list_unknown_peers(&map, &reports);
+        member_ids.extend(map.list_nodes().map(|(node_id, _)| node_id));
+        let lost_ids = lost_ids | &(removed_ids & &member_ids);
+        let mut unknown_ids = &lost_ids - &member_ids;
         unknown_ids.retain(|id| self.seeds.iter().all(|seed| seed.node_id != *id));
         check_nodes_exist(&map, &unknown_ids)?;
         let mut targets = seeds.iter().filter(|(id, _)| reports.contains_key(id));
@@ -178,6 +193,12 @@ impl Operator {
                 return Ok(absent_ids);
             }
             absent_ids = self.seeds.iter().map(|seed| seed.node_id).collect();
+            if let Some(map) = map.as_ref().filter(|_| is_late) {
+                let node_ids = &absent_ids | &list_unknown_peers(map, &reports);
+                if let Some(node_id) = node_ids.iter().find(|id| map.find_node(**id).is_none()) {
+                    return Err(OperatorError::NotNew(*node_id));
+                }
+            }
             absent_ids.retain(|node_id| !reports.contains_key(node_id));
             let (absent_count, node_count) = (absent_ids.len(), self.seeds.len());
             if is_late && absent_count > node_count / FOUNDERS_PER_ABSENCE {
@@ -187,7 +208,7 @@ impl Operator {
                 });
             }
             if is_late {
-                match self.recover_cluster(&absent_ids).await {
+                match self.recover_cluster(&absent_ids, &BTreeSet::new()).await {
                     // A node has started or stopped since the survey, or the new group is still busy.
                     Err(
                         OperatorError::Refused(_)

@@ -22,7 +22,7 @@ pub enum Request {
     ReportSilence,
     /// From the leader: start an empty member.
     Invite(Admission),
-    /// Delete this member, and join its group no more.
+    /// Delete this member, and refuse its group's invitations that are in flight.
     Dissolve(MemberId, GroupId),
     /// From an operator.
     Recover(Recovery),

@@ -1,5 +1,7 @@
 //! Answers the requests on accepted control links.
 
+use std::time::Duration;
+
 use sorrel_net::link::{Link, LinkSender};
 use sorrel_net::{RELEASE_VERSION, Role};
 use sorrel_wire::codec;
@@ -107,7 +109,10 @@ impl ControlPlane {
     async fn build_report(&self, known_version: MapVersion) -> Result<Response, Refusal> {
         // The member is read first: if it is gone, the map includes everything that it applied.
         let member = self.find_member().map(|member| member.build_report());
-        let (status, map) = self.core.query_status().await.ok_or(Refusal::Unavailable)?;
+        let (mut status, map) = self.core.query_status().await.ok_or(Refusal::Unavailable)?;
+        // The node that starts a group must hear from these too.
+        let unknown_nodes = self.added_nodes.list_unknown_nodes(&map).into_iter();
+        (status.silent_peers).extend(unknown_nodes.map(|node| (node.node_id, Duration::ZERO)));
         let activity = self.lock_activity();
         Ok(Response::Report(Box::new(Report {
             version: RELEASE_VERSION.to_owned(),

@@ -85,6 +85,7 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
             .unwrap_or_default()
             .as_nanos() as u64,
         noted_position: position_file::read_position(&config.credentials_directory)?,
+        requires_control_group: true,
         digest_key: derive_digest_key(secrets),
         mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,
         capacity_cells: (config.capacity.map(|size| to_cells("capacity", size))).transpose()?,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
 
-use super::{ClusterMap, ControlGroup, MapVersion, NodeEntry, ShardEntry};
+use super::{ClusterMap, ControlGroup, History, MapVersion, NodeEntry, ShardEntry};
 
 /// The entries that changed after `base_version`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,9 +22,17 @@ impl MapDelta {
         self.base_version == MapVersion::NONE
     }
 
-    /// Returns whether it is newer than `version`, and needs no newer base.
-    pub fn is_applicable_to(&self, version: MapVersion) -> bool {
-        (self.base_version..self.version).contains(&version)
+    /// Returns the history of the map that it leads to.
+    pub fn find_history(&self) -> Option<History> {
+        Some(self.group.as_ref()?.group_id.get_history())
+    }
+
+    /// Returns whether it is newer than `map`, and needs no newer base.
+    pub fn is_applicable_to(&self, map: &ClusterMap) -> bool {
+        match map.conflicts_with(self.find_history()) {
+            true => self.is_complete() && self.find_history() > map.find_history(),
+            false => (self.base_version..self.version).contains(&map.version),
+        }
     }
 }
 
@@ -49,9 +57,9 @@ impl ClusterMap {
     }
 
     /// Returns the newer map that `delta` leads to, or `None` if it is not applicable, continues
-    /// another history, or leads to an inconsistent map.
+    /// the maps of another group, or leads to an inconsistent map.
     pub fn merge_delta(&self, delta: MapDelta) -> Option<Self> {
-        if !delta.is_applicable_to(self.version) {
+        if !delta.is_applicable_to(self) {
             return None;
         }
         let mut map = self.clone();
@@ -74,7 +82,7 @@ impl ClusterMap {
     }
 
     /// Two control groups may give different maps the same version, and then a delta omits entries
-    /// that differ. Within one history, a shard's replicas change only with a higher epoch.
+    /// that differ. Within one group, a shard's replicas change only with a higher epoch.
     fn has_diverged_from(&self, delta: &MapDelta) -> bool {
         let group_id = delta.group.as_ref().map(|group| group.group_id);
         let is_successor = |(shard, entry): &(ShardId, ShardEntry)| {

@@ -21,11 +21,12 @@ pub struct ControlGroup {
 }
 
 /// Names a control group. A group is greater than the one that it replaced.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupId {
     /// The version of its first map.
     pub start_version: MapVersion,
-    /// Random. It separates groups that started from the same map.
+    /// Its [`History`](super::History), and random bits that separate groups which started from the
+    /// same map.
     pub nonce: u64,
 }
 
@@ -42,8 +43,7 @@ impl ClusterMap {
 
     /// Makes this map the first one of a new control group, and returns that group's ID.
     ///
-    /// The initial map advances by one version and keeps its epochs. So if wiped founders start a
-    /// group next to an existing cluster, that cluster's map supersedes theirs.
+    /// The initial map advances by one version and keeps its epochs, because no node votes in it.
     pub fn start_group(&mut self, nonce: u64, voters: BTreeSet<NodeId>) -> GroupId {
         match self.version {
             MapVersion::INITIAL => self.version.0 += 1,

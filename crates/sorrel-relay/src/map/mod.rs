@@ -6,6 +6,7 @@
 mod change;
 mod delta;
 mod group;
+mod history;
 mod placement;
 mod pods;
 mod topology;
@@ -20,6 +21,7 @@ use sorrel_wire::frame::NodeId;
 pub use change::{ChangeError, MapChange};
 pub use delta::MapDelta;
 pub use group::{ControlGroup, GroupId};
+pub use history::History;
 pub use placement::ClusterConfigError;
 pub use pods::{MAX_POD_COUNT, PodId};
 pub use topology::Topology;
@@ -28,7 +30,7 @@ pub use topology::find_most_common;
 /// Most replicas of one shard.
 pub const MAX_REPLICA_COUNT: usize = 5;
 
-/// Counts the changes of a [`ClusterMap`]. Two maps of one version are equal.
+/// Counts the changes of a [`ClusterMap`] within one [`History`].
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -20,8 +20,8 @@ use super::scrub::Scrubber;
 use super::subscriptions::Subscriptions;
 use super::sync::{self, Exports, PullResult, Pulls, Purpose};
 use super::transfers::{PROPOSAL_INTERVAL, Transfers};
-use super::{MAP_KEY, metadata, replica};
-use crate::map::{ClusterMap, MapChange, MapDelta, MapVersion, Topology};
+use super::{MAP_KEY, gossip, metadata, replica};
+use crate::map::{ClusterMap, MapChange, Topology};
 use crate::message::{PeerMessage, TunnelMessage};
 
 /// The resolution of every timeout. There is no timer per request.
@@ -83,6 +83,7 @@ impl Components {
                 let peer = context.peers.get_peer(node_id);
                 peer.record_connection();
                 peer.contact.record_connection(context.now);
+                gossip::announce_history(context, node_id);
                 context.send_heartbeat(node_id);
                 context.witnesses.handle_new_link();
                 self.handle_link_change(context, node_id);
@@ -96,6 +97,8 @@ impl Components {
                 self.handle_disconnection(context, node_id);
             }
             Input::PeerDisconnected(node_id) => self.handle_disconnection(context, node_id),
+            Input::Peer(node_id, message) if !gossip::admit_message(context, node_id, &message) => {
+            }
             Input::Peer(node_id, message) => {
                 let is_answer = matches!(
                     message,
@@ -108,9 +111,7 @@ impl Components {
                 }
                 self.handle_message(context, node_id, message)?;
             }
-            Input::Map(map) if map.get_version() > context.map.get_version() => {
-                self.install_map(context, map)?;
-            }
+            Input::Map(map) if map.is_newer_than(&context.map) => self.adopt_map(context, map)?,
             Input::Map(_) => {}
         }
         Ok(())
@@ -274,11 +275,12 @@ impl Components {
                 let probes = &mut context.peers.get_peer(node_id).probes;
                 probes.record_echo(context.now, probe, backlog);
             }
-            PeerMessage::Map(delta) => self.handle_map_delta(context, node_id, *delta)?,
-            PeerMessage::MapRequest => {
-                context.peers.get_peer(node_id).map_version = Some(MapVersion::NONE);
-                context.share_map(node_id);
+            PeerMessage::Map(delta) => {
+                if let Some(map) = gossip::receive_delta(context, node_id, *delta) {
+                    self.adopt_map(context, Arc::new(map))?;
+                }
             }
+            PeerMessage::MapRequest => gossip::send_complete_map(context, node_id),
             PeerMessage::WitnessRequest(request) => {
                 context.handle_witness_request(node_id, &request)?
             }
@@ -301,23 +303,19 @@ impl Components {
         Ok(())
     }
 
-    fn handle_map_delta(
-        &mut self,
-        context: &mut Context,
-        node_id: NodeId,
-        delta: MapDelta,
-    ) -> Result<(), StoreError> {
-        if !delta.is_applicable_to(context.map.get_version()) {
-            return Ok(());
+    /// Installs a newer map. No vote of this disk counts in another history, so there the node is a
+    /// new incarnation. That precedes the map in the log, and its links start again.
+    fn adopt_map(&mut self, context: &mut Context, map: Arc<ClusterMap>) -> Result<(), StoreError> {
+        if context.map.conflicts_with(map.find_history()) {
+            context.identity.forget_peers(&mut context.store)?;
+            self.start_incarnation(context)?;
+            for node_id in context.peers.list_connected_peers() {
+                context.actions.push_back(Action::Disconnect(node_id));
+                self.handle_disconnection(context, node_id);
+            }
+            self.coordinator.invalidate_epochs();
         }
-        let is_complete = delta.is_complete();
-        if let Some(map) = context.map.merge_delta(delta) {
-            context.peers.get_peer(node_id).map_version = Some(map.get_version());
-            self.install_map(context, Arc::new(map))?;
-        } else if !is_complete {
-            context.send_message(node_id, PeerMessage::MapRequest);
-        }
-        Ok(())
+        self.install_map(context, map)
     }
 
     pub fn flush(&mut self, context: &mut Context) -> Result<(), StoreError> {

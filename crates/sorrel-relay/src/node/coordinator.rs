@@ -157,6 +157,13 @@ impl Coordinator {
         });
     }
 
+    /// Makes the next [`Self::handle_map_change`] restart every write. No shard has epoch 0.
+    pub fn invalidate_epochs(&mut self) {
+        for (_, pending) in &mut self.pending {
+            pending.epoch = Epoch(0);
+        }
+    }
+
     /// Restarts the writes whose shard has a new epoch.
     pub fn handle_map_change(&mut self, context: &mut Context) {
         self.update_pending(context, |context, pending| {

@@ -21,6 +21,9 @@ pub struct NodeOptions {
     pub directory_id: u64,
     /// A [`NodeStatus::log_position`] of an earlier process, kept outside the data directory.
     pub noted_position: Option<(Incarnation, LogPosition)>,
+    /// The node votes in no shard until its map names a control group. The configured first map may
+    /// describe a cluster that is running elsewhere.
+    pub requires_control_group: bool,
     /// The key of the store's digests.
     pub digest_key: DigestKey,
     /// Most live cells in one mailbox.

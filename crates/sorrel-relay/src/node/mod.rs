@@ -9,6 +9,7 @@ mod coordinator;
 #[cfg(test)]
 mod format_tests;
 mod forwarding;
+mod gossip;
 mod heartbeats;
 mod interface;
 mod metadata;
@@ -77,7 +78,7 @@ impl<S: Store + 'static> Node<S> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let stored_map: Option<Arc<ClusterMap>> = metadata::load_value(&store, MAP_KEY)?;
         let map = stored_map
-            .filter(|map| map.get_version() >= initial_map.get_version())
+            .filter(|map| !initial_map.is_newer_than(map))
             .unwrap_or(initial_map);
         let identity = Identity::load(&mut store, options.directory_id, rng.random(), now)?;
         let corrupt_cells = CorruptCells::load(&store)?;

@@ -85,6 +85,7 @@ pub fn build_options() -> NodeOptions {
         node_id: NodeId(0),
         directory_id: 0,
         noted_position: None,
+        requires_control_group: false,
         digest_key: DigestKey([3; 16]),
         mailbox_quota_cells: 1 << 16,
         capacity_cells: None,

@@ -1,10 +1,12 @@
 //! Map deltas that are damaged, or come from another history.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sorrel_relay::Input;
-use sorrel_relay::map::{ClusterMap, MapChange, MapVersion};
+use sorrel_relay::map::{ClusterMap, History, Incarnation, MapChange, MapVersion};
+use sorrel_relay::message::PeerMessage;
 use sorrel_wire::codec;
 use sorrel_wire::frame::NodeId;
 
@@ -64,4 +66,94 @@ fn newer_map_of_another_control_group_replaces_every_entry() {
     for index in 0..3 {
         assert_eq!(cluster.get_node(index).get_map(), &expected_map);
     }
+}
+
+/// Returns a map of nodes 0, 1 and 2 in `history`, with `change_count` changes that move no shard.
+fn build_history_map(history: History, change_count: u32) -> ClusterMap {
+    let mut map = build_group_map(history.build_nonce(0), &[]);
+    for index in 0..change_count {
+        let voters = BTreeSet::from([NodeId(1 + index % 2)]);
+        map.apply_change(&MapChange::SetVoters(voters)).unwrap();
+    }
+    map
+}
+
+/// Returns nodes 0, 1 and 2 with empty disks and the initial map.
+fn start_without_group() -> Cluster {
+    let mut cluster = Cluster::start_three();
+    cluster.options.requires_control_group = true;
+    for index in 0..3 {
+        cluster.kill_node(index);
+    }
+    for index in 0..3 {
+        cluster.start_empty_node(index);
+    }
+    cluster
+}
+
+fn install_map(cluster: &mut Cluster, index: u32, map: &ClusterMap) {
+    let (now, input) = (cluster.now, Input::Map(Arc::new(map.clone())));
+    cluster.get_node(index).handle_input(now, input).unwrap();
+}
+
+#[test]
+fn initial_map_confirms_no_write_until_a_control_group_starts() {
+    let mut cluster = start_without_group();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.append(0, MAILBOX, 0..1).is_err());
+
+    cluster.map = build_group_map(1, &[]);
+    install_map(&mut cluster, 0, &build_group_map(1, &[]));
+    cluster.wait_until_healthy();
+    cluster.store_cells(0, MAILBOX, 0..1);
+}
+
+#[test]
+fn greater_history_continues_at_any_version_and_the_other_nodes_rejoin() {
+    for lesser_change_count in [0, 5, 50] {
+        let mut cluster = start_without_group();
+        let lesser_map = build_history_map(History::Automatic(Reverse(2)), lesser_change_count);
+        cluster.map = lesser_map.clone();
+        install_map(&mut cluster, 0, &lesser_map);
+        cluster.wait_until_healthy();
+        cluster.store_cells(0, MAILBOX, 0..3);
+        cluster.kill_node(2);
+        cluster.start_empty_node(2);
+        let greater_map = build_history_map(History::Automatic(Reverse(1)), 5);
+        cluster.map = greater_map.clone();
+        install_map(&mut cluster, 2, &greater_map);
+
+        cluster.wait_until_healthy();
+
+        for index in 0..3 {
+            let has_rejoined = cluster.get_status(index).incarnation != Incarnation::INITIAL;
+            assert_eq!(has_rejoined, index != 2, "index={index}");
+            let map = cluster.get_node(index).get_map();
+            assert_eq!(map.find_history(), greater_map.find_history());
+            assert_eq!(cluster.count_cells(index), 3);
+        }
+    }
+}
+
+#[test]
+fn votes_of_another_history_confirm_no_write() {
+    let mut cluster = start_without_group();
+    let lesser_map = build_history_map(History::Automatic(Reverse(2)), 0);
+    cluster.map = lesser_map.clone();
+    install_map(&mut cluster, 0, &lesser_map);
+    cluster.wait_until_healthy();
+    // The conflict lasts, and both histories have the same version and epoch.
+    cluster.drop_filter =
+        |message| matches!(message, PeerMessage::Map(delta) if delta.is_complete());
+    cluster.is_control_up = false;
+    let greater_map = build_history_map(History::Declared(1), 0);
+    install_map(&mut cluster, 2, &greater_map);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(**cluster.get_node(2).get_map(), greater_map);
+
+    assert!(cluster.append(2, MAILBOX, 0..1).is_err());
+
+    cluster.drop_filter = |_| false;
+    cluster.run_for(5 * SECOND);
+    assert_eq!(**cluster.get_node(0).get_map(), greater_map);
 }

@@ -167,6 +167,8 @@ impl ClusterOptions {
             // Snapshots are taken below the file system, where nothing marks them.
             directory_id: 0,
             noted_position,
+            // The simulator orders the changes of the map itself.
+            requires_control_group: false,
             digest_key: DIGEST_KEY,
             mailbox_quota_cells: self.mailbox_quota_cells,
             capacity_cells: self.capacity_cells,

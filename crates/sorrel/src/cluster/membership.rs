@@ -90,12 +90,10 @@ pub(super) async fn remove_nodes(
 }
 
 /// Declares `lost_ids` lost, and with them the removed nodes that an erased map lists again.
-pub(super) async fn recover_cluster(layout: &Layout, mut lost_ids: BTreeSet<NodeId>) -> Result<()> {
+pub(super) async fn recover_cluster(layout: &Layout, lost_ids: BTreeSet<NodeId>) -> Result<()> {
     let operator = layout.build_operator()?;
-    let map = operator.fetch_map().await.map_err(explain_error)?;
-    let listed_ids = map.list_nodes().map(|(node_id, _)| node_id);
-    lost_ids.extend(listed_ids.filter(|id| layout.summary.removed_node_ids.contains(id)));
-    (operator.recover_cluster(&lost_ids).await).map_err(explain_error)
+    let removed_ids = layout.summary.removed_node_ids.iter().copied().collect();
+    (operator.recover_cluster(&lost_ids, &removed_ids).await).map_err(explain_error)
 }
 
 /// Adds what the operator can do about `error`.
@@ -107,6 +105,9 @@ pub(super) fn explain_error(error: OperatorError) -> anyhow::Error {
         OperatorError::NoLeader => {
             "start the nodes that `sorrel cluster status` shows as unreachable, or run \
              `sorrel cluster recover` if they are gone for good"
+        }
+        OperatorError::NotNew(_) => {
+            "start all nodes, or run `sorrel cluster recover` and name those that are lost"
         }
         OperatorError::TooFewNodes { .. } => "run `sorrel cluster add-node` first",
         OperatorError::Refused(Refusal::Unreachable(_)) => "start them, or name them as lost too",

@@ -176,10 +176,28 @@ impl Layout {
         Ok(self.list_gateway_ids().split_off(previous_count))
     }
 
-    /// Saves the node list, also as the one that gateways start from.
+    /// Saves the node list, also as the one that gateways and nodes with empty disks start from.
     pub fn save_nodes(&self) -> Result<()> {
         self.save_summary()?;
+        self.save_added_nodes()?;
         self.update_gateway_configs()
+    }
+
+    fn save_added_nodes(&self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Config {
+            cluster: ClusterConfig,
+        }
+        let ids = self.list_node_ids();
+        let config_file = self.get_config_file(ids[0]);
+        let Config { mut cluster } = load_toml(&config_file)?;
+        cluster.load_founders(&config_file)?;
+        let mut nodes = self.summary.nodes.clone();
+        nodes.retain(|node| (cluster.nodes.iter()).all(|founder| founder.node_id != node.node_id));
+        write_in_parallel(&ids, |id| {
+            let directory = self.get_credentials_directory(*id);
+            Ok(sorrel_control::save_added_nodes(&directory, &nodes)?)
+        })
     }
 
     pub fn sign_relay_key(&self, key: &RelayKeySeed) -> Result<SignedRelayKey> {

@@ -6,6 +6,7 @@ mod command_line;
 mod config_files;
 mod faults;
 mod fixtures;
+mod formation;
 mod gateway_restart;
 mod mailbox_client;
 mod membership;

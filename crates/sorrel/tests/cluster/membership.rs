@@ -32,7 +32,7 @@ async fn wait_for_gateway_links(cluster: &LocalCluster, node_count: usize) {
     wait_until(async || fetch_page(&health_url).await.unwrap().status_code == 200).await;
 }
 
-async fn kill_nodes(cluster: &mut LocalCluster, indexes: &[usize]) {
+pub async fn kill_nodes(cluster: &mut LocalCluster, indexes: &[usize]) {
     for index in indexes {
         cluster.kill(ProcessId::Node(*index)).await.unwrap();
     }

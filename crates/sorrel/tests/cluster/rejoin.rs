@@ -63,7 +63,7 @@ fn get_data_directory(cluster: &LocalCluster, index: usize) -> PathBuf {
         .unwrap()
 }
 
-fn read_log(cluster: &LocalCluster, index: usize) -> String {
+pub fn read_log(cluster: &LocalCluster, index: usize) -> String {
     fs::read_to_string(&cluster.get_manifest().nodes[index].log_file).unwrap()
 }
 

@@ -167,6 +167,14 @@ impl Identity {
         Ok(())
     }
 
+    /// For a map of another history, in which the same incarnations name other disks.
+    pub fn forget_peers(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        self.checked_peers.clear();
+        self.observed.clear();
+        self.is_observed_saved = false;
+        self.save_observed(store)
+    }
+
     fn is_verified(&self) -> bool {
         self.record.unverified_position.is_none()
     }
@@ -242,9 +250,11 @@ impl Context {
         }
         self.confirm_witness_record()?;
         let is_registered = self.is_registered();
+        let has_group = self.map.find_group().is_some() || !self.options.requires_control_group;
         for shard in &self.held_shards {
             let (index, entry) = (usize::from(shard.0), self.map.get_shard(*shard));
             self.is_source[index] = is_registered
+                && has_group
                 && !self.is_importing(*shard)
                 && entry.list_sources().any(|source| source == node_id)
                 && (self.is_source[index] || self.has_enough_witnesses(entry));

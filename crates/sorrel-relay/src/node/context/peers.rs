@@ -11,7 +11,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::contact::Contact;
 use super::lag::LinkProbes;
-use crate::map::{ClusterMap, MapVersion};
+use crate::map::{ClusterMap, History, MapVersion};
 use crate::message::SpaceLevel;
 
 /// A neighbor without a heartbeat for this long is not live. It is also the subscription lease.
@@ -40,6 +40,8 @@ pub struct Peers {
 pub struct Peer {
     /// The newest version that the peer has reported or was sent on the current link.
     pub map_version: Option<MapVersion>,
+    /// That of the last delta from the peer. A replaced link may still deliver messages.
+    pub history: Option<History>,
     pub space_level: SpaceLevel,
     pub contact: Contact,
     pub probes: LinkProbes,
@@ -116,6 +118,11 @@ impl Peers {
             .values()
             .filter(|peer| peer.is_connected())
             .count()
+    }
+
+    pub fn list_connected_peers(&self) -> Vec<NodeId> {
+        let peers = self.peers.iter().filter(|(_, peer)| peer.is_connected());
+        peers.map(|(node_id, _)| *node_id).collect()
     }
 
     pub fn is_neighbor(&self, node_id: NodeId) -> bool {
