@@ -234,8 +234,21 @@ impl Components {
     pub fn list_silent_members(&mut self, database: &mut Database) -> StorageResult<Vec<DeviceId>> {
         match &self.group {
             Some(group) => {
-                self.repair
-                    .list_silent_members(group, &self.liveness, &mut self.history, database)
+                let mut silent_ids = self.repair.list_silent_members(
+                    group,
+                    &self.liveness,
+                    &mut self.history,
+                    database,
+                )?;
+                let head_requests = &self.reassembly.head_requests;
+                silent_ids.extend(
+                    group
+                        .iterate_peer_ids()
+                        .filter(|&id| head_requests.has_gap(id)),
+                );
+                silent_ids.sort();
+                silent_ids.dedup();
+                Ok(silent_ids)
             }
             None => Ok(Vec::new()),
         }
@@ -319,7 +332,9 @@ impl Components {
 
     /// Returns whether this device knows of every blob that it is owed, once it is drained.
     fn knows_heads(&self) -> bool {
-        self.history.has_heads() && !self.repair.is_mailbox_lost()
+        self.history.has_heads()
+            && !self.repair.is_mailbox_lost()
+            && !self.reassembly.head_requests.has_any_gap()
     }
 
     fn has_read_mailboxes(&self, context: &Context) -> bool {
@@ -355,9 +370,6 @@ impl Components {
         mut is_new_drain: bool,
         context: &mut Context,
     ) -> StorageResult {
-        if is_new_drain {
-            self.reassembly.sweep(&mut context.database)?;
-        }
         self.links.erase_keys(group, context);
         let has_inventory = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
         if group.iterate_peer_ids().all(has_inventory) {
@@ -377,6 +389,7 @@ impl Components {
             exchange: &mut self.exchange,
         };
         self.repair.drive(inputs, is_new_drain, context)?;
+        self.clean_up_fragments(group, is_new_drain, context)?;
         let changed_authors = self.acknowledge_changes(context);
         // Records may have arrived in commits that did not get here.
         let changed_authors = (!is_new_drain).then_some(&changed_authors);

@@ -48,6 +48,8 @@ pub(crate) enum Table {
     TokenSession = 21,
     /// Bucket and arrival index: fragments of small messages from a backlog.
     Spool = 22,
+    /// Page index: the digests of completed messages.
+    CompletedMessages = 40,
     // Only until a device of version 1 has drained its old mailboxes.
     /// Arrival index: a cell.
     ImportedCell = 14,
@@ -81,6 +83,7 @@ pub(crate) enum Singleton {
     WakeTickets = 25,
     WakeUps = 26,
     Wallet = 30,
+    HeadRequests = 40,
 }
 
 impl From<Singleton> for Key {

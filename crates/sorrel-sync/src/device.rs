@@ -7,6 +7,8 @@ mod credits;
 mod events;
 #[cfg(test)]
 mod faulty_member_tests;
+#[cfg(test)]
+mod fragment_tests;
 mod push_calls;
 mod reading;
 #[cfg(test)]

@@ -55,6 +55,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         PushRegistration,
         WakeTickets,
         WakeUps,
+        HeadRequests,
     ]
 };
 
@@ -78,6 +79,7 @@ const ALL_TABLES: &[Table] = {
         Spool,
         ImportedCell,
         ImportedRecord,
+        CompletedMessages,
     ]
 };
 
@@ -95,6 +97,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,
         Singleton::Reassembly => Fixtures::assert_samples::<reassembly::StoredReassembly>,
+        Singleton::HeadRequests => Fixtures::assert_samples::<ByDevice<reassembly::HeadRequest>>,
         Singleton::History => Fixtures::assert_samples::<history::StoredHistory>,
         Singleton::Outbox => Fixtures::assert_samples::<outbox::StoredOutbox>,
         Singleton::Exchange => Fixtures::assert_samples::<ByDevice<exchange::PeerExchange>>,
@@ -124,6 +127,7 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         Table::SendKey => Fixtures::assert_samples::<BlobId>,
         Table::Partial => Fixtures::assert_samples::<reassembly::Partial>,
         Table::Fragment => Fixtures::assert_samples::<Fragments>,
+        Table::CompletedMessages => Fixtures::assert_samples::<Vec<reassembly::MessageDigest>>,
         Table::Stream => Fixtures::assert_samples::<history::Stream>,
         Table::Epoch => Fixtures::assert_samples::<Epoch>,
         Table::TokenSession => Fixtures::assert_samples::<(u32, u32)>,

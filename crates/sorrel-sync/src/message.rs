@@ -123,6 +123,7 @@ pub(crate) struct Lag {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inventory {
     /// The sender knows all that was sent before this epoch. A new device does not, at first.
+    /// If it is false, the recipient's statuses name its queued records too.
     pub has_heads: bool,
     /// The epoch of its last loss of unknown size, which a new device then reports too.
     pub lost_history_epoch: Option<u64>,

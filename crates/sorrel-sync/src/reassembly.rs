@@ -4,26 +4,31 @@
 //! commit rewrote most of the storage's index. Those fragments wait in the *spool*: a few buckets,
 //! which are joined in memory.
 
+mod cleanup;
+mod completed;
+mod head_requests;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::cleanup::CleanupInputs;
+use self::completed::CompletedMessages;
+use self::head_requests::HeadRequests;
+#[cfg(test)]
+pub(crate) use self::{
+    cleanup::MAX_CELLS_PER_SENDER, completed::MessageDigest, head_requests::HeadRequest,
+};
 use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Key, PagedScan, Singleton, Table};
-use crate::envelope::{FRAGMENT_BYTES, Fragment, MAX_FRAGMENT_COUNT, MessageKind};
+use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
+use crate::envelope::{FRAGMENT_BYTES, Fragment, MessageKind};
 use crate::identity::DeviceId;
 use crate::outgoing::MAX_PRIORITY_CELLS;
 use crate::record::MAX_BLOB_BYTES;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
-
-/// Most incomplete messages kept per sender after a drain: twice what its uploads can have begun.
-const MAX_PARTIALS_PER_SENDER: usize = 128;
-
-/// Most fragments kept per sender after a drain.
-const MAX_FRAGMENTS_PER_SENDER: usize = 3 * MAX_FRAGMENT_COUNT;
 
 /// Cells of a backlog from which the spool is used.
 const MIN_SPOOLED_BACKLOG_CELLS: usize = 1024;
@@ -38,8 +43,12 @@ const SPOOL_BUCKET_COUNT: u64 = 64;
 #[derive(Default)]
 pub(crate) struct Reassembly {
     stored: Cached<StoredReassembly>,
-    /// [`StoredReassembly::change_count`] when the last drain was complete.
-    swept_change_count: Option<u64>,
+    completed: CompletedMessages,
+    pub head_requests: HeadRequests,
+    /// [`StoredReassembly::change_count`] at the last cleanup.
+    cleaned_change_count: u64,
+    /// No record was missing in the last commit with drained mailboxes.
+    was_complete: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -98,6 +107,8 @@ pub(crate) fn insert_fragment(groups: &mut FragmentGroups, sender: DeviceId, fra
 
 impl Reassembly {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.completed.transfer(database, direction)?;
+        self.head_requests.transfer(database, direction)?;
         self.stored
             .transfer(database, Singleton::Reassembly, direction)
     }
@@ -156,13 +167,15 @@ impl Reassembly {
             return Ok(fragments.remove(&0));
         }
         let database = &mut context.database;
+        if self.completed.contains(id, database)? {
+            return Ok(None);
+        }
         let stored: Option<Partial> = match self.stored.partial_count {
             0 => None,
             _ => database.get(id.get_key())?,
         };
         if let Some(partial) = &stored {
-            let bits = &partial.received_bits;
-            fragments.retain(|&index, _| bits[usize::from(index / 8)] & (1 << (index % 8)) == 0);
+            fragments.retain(|&index, _| !partial.has_fragment(index));
         }
         let stored_count = stored.as_ref().map_or(0, |partial| partial.received_count);
         let is_complete = stored_count + fragments.len() == fragment_count;
@@ -174,9 +187,10 @@ impl Reassembly {
                     content.insert_fragments(fragments)
                 })?;
             }
+            self.completed.insert(id, database)?;
             return Ok(Some(content.finish()));
         }
-        let Some(first_index) = fragments.keys().next() else {
+        let Some(&first_index) = fragments.keys().next() else {
             return Ok(None);
         };
         let counters = &mut *self.stored;
@@ -195,45 +209,9 @@ impl Reassembly {
             partial.received_bits[usize::from(index / 8)] |= 1 << (index % 8);
         }
         // One entry for all of them, because an entry costs far more than its bytes.
-        let key = id
-            .get_fragment_prefix()
-            .with_bytes(&first_index.to_be_bytes());
-        database.put(key, &fragments)?;
+        database.put(id.get_fragment_key(first_index), &fragments)?;
         database.put(id.get_key(), &partial)?;
         Ok(None)
-    }
-
-    /// Deletes the oldest incomplete messages beyond each sender's limits.
-    ///
-    /// The mailbox has just been drained, so it does not have their missing fragments. Most are
-    /// remains of replaced statuses and of duplicates. No clock is involved, so a wrong one drops
-    /// nothing.
-    pub fn sweep(&mut self, database: &mut Database) -> StorageResult {
-        let change_count = Some(self.stored.change_count);
-        if self.stored.partial_count == 0
-            || std::mem::replace(&mut self.swept_change_count, change_count) == change_count
-        {
-            return Ok(());
-        }
-        let mut partials_by_sender = BTreeMap::<_, Vec<_>>::new();
-        let mut scan = PagedScan::<Partial>::with_prefix(Key::new(Table::Partial));
-        while let Some((_, partial)) = scan.read_next(database)? {
-            if !self.stored.unassembled.contains(&partial.id) {
-                let partials = partials_by_sender.entry(partial.id.sender).or_default();
-                partials.push((partial.changed_at, partial.received_count, partial.id));
-            }
-        }
-        for mut partials in partials_by_sender.into_values() {
-            partials.sort_by_key(|&(changed_at, ..)| std::cmp::Reverse(changed_at));
-            let mut fragment_count = 0;
-            for (rank, (_, received_count, id)) in partials.into_iter().enumerate() {
-                fragment_count += received_count;
-                if rank >= MAX_PARTIALS_PER_SENDER || fragment_count > MAX_FRAGMENTS_PER_SENDER {
-                    self.take_partial(id, database, drop)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     fn append_to_spool(
@@ -243,6 +221,9 @@ impl Reassembly {
     ) -> StorageResult {
         let mut buckets = BTreeMap::<_, Vec<_>>::new();
         for (id, fragments) in groups {
+            if self.completed.contains(id, database)? {
+                continue;
+            }
             let bucket = buckets.entry(id.message_id % SPOOL_BUCKET_COUNT);
             bucket.or_default().push((id, fragments));
         }
@@ -288,6 +269,12 @@ impl Reassembly {
         self.stored.partial_count -= 1;
         self.stored.unassembled.retain(|other| *other != id);
         database.delete(id.get_key())
+    }
+}
+
+impl Partial {
+    fn has_fragment(&self, index: u16) -> bool {
+        self.received_bits[usize::from(index / 8)] & (1 << (index % 8)) != 0
     }
 }
 
@@ -354,6 +341,12 @@ impl MessageId {
 
     pub fn get_fragment_prefix(self) -> Key {
         Key::new(Table::Fragment).with_bytes(&self.get_key()[1..])
+    }
+
+    /// Returns the key of the stored fragments whose lowest index is `first_index`.
+    fn get_fragment_key(self, first_index: u16) -> Key {
+        self.get_fragment_prefix()
+            .with_bytes(&first_index.to_be_bytes())
     }
 }
 

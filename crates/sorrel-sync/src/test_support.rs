@@ -164,6 +164,12 @@ impl TestRelay {
         (mailbox.cells).extend(cells.into_iter().map(|cell| (cell.id, cell)));
     }
 
+    /// Removes `cell_count` cells without tombstones, so that a test can append them later.
+    pub fn take_cells(&mut self, mailbox_id: MailboxId, cell_count: usize) -> Vec<Cell> {
+        let cells = &mut self.mailboxes.get_mut(&mailbox_id).unwrap().cells;
+        Vec::from_iter((0..cell_count).map(|_| cells.pop_first().unwrap().1))
+    }
+
     /// Deletes the slots, to keep a stored relay small.
     pub fn delete_slots(&mut self) {
         self.slots.clear();

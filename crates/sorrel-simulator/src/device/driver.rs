@@ -9,6 +9,7 @@ use sorrel_sync::{Device, DeviceError, RuntimeConfig, StorageError};
 use super::connections::Direction;
 use super::disk::{Disk, ProcessStorage};
 use super::oracle::{DeviceHandle, EpochView};
+use super::script::{LOW_MEMORY_BLOB_BYTES, ProcessKind};
 use super::simulation::{Process, ProcessId, ScheduledEvent, Simulation};
 use crate::engine::time::SECOND;
 
@@ -64,8 +65,16 @@ impl Simulation {
         config
     }
 
-    pub(super) fn open_device(&mut self, disk: &Disk, clock_offset_ms: i64) -> SimulatedDevice {
-        let config = self.build_runtime_config();
+    pub(super) fn open_device(
+        &mut self,
+        disk: &Disk,
+        clock_offset_ms: i64,
+        kind: ProcessKind,
+    ) -> SimulatedDevice {
+        let mut config = self.build_runtime_config();
+        if kind == ProcessKind::LowMemory {
+            config.max_assembled_blob_bytes = LOW_MEMORY_BLOB_BYTES as usize;
+        }
         Device::open(
             disk.open_storage(),
             config,
@@ -112,7 +121,8 @@ impl Simulation {
     pub(super) fn restart_process(&mut self, process_id: ProcessId) {
         self.kill_process(process_id);
         let host = &self.hosts[process_id.device.0];
-        let opened_device = self.open_device(&host.disk.clone(), host.clock_offset_ms);
+        let kind = host.get_process_kind(process_id.index);
+        let opened_device = self.open_device(&host.disk.clone(), host.clock_offset_ms, kind);
         self.start_process(process_id.device, process_id.index, opened_device);
     }
 

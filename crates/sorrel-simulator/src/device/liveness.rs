@@ -8,6 +8,7 @@ use super::faults::FaultRates;
 use super::network::LinkProperties;
 use super::oracle::DeviceHandle;
 use super::relay::{Availability, RelayLimits};
+use super::script::ProcessKind;
 use super::simulation::{Presence, Simulation};
 use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 
@@ -146,7 +147,7 @@ impl Simulation {
         }
     }
 
-    /// Ends every fault, lifts the relay's limits and puts every device online. Wrong clocks stay
+    /// Ends every fault, lifts the relay's limits and runs every app online. Wrong clocks stay
     /// wrong, because nothing promises that they are corrected.
     pub fn stop_faults(&mut self) {
         self.set_fault_rates(FaultRates::default());
@@ -161,6 +162,9 @@ impl Simulation {
         }
         for device in self.list_live_devices() {
             self.set_disk_full(device, false);
+            if self.hosts[device.0].get_process_kind(0) == ProcessKind::LowMemory {
+                self.restart_processes(device, &[ProcessKind::App]);
+            }
             self.set_link(device, LinkProperties::default());
             self.set_presence(device, Presence::Online);
         }
@@ -172,6 +176,19 @@ impl Simulation {
     pub fn assert_silence(&mut self) {
         if !(0..MAX_SETTLING_PERIODS).any(|_| self.run_silence_period()) {
             self.fail(format_args!("no silence in {MAX_SETTLING_PERIODS} periods"));
+        }
+    }
+
+    /// Requires that no member of a converged and silent group stores a part of a message.
+    #[track_caller]
+    pub fn assert_no_fragments(&mut self) {
+        for device in self.list_live_devices() {
+            let entry_count = self.count_fragment_entries(device);
+            if entry_count > 0 && matches!(self.get_sync_state(device), SyncState::Synced { .. }) {
+                self.fail(format_args!(
+                    "leftover fragments: {device:?} has entry_count={entry_count}"
+                ));
+            }
         }
     }
 

@@ -48,5 +48,5 @@ pub use query::{DeviceTraffic, RelayTraffic};
 pub use relay::{Availability, RelayDefect, RelayLimits, UpdateFault};
 pub use retention::{Retention, RetentionArguments, measure_retention, run_retention_command};
 pub use schedule::{Profile, RunSummary, ScheduleOptions, run_schedule};
-pub use script::Backup;
+pub use script::{Backup, LOW_MEMORY_BLOB_BYTES, ProcessKind};
 pub use simulation::{Presence, Simulation, SimulationConfig};

@@ -144,6 +144,12 @@ impl Simulation {
         self.oracle.holds_blob(device, blob)
     }
 
+    /// Counts the entries with fragments on the disk of `device`.
+    pub fn count_fragment_entries(&mut self, device: DeviceHandle) -> usize {
+        let result = self.oracle.inspect(device).count_fragment_entries();
+        result.expect("the disk is intact")
+    }
+
     /// Returns how many mailboxes `device` has had.
     pub fn count_mailboxes(&self, device: DeviceHandle) -> usize {
         self.oracle.list_mailbox_ids(device).len()

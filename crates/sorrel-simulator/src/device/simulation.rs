@@ -21,7 +21,7 @@ use super::network::{ConnectionId, LinkProperties};
 use super::oracle::{DeviceHandle, EpochView, Oracle, Violation};
 use super::relay::{ModelRelay, RelayAction, RelayLimits, RelayTask};
 use super::relay_tier::RelayTier;
-use super::script::PushHost;
+use super::script::{ProcessKind, PushHost};
 use crate::engine::time::{DAY, EventKey, EventQueue};
 use crate::engine::trace::{Trace, VirtualTime};
 use crate::relay;
@@ -104,6 +104,8 @@ pub(super) struct Host {
     pub disk: Disk,
     /// Empty once the installation is destroyed.
     pub processes: Vec<Process>,
+    /// By process index. Further processes are apps.
+    pub process_kinds: Vec<ProcessKind>,
     pub presence: Presence,
     pub is_awake: bool,
     pub session_event: Option<EventKey>,
@@ -117,6 +119,12 @@ pub(super) struct Host {
     /// Bytes sent on connections that have closed.
     pub uploaded_bytes: u64,
     pub overloaded_message_count: u64,
+}
+
+impl Host {
+    pub fn get_process_kind(&self, index: usize) -> ProcessKind {
+        *self.process_kinds.get(index).unwrap_or(&ProcessKind::App)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

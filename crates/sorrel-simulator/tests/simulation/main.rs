@@ -10,6 +10,7 @@ mod custody;
 mod delivery;
 mod device_faults;
 mod epochs;
+mod fragments;
 mod history;
 mod losses;
 mod removals;

@@ -25,6 +25,12 @@ fn keeps_every_promise_under_roster_churn_and_restores() {
 }
 
 #[test]
+fn keeps_every_promise_with_backlogs_and_low_memory_processes() {
+    let summaries = run_seeds(0..40, Profile::Backlog);
+    assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 10_000);
+}
+
+#[test]
 fn delivers_every_blob_although_the_relay_loses_everything() {
     let summaries = run_seeds(0..50, Profile::RelayWipe);
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 1000);

@@ -8,11 +8,12 @@ use super::Components;
 use crate::context::Context;
 use crate::envelope::{Fragment, MessageKind};
 use crate::exchange::schedule_acknowledgment;
+use crate::group::Group;
 use crate::history::parse_records;
 use crate::identity::DeviceId;
 use crate::message::{Report, Status};
 use crate::reader::{Delivery, Source};
-use crate::reassembly::{FragmentGroups, insert_fragment};
+use crate::reassembly::{CleanupInputs, FragmentGroups, insert_fragment};
 use crate::storage::StorageResult;
 
 /// Bytes of complete messages above which their records are stored before the next is joined. The
@@ -83,6 +84,51 @@ impl Components {
             Self::schedule_plan(context);
         }
         authors
+    }
+
+    /// Deletes superseded fragments, and asks about those of unknown messages. All mailboxes are drained.
+    pub(super) fn clean_up_fragments(
+        &mut self,
+        group: &Group,
+        is_new_drain: bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        let inputs = CleanupInputs {
+            group,
+            roster: &self.roster,
+            exchange: &self.exchange,
+            repair: &self.repair,
+            knows_heads: self.knows_heads(),
+            history: &mut self.history,
+            is_new_drain,
+        };
+        self.reassembly
+            .delete_superseded(inputs, &mut context.database)?;
+        if self.history.has_heads() {
+            let has_heads = |peer_id| {
+                self.liveness.get_inventory_epoch(peer_id) == Some(group.epoch)
+                    && !self.repair.is_without_heads(peer_id)
+            };
+            let requests = &mut self.reassembly.head_requests;
+            requests.send_requests(group, has_heads, &mut self.exchange, &mut context.timers);
+        }
+        Ok(())
+    }
+
+    /// Ends the request for the heads of `sender`, if `report` is from the status that answers it.
+    pub(super) fn apply_head_answer(
+        &mut self,
+        sender: DeviceId,
+        report: &Report,
+        context: &mut Context,
+    ) {
+        let requests = &mut self.reassembly.head_requests;
+        let had_gap = requests.has_gap(sender);
+        if requests.apply_status(sender, report.epoch, report.seen_counter) {
+            self.exchange.announce(sender, &mut context.timers);
+            // The missing records that take the place of that gap are reported at once.
+            self.was_drained &= !had_gap;
+        }
     }
 
     /// Returns whether what `sender` has written to `source` is part of their current exchange.

@@ -175,6 +175,7 @@ impl Components {
             context,
         );
         self.repair.apply_status(sender, &status, context);
+        self.apply_head_answer(sender, &status.report, context);
         self.transfers.apply_request(sender, status.repair_request);
         self.shares
             .apply_request(sender, status.share_request, context);
@@ -394,7 +395,11 @@ impl Components {
             .iterate_authors()
             .filter(|&author| needs_heads && self.history.has_copy(author, &self.roster));
         Ok(Inventory {
-            has_heads: self.history.has_heads(),
+            has_heads: self.history.has_heads()
+                && !self
+                    .reassembly
+                    .head_requests
+                    .is_asking(peer_id, group.epoch),
             lost_history_epoch: self.history.get_lost_history_epoch(),
             copied_ids: copied_ids.collect(),
             unapplied,

@@ -95,8 +95,11 @@ impl<S: Storage> Device<S> {
                 roster,
                 outbox,
                 history,
+                reassembly,
+                repair,
                 ..
             } = components;
+            reassembly.delete_applied(repair, &mut context.database)?;
             let own_id = identities.get_current_id();
             let member_ids = roster.iterate_members().map(|(id, _)| id);
             let peer_ids = Vec::from_iter(member_ids.filter(|&id| id != own_id));

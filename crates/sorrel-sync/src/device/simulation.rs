@@ -6,6 +6,7 @@ use sorrel_wire::{Cell, CellId, MailboxId, WriteKey};
 
 use super::Device;
 use crate::context::Context;
+use crate::database::{Key, Table};
 use crate::envelope::MessageKind;
 use crate::error::DeviceError;
 use crate::history::{BranchId, StoredRecord};
@@ -94,6 +95,20 @@ impl<S: Storage> Device<S> {
         self.transact(
             |_, context| Ok(StoredRecord::load_held(id, &mut context.database)?.is_some()),
         )
+    }
+
+    /// Counts the stored entries with fragments of messages.
+    pub fn count_fragment_entries(&mut self) -> Result<usize, DeviceError> {
+        self.transact(|_, context| {
+            let mut entry_count = 0;
+            for prefix in [Table::Fragment, Table::Spool].map(Key::new) {
+                let storage = &mut context.database.storage;
+                entry_count += storage
+                    .scan(&prefix, &prefix.get_prefix_end(), usize::MAX)?
+                    .len();
+            }
+            Ok(entry_count)
+        })
     }
 
     /// Starts a group of all `devices`, which are linked and not yet added, without roster entries.

@@ -4,6 +4,7 @@
 //! faults. Then the faults stop, and the group must converge with no more help than a user would
 //! give: the devices come online, and a lost device that `waiting` names is removed by force.
 
+mod backlogs;
 mod cluster_rounds;
 mod operations;
 mod wake_ups;
@@ -38,6 +39,8 @@ pub enum Profile {
     RelayWipe,
     /// `Lifecycle`, with push endpoints and outages of the notifier.
     WakeUps,
+    /// `Lifecycle`, with long backlogs behind partial uploads, and with low-memory processes.
+    Backlog,
 }
 
 /// Selects one random schedule.
@@ -85,6 +88,8 @@ struct Schedule {
     rng: SeededRng,
     backups: Vec<Backup>,
     blob_count: u64,
+    /// Bytes of backlogs and large blobs.
+    bulk_bytes: u32,
     copy_count: u64,
     wake_up_check_count: u64,
 }
@@ -117,6 +122,7 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         rng,
         backups: Vec::new(),
         blob_count: 0,
+        bulk_bytes: 0,
         copy_count: 0,
         wake_up_check_count: 0,
     };
@@ -184,6 +190,7 @@ impl Schedule {
         {
             self.simulation.assert_silence();
             self.simulation.run_until_converged();
+            self.simulation.assert_no_fragments();
         }
     }
 

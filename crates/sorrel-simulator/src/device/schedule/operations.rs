@@ -57,6 +57,10 @@ pub enum Operation {
     Clone,
     SetProcessCount,
     ChangePushState,
+    SendBacklog,
+    SendLargeBlob,
+    /// Runs the app, a low-memory process, or two processes.
+    SetProcessKinds,
 }
 
 /// Every round has these.
@@ -95,13 +99,19 @@ const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::SetProcessCount, 4),
 ];
 
+const BACKLOG_WEIGHTS: &[(Operation, u32)] = &[
+    (Operation::SendBacklog, 6),
+    (Operation::SendLargeBlob, 3),
+    (Operation::SetProcessKinds, 10),
+];
+
 impl Operation {
     /// Each operation but the base ones is absent from a third of the rounds, because one that is
     /// always present masks the executions that need its absence. Some are more frequent instead.
     pub fn sample_weights(profile: Profile, rng: &mut SeededRng) -> Vec<(Self, u32)> {
         let profile_weights = match profile {
             Profile::Delivery => &[(Self::Destroy, 1)][..],
-            Profile::Lifecycle | Profile::WakeUps => LIFECYCLE_WEIGHTS,
+            Profile::Lifecycle | Profile::WakeUps | Profile::Backlog => LIFECYCLE_WEIGHTS,
             Profile::RelayWipe => &[(Self::WipeRelay, 4), (Self::Add, 3)],
         };
         let mut weights = [FAULT_WEIGHTS, profile_weights].concat();
@@ -111,6 +121,9 @@ impl Operation {
         }
         weights.extend(BASE_WEIGHTS);
         weights.extend((profile == Profile::WakeUps).then_some((Self::ChangePushState, 40)));
+        if profile == Profile::Backlog {
+            weights.extend(BACKLOG_WEIGHTS);
+        }
         weights
     }
 }
@@ -177,6 +190,9 @@ impl Schedule {
             }
             Operation::InjectPoison | Operation::InjectSeal => {}
             Operation::ChangePushState => self.change_push_state(device),
+            Operation::SendBacklog => self.send_backlog(device)?,
+            Operation::SendLargeBlob => self.send_large_blob(device)?,
+            Operation::SetProcessKinds => self.restart_random_processes(device),
             Operation::WipeRelay => simulation.wipe_relay(),
             Operation::SetProcessCount => {
                 simulation.set_process_count(device, rng.random_range(1..=2));

@@ -10,6 +10,18 @@ use crate::device::network::LinkProperties;
 use crate::device::oracle::{AppState, DeviceHandle};
 use crate::device::simulation::{Host, Presence, ProcessId, Simulation};
 
+/// The largest blob of a [`ProcessKind::LowMemory`]. It is the least limit that a device accepts.
+pub const LOW_MEMORY_BLOB_BYTES: u32 = 512 * 1024;
+
+/// The memory limit of a process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ProcessKind {
+    /// It has none.
+    App,
+    /// It holds no blob above [`LOW_MEMORY_BLOB_BYTES`], like a notification extension.
+    LowMemory,
+}
+
 /// A copy of a device's disk and of its app's state.
 #[derive(Clone)]
 pub struct Backup {
@@ -92,9 +104,18 @@ impl Simulation {
             self.kill_process(ProcessId { device, index });
         }
         for index in self.hosts[device.0].processes.len()..process_count {
-            let opened_device = self.open_device(&disk, clock_offset_ms);
+            let kind = self.hosts[device.0].get_process_kind(index);
+            let opened_device = self.open_device(&disk, clock_offset_ms, kind);
             self.start_process(device, index, opened_device);
         }
+    }
+
+    /// Kills the processes of `device`, and starts one of each of `kinds`.
+    pub fn restart_processes(&mut self, device: DeviceHandle, kinds: &[ProcessKind]) {
+        self.log("op", format_args!("{device:?} has processes={kinds:?}"));
+        self.set_process_count(device, 0);
+        self.hosts[device.0].process_kinds = kinds.to_vec();
+        self.set_process_count(device, kinds.len());
     }
 
     /// Stops `device` for good. It stays in the roster until a member removes it.
@@ -128,7 +149,7 @@ impl Simulation {
     /// destroyed, and a clone if the original keeps running.
     pub fn restore_backup(&mut self, backup: &Backup) -> DeviceHandle {
         let disk = Disk::from_backup(backup.storage.clone());
-        let opened_device = self.open_device(&disk, 0);
+        let opened_device = self.open_device(&disk, 0, ProcessKind::App);
         let device = self.add_host(disk, opened_device, backup.app.clone());
         let original = backup.original;
         self.log(
@@ -189,6 +210,7 @@ impl Simulation {
         self.hosts.push(Host {
             disk,
             processes: Vec::new(),
+            process_kinds: Vec::new(),
             presence: Presence::Online,
             is_awake: true,
             session_event: None,

@@ -6,5 +6,5 @@ mod push;
 mod relay;
 mod roster;
 
-pub use devices::Backup;
+pub use devices::{Backup, LOW_MEMORY_BLOB_BYTES, ProcessKind};
 pub(super) use push::PushHost;
