@@ -49,7 +49,7 @@ fn write_probe(directory: &Path) -> io::Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::Arc;
 
     use sorrel_net::link::LinkConnector;
@@ -65,7 +65,7 @@ mod tests {
     use sorrel_relay::{ClusterConfig, MemberConfig, NodeConfig};
 
     /// Its only peer is itself, so it dials nothing. `directory` has no data directory yet.
-    async fn open_control_plane(directory: &Path) -> (Arc<ControlPlane>, Admission) {
+    pub async fn open_control_plane(directory: &Path) -> (Arc<ControlPlane>, Admission) {
         let (node_id, address) = (NodeId(0), "127.0.0.1:0".parse().unwrap());
         let cluster = ClusterConfig::new(vec![MemberConfig {
             node_id,

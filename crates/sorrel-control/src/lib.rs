@@ -267,3 +267,24 @@ impl fmt::Debug for ControlPlane {
         write!(formatter, "ControlPlane(node_id={})", self.node_id.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::disk_check::tests::open_control_plane;
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rejoins_a_dissolved_group_once_no_earlier_invitation_is_in_flight() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir(directory.path().join("data")).unwrap();
+        let (control, admission) = open_control_plane(directory.path()).await;
+        let dissolution = control.discard_member(admission.member_id, Some(admission.group_id));
+        dissolution.await.unwrap();
+        let refusal = control.admit_member(admission).await.err();
+        assert_eq!(refusal, Some(Refusal::WrongMember));
+
+        sleep(DISSOLUTION_TIMEOUT).await;
+
+        assert!(control.admit_member(admission).await.is_ok());
+    }
+}

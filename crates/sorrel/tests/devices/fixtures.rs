@@ -99,7 +99,9 @@ async fn create_deployment(directory: &Path) {
 /// Moves the cluster in `directory` to the ports of the one in `template`. The product cannot change
 /// a node's address, so this edits the stored maps, and keeps all their other bytes.
 fn replace_ports(directory: &Path, template: &Path, node_count: usize) {
-    let node_names = ["node-0", "node-1", "node-2"].into_iter().take(node_count);
+    let node_names = ["node-0", "node-1", "node-2", "node-3"][..node_count]
+        .iter()
+        .copied();
     let mut addresses = BTreeMap::new();
     for name in node_names.clone().chain(["gateway-0"]) {
         let configs = [directory, template]
@@ -151,8 +153,11 @@ fn open_store(node_directory: &Path) -> TieredStore {
 }
 
 /// Also returns a stopped cluster, which keeps the ports reserved.
-async fn start_stored_cluster(directory: &Path, node_count: usize) -> (LocalCluster, TestRelay) {
-    let mut template = TestRelay::start().await;
+pub async fn start_stored_cluster(
+    directory: &Path,
+    node_count: usize,
+) -> (LocalCluster, TestRelay) {
+    let mut template = TestRelay::start_with(|options| options.node_count = node_count).await;
     template.cluster.stop().await.unwrap();
     replace_ports(directory, &template.get_path("cluster"), node_count);
     let options = ClusterOptions {

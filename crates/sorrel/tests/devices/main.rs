@@ -21,6 +21,7 @@ mod memory;
 mod outage;
 mod phone;
 mod poison;
+mod relay_upgrade;
 mod replacement;
 mod roster;
 mod run_protocol;
