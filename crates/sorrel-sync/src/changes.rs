@@ -1,7 +1,7 @@
 //! The app's roster changes, from their request to their result.
 //!
 //! A change is checked after a fresh drain, and again after each slot that it loses. It is rejected
-//! only once no claim of it can still win.
+//! only once no claim of it can still win, and a token shows every earlier backup that it is one.
 
 use std::collections::VecDeque;
 
@@ -14,6 +14,7 @@ use crate::database::{Cached, Database, Direction, Singleton};
 use crate::error::Rejection;
 use crate::identity::{DeviceId, PublicIdentity};
 use crate::membership::get_slot_value;
+use crate::reader::{Reader, Ticket};
 use crate::request::Requests;
 use crate::roster::{Change, ChangeId, GroupId, LogPosition, MAX_GROUP_DEVICES, Roster, Slot};
 use crate::storage::StorageResult;
@@ -38,6 +39,10 @@ pub(crate) type ChangeResult = Result<(), Rejection>;
 #[derive(Default)]
 pub(crate) struct Changes {
     stored: Cached<StoredChanges>,
+    /// The result of the first queued change, until a token that follows it is confirmed.
+    unconfirmed_rejection: Cached<Option<(ChangeId, Rejection)>>,
+    /// This process's request for that token.
+    rejection_ticket: Option<(ChangeId, Ticket)>,
     check: Option<Check>,
     /// The changes that were queued when this process opened the storage.
     inherited_ids: Vec<ChangeId>,
@@ -95,6 +100,11 @@ pub(crate) struct CustodyFacts {
 
 impl Changes {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.unconfirmed_rejection.transfer(
+            database,
+            Singleton::UnconfirmedRejection,
+            direction,
+        )?;
         self.stored
             .transfer(database, Singleton::Changes, direction)
     }
@@ -212,12 +222,25 @@ impl Changes {
         own_id: DeviceId,
         facts: &CustodyFacts,
         roster: &Roster,
+        reader: &mut Reader,
         context: &mut Context,
     ) -> ChangeAction {
         while let (Some(queued), Some(position)) =
             (self.stored.queued.front(), roster.get_position())
         {
             let subject = (queued.id, position);
+            let rejection = self.unconfirmed_rejection.as_ref();
+            if let Some((id, rejection)) = rejection.filter(|(id, _)| *id == queued.id).cloned() {
+                self.rejection_ticket
+                    .take_if(|(other_id, _)| *other_id != id);
+                let request_token = || (id, reader.request_token());
+                let (_, ticket) = *self.rejection_ticket.get_or_insert_with(request_token);
+                if !reader.is_confirmed(ticket) {
+                    break;
+                }
+                self.finish_first(Err(rejection));
+                continue;
+            }
             let Some(check) = self.check.as_mut().filter(|check| check.subject == subject) else {
                 let link_code = LinkCodeCheck::Unchecked;
                 self.check = Some(Check { subject, link_code });
@@ -274,7 +297,7 @@ impl Changes {
                 Some(Err(_)) if queued.claimed == Some(position) => {
                     return ChangeAction::Claim(ChangeId(context.rng.random()), Change::Empty);
                 }
-                Some(result) => self.finish_first(result),
+                Some(Err(rejection)) => *self.unconfirmed_rejection = Some((subject.0, rejection)),
             }
         }
         ChangeAction::Wait
@@ -283,7 +306,10 @@ impl Changes {
     fn remove_queued(&mut self, index: usize) -> Option<QueuedChange> {
         let stored = &mut *self.stored;
         stored.imported_count -= usize::from(index < stored.imported_count);
-        stored.queued.remove(index)
+        let removed = stored.queued.remove(index)?;
+        self.unconfirmed_rejection
+            .take_if(|(id, _)| *id == removed.id);
+        Some(removed)
     }
 
     fn finish_first(&mut self, result: ChangeResult) {

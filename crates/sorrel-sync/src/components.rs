@@ -165,6 +165,7 @@ impl Components {
         }
         if requests.should_flush {
             context.timers.expire_if_set(Timer::RelayAck);
+            context.timers.expire_if_set(Timer::UploadToken);
             for peer_id in self.liveness.iterate_peer_ids() {
                 flush_status(peer_id, &mut context.timers);
             }
@@ -491,10 +492,13 @@ impl Components {
                 completeness,
                 exclusive_count: self.count_exclusive_blobs(),
             };
-            match self
-                .changes
-                .drive(group.own_id, &facts, &self.roster, context)
-            {
+            match self.changes.drive(
+                group.own_id,
+                &facts,
+                &self.roster,
+                &mut self.reader,
+                context,
+            ) {
                 ChangeAction::Wait => {}
                 ChangeAction::Drain => {
                     self.reader.request_sync();

@@ -84,6 +84,9 @@ pub(crate) enum Singleton {
     WakeUps = 26,
     Wallet = 30,
     HeadRequests = 40,
+    Predecessors = 60,
+    CommonSeqs = 61,
+    UnconfirmedRejection = 62,
 }
 
 impl From<Singleton> for Key {

@@ -4,6 +4,8 @@
 
 mod config;
 mod credits;
+#[cfg(test)]
+mod damage_tests;
 mod events;
 #[cfg(test)]
 mod faulty_member_tests;

@@ -56,6 +56,9 @@ const ALL_SINGLETONS: &[Singleton] = {
         WakeTickets,
         WakeUps,
         HeadRequests,
+        Predecessors,
+        CommonSeqs,
+        UnconfirmedRejection,
     ]
 };
 
@@ -93,6 +96,11 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
         Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
+        Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
+        Singleton::CommonSeqs => Fixtures::assert_samples::<BTreeMap<RecordId, u64>>,
+        Singleton::UnconfirmedRejection => {
+            Fixtures::assert_samples::<Option<(ChangeId, Rejection)>>
+        }
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,
@@ -167,6 +175,7 @@ fn decodes_version_3_values() {
 fn decodes_version_2_messages_and_slot_values() {
     let fixtures = Fixtures::new("device-messages", 2);
     fixtures.assert_samples::<message::RecordBatch>("records.txt");
+    fixtures.assert_samples::<history::Trailer>("trailer.txt");
     fixtures.assert_samples::<message::Status>("status.txt");
     fixtures.assert_samples::<message::Report>("report.txt");
     fixtures.assert_samples::<Entry>("entry.txt");
@@ -426,9 +435,10 @@ fn derives_version_2_slot_values_keys_and_identifiers() {
 
     let (header, _) = sign_record(&founder, Position::default(), b"blob");
     let record = StoredRecord::new(header, [7; 32], [8; 16], Origin::Holder);
+    let history = history::History::default();
     let release_keys = [
-        outbox::derive_original_keys(header, Secret([9; 32])),
-        transfers::derive_redeposit_keys(&founder, 1, &record),
+        outbox::derive_original_keys(&record, &history, Secret([9; 32])),
+        transfers::derive_redeposit_keys(&founder, 1, &record, &history),
     ];
     let [original_key, redeposit_key] =
         release_keys.map(|keys| keys.iterate_release_keys(&create_address()).next().unwrap());

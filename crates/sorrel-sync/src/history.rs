@@ -3,6 +3,8 @@
 mod arrival;
 mod gaps;
 mod inbox;
+mod losses;
+mod predecessors;
 mod records;
 mod stream;
 
@@ -16,12 +18,14 @@ pub(crate) use self::gaps::FORK_STEP_LENGTH;
 use self::gaps::{Gaps, OrphanRuns};
 pub use self::inbox::{Cursor, InboxContent, InboxEntry};
 pub(crate) use self::inbox::{InboxBounds, MAX_READ_BYTES, StoredContent};
+#[cfg(test)]
+pub(crate) use self::predecessors::Trailer;
 pub(crate) use self::records::{Origin, StoredRecord};
 pub(crate) use self::stream::{Branch, BranchId, Claim, Stream, Watermarks};
 use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::identity::DeviceId;
 use crate::message::{MAX_REPAIR_RANGES, RecordRange};
-use crate::record::{MAX_SEQ, RecordId};
+use crate::record::RecordId;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
@@ -29,6 +33,10 @@ use crate::storage::StorageResult;
 pub(crate) struct History {
     stored: Cached<StoredHistory>,
     streams: BTreeMap<DeviceId, Cached<Stream>>,
+    /// For the first record of a copy's new ID: the last one of its earlier IDs.
+    predecessors: Cached<BTreeMap<RecordId, RecordId>>,
+    /// For a missing record: the last ancestor that this device is known to have acknowledged.
+    common_seqs: Cached<BTreeMap<RecordId, u64>>,
     /// Computed when they are needed.
     gaps: BTreeMap<DeviceId, Gaps>,
     orphan_runs: BTreeMap<DeviceId, OrphanRuns>,
@@ -58,6 +66,10 @@ impl History {
         for (&author, stream) in &mut self.streams {
             stream.save(database, Key::new(Table::Stream).with_device(author))?;
         }
+        self.predecessors
+            .transfer(database, Singleton::Predecessors, direction)?;
+        self.common_seqs
+            .transfer(database, Singleton::CommonSeqs, direction)?;
         self.stored
             .transfer(database, Singleton::History, direction)
     }
@@ -239,7 +251,7 @@ impl History {
         is_acknowledged: bool,
         database: &mut Database,
     ) -> StorageResult<Option<BranchId>> {
-        if !(1..=MAX_SEQ).contains(&id.position.seq) {
+        if !id.is_within_limits() {
             return Ok(None);
         }
         let branch_id = self.locate_record(id, database)?;
@@ -371,6 +383,7 @@ impl History {
                 Some(_) => {}
             }
         }
+        self.prune_common_seqs();
         Ok(())
     }
 }

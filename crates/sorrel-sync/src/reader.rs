@@ -7,6 +7,8 @@ mod markers;
 mod subscription;
 mod tokens;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use sorrel_wire::ReadAuthorization;
 use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
@@ -25,7 +27,7 @@ use crate::roster::{Epoch, Roster};
 use crate::storage::StorageResult;
 use crate::time::Backoff;
 use crate::timers::Timer;
-use crate::timing::FAILURE_BACKOFF;
+use crate::timing::{FAILURE_BACKOFF, UPLOAD_TOKEN_DELAY};
 
 #[derive(Default)]
 pub(crate) struct Reader {
@@ -40,6 +42,8 @@ pub(crate) struct Reader {
     /// The open subscription has yet to report tokens, and one was confirmed before it opened.
     expects_token: bool,
     tokens: TokenSession,
+    /// The head of the own stream at this process's last upload.
+    uploaded_head_seq: Option<u64>,
     requested_ticket: Ticket,
     confirmed_ticket: Ticket,
     /// The request for a token, with its mailbox's epoch.
@@ -221,6 +225,9 @@ impl Reader {
 
     /// Sends the epoch's first token, or one that a ticket waits for. The tokens have been checked.
     pub fn send_token(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if context.timers.take_expired(Timer::UploadToken) {
+            self.request_token();
+        }
         if self.confirmation.is_none()
             && (self.confirmed_ticket < self.requested_ticket
                 || !self.has_confirmed_token(group.epoch))
@@ -242,6 +249,13 @@ impl Reader {
         head_seq: u64,
         context: &mut Context,
     ) -> StorageResult<Option<TokenUpdate>> {
+        // A clone that is already connected reads no markers, and is pushed only its own mailbox's tokens.
+        // No backup of a closed storage covers the first token of a process, so only that one is urgent.
+        match self.uploaded_head_seq.replace(head_seq) {
+            None => context.timers.start(Timer::UploadToken, Duration::ZERO),
+            Some(seq) if seq == head_seq => {}
+            Some(_) => context.timers.start(Timer::UploadToken, UPLOAD_TOKEN_DELAY),
+        }
         let markers = self.markers.as_mut().expect("an own mailbox is open");
         markers.issue_marker(peer_id, head_seq, &mut self.tokens, context)
     }

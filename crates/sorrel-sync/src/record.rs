@@ -1,5 +1,6 @@
 //! Records: the signed, hash-chained entries of a device's stream. Each carries one blob.
 
+use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::signature::{Signature, VerifyingKey};
@@ -69,6 +70,12 @@ pub(crate) struct RecordHeader {
     pub signature: Signature,
 }
 
+impl RecordId {
+    pub(crate) fn is_within_limits(&self) -> bool {
+        (1..=MAX_SEQ).contains(&self.position.seq)
+    }
+}
+
 impl RecordHeader {
     /// Signs the record that follows `parent` in the stream of `identity`.
     pub fn sign(
@@ -112,8 +119,24 @@ impl RecordHeader {
     }
 }
 
-/// The salt is not random, so that a restored device which sends `payload` again after the same
-/// `parent` writes the same record, and its recipients see the blob once.
+/// Returns the salt of a new record.
+///
+/// A restored device that repeats the idempotency `key` and `payload` after the same `parent` writes the
+/// same record, so its recipients see the blob once. Any other send is a new blob, whatever its bytes.
+pub(crate) fn generate_payload_salt(
+    author: &Identity,
+    parent: Position,
+    (key, payload): (Option<&str>, &[u8]),
+    rng: &mut impl CryptoRng,
+) -> PayloadSalt {
+    let Some(key) = key else {
+        return rng.random();
+    };
+    let content_salt = derive_payload_salt(author, parent, payload);
+    derive_bytes("keyed payload salt", &[&content_salt, key.as_bytes()])
+}
+
+/// Returns a secret that depends on all its arguments.
 pub(crate) fn derive_payload_salt(
     author: &Identity,
     parent: Position,

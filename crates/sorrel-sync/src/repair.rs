@@ -295,13 +295,16 @@ impl Repair {
     /// lower gap.
     fn report_losses(&mut self, inputs: &mut RepairInputs, context: &mut Context) -> StorageResult {
         loop {
+            // A report for one of these would precede the records that wait.
+            let blocked_authors = inputs.history.list_blocked_authors(&mut context.database)?;
             let gaps = inputs.history.list_gaps(&mut context.database)?.values();
             let is_lost = |range: &&RecordRange| {
                 let ranges = std::slice::from_ref(*range);
-                !inputs
-                    .group
-                    .iterate_peer_ids()
-                    .any(|id| self.may_hold(id, ranges))
+                !blocked_authors.contains(&range.author)
+                    && !inputs
+                        .group
+                        .iterate_peer_ids()
+                        .any(|id| self.may_hold(id, ranges))
             };
             let Some(range) = gaps.filter_map(|gaps| gaps.ranges.first()).find(is_lost) else {
                 return Ok(());

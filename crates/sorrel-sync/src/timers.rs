@@ -49,6 +49,8 @@ pub(crate) enum Timer {
     Retry(Instant),
     /// Requests a wake-up, or renews the own ticket.
     WakeUp,
+    /// Adds a token that follows the last upload of own records.
+    UploadToken,
 }
 
 #[derive(Default)]

@@ -44,6 +44,10 @@ pub(crate) const FAILURE_BACKOFF: BackoffLimits = BackoffLimits {
 /// Longest time between a device's retries while the relay is full.
 pub(crate) const FULL_RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
+/// From a process's later uploads to the token that shows them to a connected clone. In a small group
+/// the ack of a peer's acknowledgment usually comes first, and carries one.
+pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
+
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -407,7 +407,9 @@ impl Transfers {
             {
                 let secret = derive_redeposit_secret(inputs.identity, redeposit.number, record.id);
                 let batch = encode_record(record.header, record.payload_salt, None);
-                let segments = vec![batch.into(), record.load_payload(&mut context.database)?];
+                let payload = record.load_payload(&mut context.database)?;
+                let trailer = inputs.history.encode_trailer(std::slice::from_ref(&record));
+                let segments = vec![batch.into(), payload, trailer];
                 let message = OutgoingMessage::new(MessageKind::Transfer, secret, segments);
                 #[cfg(feature = "simulation")]
                 context.hooks.trace_message(
@@ -464,10 +466,11 @@ pub(crate) fn derive_redeposit_keys(
     identity: &Identity,
     number: u64,
     record: &StoredRecord,
+    history: &History,
 ) -> MessageKeys {
     let batch_bytes = encode_record(record.header, None, None).len();
     let secret = derive_redeposit_secret(identity, number, record.id);
-    MessageKeys::new(secret, batch_bytes + record.header.payload_bytes as usize)
+    MessageKeys::new(secret, batch_bytes + history.count_content_bytes(record))
 }
 
 fn derive_redeposit_secret(identity: &Identity, number: u64, id: RecordId) -> Secret {

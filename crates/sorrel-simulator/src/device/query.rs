@@ -50,6 +50,12 @@ impl Simulation {
         &self.oracle.get_app(device).inbox
     }
 
+    /// Returns the first page of the unpruned inbox of `device`, loss reports included.
+    pub fn read_stored_inbox(&mut self, device: DeviceHandle) -> Vec<sorrel_sync::InboxEntry> {
+        let result = self.oracle.inspect(device).read_inbox(None, usize::MAX);
+        result.expect("the disk is intact")
+    }
+
     /// Returns the blobs that `device` was told are lost, and that the oracle has exempted.
     pub fn list_lost_blobs(&self, device: DeviceHandle) -> Vec<BlobId> {
         let lost_blobs = &self.oracle.get_app(device).lost_blobs;

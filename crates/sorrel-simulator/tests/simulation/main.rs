@@ -15,6 +15,7 @@ mod history;
 mod losses;
 mod removals;
 mod repair;
+mod restores;
 mod schedules;
 mod traffic;
 mod wake_ups;

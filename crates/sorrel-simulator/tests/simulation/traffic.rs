@@ -303,17 +303,17 @@ fn backs_off_from_an_online_peer_that_cannot_acknowledge() {
 }
 
 #[test]
-fn the_first_blob_of_a_process_costs_one_write_per_recipient() {
+fn the_first_blob_of_a_process_costs_one_write_per_recipient_and_one_token() {
     let mut simulation = Simulation::from_seed(30);
     let [author, _, _] = simulation.create_group();
     simulation.run_for(MINUTE);
     let initial_count = simulation.get_relay_traffic().write_requests;
 
     simulation.restart(author);
-    send_until_sent(&mut simulation, author, 1);
+    let write_counts = [(); 2].map(|()| {
+        send_until_sent(&mut simulation, author, 1);
+        simulation.get_relay_traffic().write_requests - initial_count
+    });
 
-    assert_eq!(
-        simulation.get_relay_traffic().write_requests - initial_count,
-        2
-    );
+    assert_eq!(write_counts, [2 + 1, 2 + 1 + 2]);
 }

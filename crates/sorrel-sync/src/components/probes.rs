@@ -126,7 +126,7 @@ impl Components {
             let secret =
                 Dealer::new(self.identities.get_current(), record.id.position.hash).get_secret();
             cell_ids.push(
-                derive_original_keys(record.header, secret)
+                derive_original_keys(&record, &self.history, secret)
                     .derive_cell_id(0, group.get_address(peer_id)),
             );
         }

@@ -80,6 +80,12 @@ impl Components {
                 .history
                 .record_claim(*head, sender, true, &mut context.database)?
             else {
+                let own_index = member_ids.iter().position(|&id| id == own_id);
+                let mut lags = lags.iter().flatten();
+                if let Some(lag) = lags.find(|lag| Some(lag.member_index) == own_index) {
+                    let common_seq = head.position.seq.saturating_sub(lag.unacknowledged_count);
+                    self.history.record_common_seq(*head, common_seq);
+                }
                 self.repair.record_new_gaps(context);
                 continue;
             };

@@ -300,7 +300,7 @@ impl Copies {
                 Origin::Local { epoch, .. } => epoch,
                 _ => 0,
             };
-            for keys in self.derive_keys(&record, inputs.identities) {
+            for keys in self.derive_keys(&record, inputs.identities, inputs.history) {
                 cell_count += keys.cell_count;
                 messages.push((first_epoch, keys));
             }
@@ -312,11 +312,16 @@ impl Copies {
     }
 
     /// A record whose secret is unknown has no keys: its cells stay until the owner reads them.
-    fn derive_keys(&self, record: &StoredRecord, identities: &Identities) -> Vec<MessageKeys> {
+    fn derive_keys(
+        &self,
+        record: &StoredRecord,
+        identities: &Identities,
+        history: &History,
+    ) -> Vec<MessageKeys> {
         if let Some(number) = self.redeposit {
             let identities = identities.get_all().iter();
             return identities
-                .map(|identity| derive_redeposit_keys(identity, number, record))
+                .map(|identity| derive_redeposit_keys(identity, number, record, history))
                 .collect();
         }
         // The author's identity, and each later one, may have uploaded it.
@@ -328,7 +333,7 @@ impl Copies {
             dealers.map(|identity| Dealer::new(identity, record.id.position.hash).get_secret());
         let secrets = secrets.chain(record.secret.clone());
         secrets
-            .map(|secret| derive_original_keys(record.header, secret))
+            .map(|secret| derive_original_keys(record, history, secret))
             .collect()
     }
 }

@@ -9,13 +9,13 @@ use super::Device;
 use super::roster_calls::require_membership;
 use crate::components::Components;
 use crate::custody::start_release_timer;
-use crate::database::{Key, Table};
+use crate::database::{Database, Key, Table};
 use crate::error::DeviceError;
 use crate::history::{BranchId, MAX_READ_BYTES, Origin};
 use crate::identity::DeviceId;
-use crate::outbox::BlobState;
-use crate::record::{BlobId, MAX_BLOB_BYTES};
-use crate::storage::Storage;
+use crate::outbox::{BlobState, OwnStream};
+use crate::record::{BlobId, MAX_BLOB_BYTES, RecordId};
+use crate::storage::{Storage, StorageResult};
 
 /// Longest idempotency key, in bytes of UTF-8.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -71,6 +71,7 @@ impl<S: Storage> Device<S> {
                 });
             }
             require_membership(components)?;
+            let predecessor = find_predecessor(components, &mut context.database)?;
             let Components {
                 identities,
                 history,
@@ -89,6 +90,11 @@ impl<S: Storage> Device<S> {
                 context,
             )?;
             let sender = identities.get_current_id();
+            if let Some(predecessor) = predecessor {
+                let stream = history.get_stream_of(BranchId::first(sender));
+                let id = stream.read_id(0, seq, &mut context.database)?;
+                history.record_predecessor(id, predecessor);
+            }
             components.outbox.record_send(BlobId { sender, seq });
             Components::schedule_plan(context);
             // The process may be suspended for days before that plan.
@@ -183,6 +189,22 @@ impl fmt::Debug for OwnBlob {
             .field("data_bytes", &self.data.len())
             .finish()
     }
+}
+
+/// Returns the last own record of an earlier ID, if the current ID has none yet.
+fn find_predecessor(
+    components: &Components,
+    database: &mut Database,
+) -> StorageResult<Option<RecordId>> {
+    let history = &components.history;
+    let mut streams = components.outbox.get_streams().iter();
+    let newest = streams.rfind(|own| own.get_head_seq(history) > 0);
+    let earlier = newest.filter(|own| own.sender != components.identities.get_current_id());
+    let read_head = |own: &OwnStream| {
+        let stream = history.get_stream_of(own.get_branch_id());
+        stream.read_id(0, own.get_head_seq(history), database)
+    };
+    earlier.map(read_head).transpose()
 }
 
 fn find_state(components: &Components, id: BlobId) -> Option<BlobState> {

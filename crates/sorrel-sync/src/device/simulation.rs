@@ -1,5 +1,7 @@
 //! Introspection, with which the deterministic simulator and the fuzz targets check the protocol.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use rand::RngExt;
 use sorrel_wire::{Cell, CellId, MailboxId, WriteKey};
@@ -9,7 +11,7 @@ use crate::context::Context;
 use crate::database::{Key, Table};
 use crate::envelope::MessageKind;
 use crate::error::DeviceError;
-use crate::history::{BranchId, StoredRecord};
+use crate::history::{BranchId, Cursor, InboxBounds, StoredContent, StoredRecord};
 use crate::identity::{DeviceId, Secret};
 use crate::message::encode_record;
 use crate::outgoing::{MessageKeys, OutgoingMessage};
@@ -194,6 +196,34 @@ impl<S: Storage> Device<S> {
             let stream = components.history.get_stream_of(branch_id);
             Ok(Some(stream.read_id(0, id.seq, &mut context.database)?))
         })
+    }
+
+    /// Returns the record of the inbox entry at `cursor`, if that is a blob.
+    pub fn find_inbox_record(&mut self, cursor: Cursor) -> Result<Option<RecordId>, DeviceError> {
+        Ok(match self.find_inbox_content(cursor)? {
+            Some(StoredContent::Blob { id, .. }) => Some(id),
+            _ => None,
+        })
+    }
+
+    /// Returns the sender and the numbers that the loss of unknown size at `cursor` stands for, if it is
+    /// about a lost branch.
+    pub fn find_lost_branch(
+        &mut self,
+        cursor: Cursor,
+    ) -> Result<Option<(DeviceId, RangeInclusive<u64>)>, DeviceError> {
+        Ok(match self.find_inbox_content(cursor)? {
+            Some(StoredContent::LostBranch {
+                sender,
+                first_seq,
+                last_seq,
+            }) => Some((sender, first_seq..=last_seq)),
+            _ => None,
+        })
+    }
+
+    fn find_inbox_content(&mut self, cursor: Cursor) -> Result<Option<StoredContent>, DeviceError> {
+        self.transact(|_, context| Ok(InboxBounds::find_content(&mut context.database, cursor)?))
     }
 
     /// Builds a cell for the member `recipient` with a defective record at the position of the next

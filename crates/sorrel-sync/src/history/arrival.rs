@@ -8,13 +8,14 @@ use bytes::{Buf, Bytes};
 use sorrel_wire::codec;
 
 use super::inbox::StoredContent;
+use super::predecessors::apply_trailer;
 use super::{History, Origin, StoredRecord, Watermarks};
 use crate::context::Context;
 use crate::database::Table;
 use crate::envelope::MessageKind;
 use crate::identity::{DeviceId, Identity};
 use crate::message::{RecordBatch, RecordCopy, ShareCopy};
-use crate::record::{RecordHeader, RecordId, compute_payload_hash, derive_payload_salt};
+use crate::record::{RecordHeader, compute_payload_hash, generate_payload_salt};
 use crate::roster::Roster;
 use crate::shares::Share;
 use crate::storage::StorageResult;
@@ -44,7 +45,9 @@ pub(crate) fn parse_records(
         };
         take_record(copy, &mut content, origin, recipient)
     });
-    records.collect()
+    let mut records = records.collect::<Option<Vec<_>>>()?;
+    apply_trailer(&content, &mut records)?;
+    Some(records)
 }
 
 /// Takes the blob of `copy` from the start of `payloads`. Returns `None` if the copy is malformed.
@@ -81,7 +84,11 @@ impl History {
     ) -> StorageResult<u64> {
         let stream = self.get_stream_mut(author.device_id);
         let parent = stream.branches[0].head;
-        let salt = derive_payload_salt(author, parent, &payload);
+        let key = match &origin {
+            Origin::Local { key, .. } => key.as_deref(),
+            _ => None,
+        };
+        let salt = generate_payload_salt(author, parent, (key, &payload), &mut context.rng);
         let payload_hash = compute_payload_hash(&salt, &payload);
         let header = RecordHeader::sign(author, parent, payload.len() as u32, &payload_hash);
         let record = StoredRecord::new(header, payload_hash, salt, origin);
@@ -119,38 +126,13 @@ impl History {
                 context
                     .database
                     .put_bytes(record.get_key(Table::Payload), payload)?;
+                if let Some(predecessor) = record.arrived_predecessor {
+                    self.record_predecessor(record.id, predecessor);
+                }
                 chain.push(record);
             }
         }
         self.store_chain(chain, roster, context)
-    }
-
-    /// Reports the gap that ends at `last` as lost, and continues the stream after it.
-    pub fn report_loss(
-        &mut self,
-        last: RecordId,
-        common_seq: Option<u64>,
-        roster: &Roster,
-        context: &mut Context,
-    ) -> StorageResult {
-        let (sender, last_seq) = (last.author, last.position.seq);
-        // Two copies of an author may have forked its stream anywhere.
-        let common_seq = self
-            .has_copy(sender, roster)
-            .then(|| common_seq.unwrap_or(0));
-        if let Some(first_seq) = self
-            .get_stream_mut(sender)
-            .skip_to(last.position, common_seq)
-        {
-            let report = StoredContent::Lost {
-                sender,
-                first_seq,
-                last_seq,
-            };
-            self.stored.inbox.append(&mut context.database, report)?;
-        }
-        self.record_change(sender);
-        self.apply_orphans(sender, last_seq, last_seq, roster, context)
     }
 
     /// Applies the orphans of `author`, whose public identity has become known.
@@ -181,6 +163,7 @@ impl History {
             while let Some((_, orphan)) = orphans.read_next(&mut context.database)? {
                 context.database.delete(orphan.get_key(Table::Payload))?;
                 self.remove_orphans(std::slice::from_ref(&orphan), context)?;
+                self.forget_predecessor(orphan.id);
                 context.counters.invalid_records += 1;
                 last_id = Some(orphan.id);
             }
@@ -220,9 +203,30 @@ impl History {
         Ok(())
     }
 
-    /// Applies the descendants of the newly applied records from `first_seq` through `last_seq`, and
-    /// resolves the claims that the stream has reached.
-    fn apply_orphans(
+    /// Applies the descendants of the newly applied records from `first_seq` through `last_seq`, and then
+    /// the streams that have waited for one of them.
+    pub(super) fn apply_orphans(
+        &mut self,
+        author: DeviceId,
+        first_seq: u64,
+        last_seq: u64,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult {
+        self.apply_stream_orphans(author, first_seq, last_seq, roster, context)?;
+        let mut successors = self.list_successors(author, &mut context.database)?;
+        while let Some(successor) = successors.pop() {
+            let orphan_count = self.streams[&successor].orphan_count;
+            self.apply_stream_orphans(successor, 0, 0, roster, context)?;
+            if self.streams[&successor].orphan_count < orphan_count {
+                successors.extend(self.list_successors(successor, &mut context.database)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Does that within the stream of `author`, and resolves the claims that it has reached.
+    fn apply_stream_orphans(
         &mut self,
         author: DeviceId,
         first_seq: u64,
@@ -265,7 +269,9 @@ impl History {
     ) -> StorageResult<Option<usize>> {
         let stream = self.get_stream_mut(record.id.author);
         let index = stream.find_branch(record.header.parent, &mut context.database)?;
-        Ok(index.filter(|_| roster.get_public_identity(record.id.author).is_some()))
+        let is_ready = roster.get_public_identity(record.id.author).is_some()
+            && !self.claim_predecessor(record.id, &mut context.database)?;
+        Ok(index.filter(|_| is_ready))
     }
 
     fn remove_orphans(&mut self, chain: &[StoredRecord], context: &mut Context) -> StorageResult {
@@ -304,6 +310,7 @@ impl History {
         while let Some(record) = chain.pop_if(is_forged) {
             context.counters.invalid_records += 1;
             context.database.delete(record.get_key(Table::Payload))?;
+            self.forget_predecessor(record.id);
             // Its children stay orphans, and now begin a run.
             self.orphan_runs.remove(&record.id.author);
             self.record_change(record.id.author);

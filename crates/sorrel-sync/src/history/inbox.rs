@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 use sorrel_wire::keys::derive_bytes;
 
+use super::StoredRecord;
 use crate::database::{Database, Key, PagedScan, Table};
 use crate::identity::{DeviceId, ParseError, parse_hexadecimal};
 use crate::record::RecordId;
@@ -56,13 +57,14 @@ pub enum InboxContent {
     Lost {
         /// The device that sent them.
         sender: DeviceId,
-        /// The first one. If the sender has repeated numbers, it is the lowest that may be lost.
+        /// The first one.
         first_seq: u64,
         /// The last one.
         last_seq: u64,
     },
-    /// An unknown number of blobs: no member is left that knows what was sent before this device
-    /// joined.
+    /// An unknown number of blobs, possibly none. Either no member is left that knows what was sent
+    /// before this device joined, or the sender in the preceding report was restored or cloned, and may
+    /// have sent further lost blobs with the numbers of received ones.
     LostHistory,
 }
 
@@ -79,6 +81,12 @@ pub(crate) enum StoredContent {
         last_seq: u64,
     },
     LostHistory,
+    /// Further blobs with these numbers may be lost. The app gets a loss of unknown size.
+    LostBranch {
+        sender: DeviceId,
+        first_seq: u64,
+        last_seq: u64,
+    },
 }
 
 /// The ends of the stored inbox.
@@ -140,8 +148,9 @@ impl InboxBounds {
         {
             let content = match content {
                 StoredContent::Blob { id, is_recovered } => {
-                    let data =
-                        database.get_required_bytes(Key::new(Table::Payload).with_record(id))?;
+                    let record: StoredRecord =
+                        database.get_required(Key::new(Table::Record).with_record(id))?;
+                    let data = record.load_payload(database)?;
                     read_bytes += data.len();
                     InboxContent::Blob {
                         sender: id.author,
@@ -159,11 +168,22 @@ impl InboxBounds {
                     first_seq,
                     last_seq,
                 },
-                StoredContent::LostHistory => InboxContent::LostHistory,
+                StoredContent::LostHistory | StoredContent::LostBranch { .. } => {
+                    InboxContent::LostHistory
+                }
             };
             entries.push(InboxEntry { cursor, content });
         }
         Ok(entries)
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn find_content(
+        database: &mut Database,
+        cursor: Cursor,
+    ) -> Result<Option<StoredContent>, StorageError> {
+        let entry: Option<StoredEntry> = database.get(get_key(cursor.index))?;
+        Ok(entry.map(|(_, content)| content))
     }
 
     /// Deletes the entries up to `through`, and passes each blob's record to `consume`.

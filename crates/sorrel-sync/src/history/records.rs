@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use super::stream::Stream;
 use crate::database::{Database, Key, PagedScan, Table};
 use crate::identity::{DeviceId, Secret};
-use crate::record::{PayloadHash, PayloadSalt, Position, RecordHeader, RecordId};
+use crate::record::{
+    PayloadHash, PayloadSalt, Position, RecordHeader, RecordId, compute_payload_hash,
+};
 use crate::shares::Share;
 use crate::storage::{StorageError, StorageResult};
 
@@ -24,6 +26,9 @@ pub(crate) struct StoredRecord {
     pub origin: Origin,
     /// The branch that it was appended to. Unused in an orphan.
     pub branch_index: usize,
+    /// From the trailer of its message, until the history has stored it.
+    #[serde(skip)]
+    pub arrived_predecessor: Option<RecordId>,
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +65,7 @@ impl StoredRecord {
             secret: None,
             origin,
             branch_index: 0,
+            arrived_predecessor: None,
         }
     }
 
@@ -88,8 +94,17 @@ impl StoredRecord {
         self.payload_salt.is_some()
     }
 
+    /// Fails unless the stored blob is the one that the record's hash covers.
     pub fn load_payload(&self, database: &mut Database) -> StorageResult<Bytes> {
-        database.get_required_bytes(self.get_key(Table::Payload))
+        let payload = database.get_required_bytes(self.get_key(Table::Payload))?;
+        let hash = compute_payload_hash(&self.payload_salt.unwrap_or_default(), &payload);
+        if self.header.compute_id(&hash) != self.id {
+            return Err(StorageError::Corrupt(format!(
+                "the blob with sender={} and seq={} does not match its hash",
+                self.id.author, self.id.position.seq
+            )));
+        }
+        Ok(payload)
     }
 
     pub fn is_local(&self) -> bool {

@@ -315,6 +315,7 @@ fn convert_record(old: v1::StoredRecord) -> StoredRecord {
             _ => Origin::Holder,
         },
         branch_index: old.branch_index,
+        arrived_predecessor: None,
     }
 }
 

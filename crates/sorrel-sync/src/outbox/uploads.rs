@@ -18,7 +18,7 @@ use crate::identity::{DeviceId, Identity, Secret};
 use crate::message::{Report, encode_record};
 use crate::outgoing::{MessageKeys, OutgoingMessage};
 use crate::reader::Reader;
-use crate::record::{BlobId, RecordHeader};
+use crate::record::BlobId;
 use crate::shares::Dealer;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
@@ -274,7 +274,8 @@ impl Outbox {
         let (sender, seq) = (record.id.author, record.id.position.seq);
         let share = loaded.dealer.derive_share(peer_id).value;
         let batch = encode_record(record.header, record.payload_salt, Some(share));
-        let segments = vec![batch.into(), payload.clone()];
+        let trailer = inputs.history.encode_trailer(std::slice::from_ref(record));
+        let segments = vec![batch.into(), payload.clone(), trailer];
         let mut message =
             OutgoingMessage::new(MessageKind::Original, loaded.dealer.get_secret(), segments);
         #[cfg(feature = "simulation")]
@@ -355,10 +356,14 @@ impl Outbox {
     }
 }
 
-/// Returns the keys of the original copies of the record `header`, whose custody secret is `secret`.
-pub(crate) fn derive_original_keys(header: RecordHeader, secret: Secret) -> MessageKeys {
-    let batch_bytes = encode_record(header, None, Some(Secret([0; 32]))).len();
-    MessageKeys::new(secret, batch_bytes + header.payload_bytes as usize)
+/// Returns the keys of the original copies of `record`, whose custody secret is `secret`.
+pub(crate) fn derive_original_keys(
+    record: &StoredRecord,
+    history: &History,
+    secret: Secret,
+) -> MessageKeys {
+    let batch_bytes = encode_record(record.header, None, Some(Secret([0; 32]))).len();
+    MessageKeys::new(secret, batch_bytes + history.count_content_bytes(record))
 }
 
 fn is_independent_of_recipient(refusal: Option<RefusalReason>) -> bool {

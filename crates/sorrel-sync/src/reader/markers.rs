@@ -1,8 +1,8 @@
 //! Markers, by which a device notices that another copy of its storage has sent blobs.
 //!
-//! A device that only sends acks nothing, so it adds no token to its own mailbox. Instead its uploads
-//! to one peer leave a token in that peer's mailbox, which costs no further request. No blob is `sent`
-//! without that upload.
+//! A device that only sends acks nothing, and no blob waits for a token in its own mailbox. Instead its
+//! uploads to one peer leave a token in that peer's mailbox, which costs no further request. No blob is
+//! `sent` without that upload.
 
 use sorrel_wire::mailbox::{TokenUpdate, WriteOperation, WriteResponse};
 

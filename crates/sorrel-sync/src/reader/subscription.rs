@@ -111,6 +111,8 @@ impl Subscription {
         (self.credit).record_cells(cells.len(), round_trip_time, context.timers.get_now());
         if let Some(tokens) = tokens {
             self.token_set.advance_session(tokens, context)?;
+            // The ack's token follows every upload so far.
+            context.timers.stop(Timer::UploadToken);
             self.unacked_ids.extend(cells.iter().map(|cell| cell.id));
         }
         // An app that has come online only to drain a backlog may disconnect at once.

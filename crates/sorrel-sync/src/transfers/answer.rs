@@ -174,6 +174,7 @@ pub(super) fn pack_records(
         payloads = vec![payloads.concat().into()];
     }
     payloads.insert(0, batch);
+    payloads.push(inputs.history.encode_trailer(records));
     let message = OutgoingMessage::new(MessageKind::Transfer, secret, payloads);
     #[cfg(feature = "simulation")]
     context.hooks.trace_message(

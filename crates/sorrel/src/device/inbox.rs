@@ -223,7 +223,9 @@ fn write_entry_text(
             "{} #{first_seq}-{last_seq} lost: no member has these blobs",
             names[sender]
         ),
-        InboxContent::LostHistory => "history lost: no member that had it is left".into(),
+        InboxContent::LostHistory => {
+            "history lost: no member can supply an unknown number of blobs".into()
+        }
     };
     writeln!(output, "{}  {text}", entry.cursor)
 }

@@ -1,6 +1,6 @@
 //! The record of sends, and the checks of inbox entries against it.
 
-use sorrel_sync::{BlobState, DeviceId, InboxContent, InboxEntry, RecordId};
+use sorrel_sync::{BlobState, Cursor, DeviceId, InboxContent, InboxEntry, RecordId};
 use sorrel_workload::history::PayloadDigest;
 
 use super::{Blob, BlobId, DeviceHandle, Oracle, UploadStart, Violation};
@@ -19,7 +19,7 @@ impl Oracle {
         self.blobs.push(Blob {
             sender_id,
             seq,
-            predecessor: previous_blob.filter(|blob| self.blobs[blob.0].sender_id == sender_id),
+            predecessor: previous_blob,
             digest: PayloadDigest::compute(data),
             blob_bytes: data.len(),
             record_id,
@@ -68,35 +68,60 @@ impl Oracle {
                 seq,
                 ref data,
                 is_recovered,
-            } => return (self.check_blob(device, (sender, seq), data, is_recovered)).map(Some),
+            } => {
+                let blob = self.identify_blob(device, entry.cursor, (sender, seq), data)?;
+                return self
+                    .check_blob(device, blob, is_recovered)
+                    .map(|()| Some(blob));
+            }
             InboxContent::Lost {
                 sender,
                 first_seq,
                 last_seq,
             } => self.check_loss_report(device, sender, first_seq..=last_seq)?,
-            InboxContent::LostHistory => self.record_loss_of_unknown_size(device),
+            InboxContent::LostHistory => {
+                let branch = self.inspect(device).find_lost_branch(entry.cursor);
+                match branch.expect("the disk is intact") {
+                    Some((sender_id, seqs)) => self.check_lost_branch(device, sender_id, seqs)?,
+                    None => self.record_loss_of_unknown_size(device),
+                }
+            }
         }
         Ok(None)
     }
 
-    /// Exactly once, and in per-sender order. Only a loss report may leave a gap, and only a blob
-    /// that a report names may come late, marked as recovered.
-    fn check_blob(
+    /// Two copies of a sender may have sent equal bytes with one number. The entry's record then decides.
+    fn identify_blob(
         &mut self,
         device: DeviceHandle,
+        cursor: Cursor,
         (sender_id, seq): (DeviceId, u64),
         data: &[u8],
-        is_recovered: bool,
     ) -> Result<BlobId, Violation> {
         let digest = PayloadDigest::compute(data);
         let candidates = self.blobs_by_seq.get(&(sender_id, seq));
-        let blob = (candidates.into_iter().flatten().copied())
-            .find(|blob| self.blobs[blob.0].digest == digest)
-            .ok_or(Violation::UnknownBlob {
-                device,
-                sender_id,
-                seq,
-            })?;
+        let mut candidates = candidates.cloned().unwrap_or_default();
+        candidates.retain(|blob| self.blobs[blob.0].digest == digest);
+        if candidates.len() > 1 {
+            let record_id = self.inspect(device).find_inbox_record(cursor);
+            let record_id = record_id.expect("the disk is intact");
+            candidates.retain(|blob| Some(self.blobs[blob.0].record_id) == record_id);
+        }
+        candidates.first().copied().ok_or(Violation::UnknownBlob {
+            device,
+            sender_id,
+            seq,
+        })
+    }
+
+    /// Exactly once, and in the order in which one app has sent. Only a loss report may leave a gap, and
+    /// only a blob that a report names may come late, marked as recovered.
+    fn check_blob(
+        &mut self,
+        device: DeviceHandle,
+        blob: BlobId,
+        is_recovered: bool,
+    ) -> Result<(), Violation> {
         self.check_leak(self.get_device_id(device), blob)?;
         let app = self.get_app(device);
         if app.seen_blobs.contains(&blob) {
@@ -124,7 +149,7 @@ impl Oracle {
         }
         self.installations[device.0].app.inbox.push(blob);
         self.record_seen_blob(device, blob);
-        Ok(blob)
+        Ok(())
     }
 
     fn record_seen_blob(&mut self, device: DeviceHandle, blob: BlobId) {

@@ -50,16 +50,39 @@ impl Oracle {
         reports.push(LossReport::UnknownSize { blob_count });
     }
 
-    /// Requires for each of `seqs` a blob that `device` lacks and may lose. Only the report about
-    /// a sender with copies may start earlier, since nothing shows where a lost branch began.
+    /// Checks a loss of unknown size that stands for `seqs` of `sender_id`. It excuses no other blob, and
+    /// needs a sender with copies and a report of the last of `seqs` just before it.
+    pub(super) fn check_lost_branch(
+        &mut self,
+        device: DeviceHandle,
+        sender_id: DeviceId,
+        seqs: RangeInclusive<u64>,
+    ) -> Result<(), Violation> {
+        let seq = *seqs.end();
+        let follows_report = matches!(
+            self.get_app(device).loss_reports.last(),
+            Some(LossReport::Range { sender_id: id, seqs }) if *id == sender_id && *seqs.end() == seq
+        );
+        if !follows_report || !self.has_copies(sender_id) {
+            return Err(Violation::BaselessLoss {
+                device,
+                sender_id,
+                seq,
+            });
+        }
+        let reports = &mut self.installations[device.0].app.loss_reports;
+        reports.push(LossReport::Range { sender_id, seqs });
+        Ok(())
+    }
+
+    /// Requires for each of `seqs` a blob that `device` lacks and may lose. A restored sender can
+    /// have several with one sequence number.
     pub(super) fn check_loss_report(
         &mut self,
         device: DeviceHandle,
         sender_id: DeviceId,
         seqs: RangeInclusive<u64>,
     ) -> Result<(), Violation> {
-        let may_have_forked =
-            self.identities.contains_key(&sender_id) && self.has_copies(sender_id);
         for seq in seqs.clone() {
             let blobs = self.blobs_by_seq.get(&(sender_id, seq)).cloned();
             let mut result = Err(Violation::BaselessLoss {
@@ -73,9 +96,7 @@ impl Oracle {
                     result = result.or(blob_result);
                 }
             }
-            if seq == *seqs.end() || !may_have_forked {
-                result?;
-            }
+            result?;
         }
         let reports = &mut self.installations[device.0].app.loss_reports;
         reports.push(LossReport::Range { sender_id, seqs });

@@ -66,7 +66,7 @@ pub(super) struct Blob {
     /// The device ID that signed it.
     pub sender_id: DeviceId,
     pub seq: u64,
-    /// The previous blob of the same sender. After a restore, two blobs can share one.
+    /// The previous blob of the same app, under any ID. After a restore, two blobs can share one.
     predecessor: Option<BlobId>,
     digest: PayloadDigest,
     blob_bytes: usize,

@@ -129,6 +129,29 @@ fn rejects_a_loss_while_a_member_holds_the_blob_even_if_that_member_is_destroyed
 }
 
 #[test]
+fn rejects_a_loss_that_names_a_received_blob_of_a_sender_with_copies() {
+    let (mut simulation, [author, recipient, _]) = send_to_dormant_device();
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_backup(author);
+    simulation.set_presence(recipient, Presence::Asleep);
+    simulation.send_blob(author, b"third");
+    simulation.restore_backup(&backup);
+    let (sender_id, oracle) = (simulation.get_device_id(author), &mut simulation.oracle);
+    oracle
+        .check_loss_report(recipient, sender_id, 3..=3)
+        .unwrap();
+
+    assert_violation!(
+        oracle.check_loss_report(recipient, sender_id, 1..=3),
+        BaselessLoss
+    );
+    assert_violation!(
+        oracle.check_lost_branch(recipient, sender_id, 1..=2),
+        BaselessLoss
+    );
+}
+
+#[test]
 fn exempts_no_available_blob_for_a_loss_of_unknown_size() {
     let (mut simulation, [_, dormant_device]) = send_to_dormant_device();
     simulation.run_for(MINUTE);

@@ -6,6 +6,7 @@
 
 mod backlogs;
 mod cluster_rounds;
+mod idle_clone;
 mod operations;
 mod wake_ups;
 
@@ -132,6 +133,9 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
             schedule.remove_push_endpoints();
         }
         schedule.check_silence();
+        if options.profile == Profile::Lifecycle && schedule.rng.random_ratio(1, 4) {
+            schedule.check_idle_clone();
+        }
     }
     schedule.check_replicas();
     schedule.summarize_run(is_blocked)

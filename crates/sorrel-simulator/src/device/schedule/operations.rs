@@ -315,8 +315,12 @@ impl Schedule {
                 1..50 => 5000,
                 _ => 1000,
             };
-            // The random prefix tells apart the blobs that a restored device numbers alike.
-            let data = generate_payload(self.rng.random(), self.rng.random_range(8..max_bytes));
+            let seed: u64 = self.rng.random();
+            let data = match self.rng.random_range(8..max_bytes) {
+                // Apps repeat short blobs, so a restored device sends its original's bytes under a new key.
+                ..400 => generate_payload(0, 200),
+                blob_bytes => generate_payload(seed, blob_bytes),
+            };
             self.simulation.try_send_blob(sender, &data)?;
             self.blob_count += 1;
         }

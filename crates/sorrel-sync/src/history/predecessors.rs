@@ -1,0 +1,147 @@
+//! The order of a copy's blobs across its IDs.
+//!
+//! The first record of a new ID has no parent. Its *predecessor* is the last record that its storage
+//! has under an earlier ID, and it stays an orphan until that one is applied or reported as lost.
+//! Every message with such a record names the predecessor in a *trailer* after the blobs, which
+//! release 0.2.0 ignores.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use sorrel_wire::codec;
+
+use super::arrival::ArrivedRecord;
+use super::{History, StoredRecord};
+use crate::database::Database;
+use crate::identity::DeviceId;
+use crate::record::RecordId;
+use crate::storage::StorageResult;
+
+/// The index of a record in its message, and its predecessor.
+pub(crate) type Trailer = Vec<(usize, RecordId)>;
+
+/// Sets the predecessors of `records` from `trailer`. Returns `None` if that is malformed.
+pub(super) fn apply_trailer(trailer: &[u8], records: &mut [ArrivedRecord]) -> Option<()> {
+    if !trailer.is_empty() {
+        for (index, predecessor) in codec::decode::<Trailer>(trailer).ok()? {
+            records.get_mut(index)?.0.arrived_predecessor = Some(predecessor);
+        }
+    }
+    Some(())
+}
+
+impl History {
+    /// Returns the end of a message with `records`. It is empty unless one has a predecessor.
+    pub fn encode_trailer(&self, records: &[StoredRecord]) -> Bytes {
+        let entries = (records.iter().enumerate())
+            .filter_map(|(index, record)| Some((index, *self.predecessors.get(&record.id)?)));
+        match Trailer::from_iter(entries) {
+            trailer if trailer.is_empty() => Bytes::new(),
+            trailer => codec::encode(&trailer).into(),
+        }
+    }
+
+    /// Returns the length of a message with `record` alone, after its batch.
+    pub fn count_content_bytes(&self, record: &StoredRecord) -> usize {
+        let trailer = self.encode_trailer(std::slice::from_ref(record));
+        record.header.payload_bytes as usize + trailer.len()
+    }
+
+    /// Lists the authors whose first record waits for its predecessor.
+    pub fn list_blocked_authors(
+        &self,
+        database: &mut Database,
+    ) -> StorageResult<BTreeSet<DeviceId>> {
+        let mut authors = BTreeSet::new();
+        for (&id, &predecessor) in self.predecessors.iter() {
+            if self.is_orphan(id, database)? && self.locate_record(predecessor, database)?.is_none()
+            {
+                authors.insert(id.author);
+            }
+        }
+        Ok(authors)
+    }
+
+    /// Stores the predecessor of the new record `id`. It ignores what only a modified member can send: a
+    /// predecessor of a later record, or one that would make streams wait for each other.
+    pub fn record_predecessor(&mut self, id: RecordId, predecessor: RecordId) {
+        let (mut awaited, mut pending) = (BTreeSet::new(), vec![predecessor.author]);
+        while let Some(author) = pending.pop() {
+            if awaited.insert(author) {
+                let links = self.predecessors.iter();
+                let links = links.filter(|(first, _)| first.author == author);
+                pending.extend(links.map(|(_, earlier)| earlier.author));
+            }
+        }
+        if id.position.seq == 1 && predecessor.is_within_limits() && !awaited.contains(&id.author) {
+            self.predecessors.insert(id, predecessor);
+        }
+    }
+
+    pub(super) fn forget_predecessor(&mut self, id: RecordId) {
+        if self.predecessors.contains_key(&id) {
+            self.predecessors.remove(&id);
+        }
+    }
+
+    /// Returns whether the record `id` must wait for its predecessor, which then counts as missing.
+    pub(super) fn claim_predecessor(
+        &mut self,
+        id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        let Some(&predecessor) = self.predecessors.get(&id) else {
+            return Ok(false);
+        };
+        Ok((self.record_claim(predecessor, id.author, false, database)?).is_none())
+    }
+
+    /// Lists the authors whose first record is an orphan with a predecessor by `author`.
+    pub(super) fn list_successors(
+        &self,
+        author: DeviceId,
+        database: &mut Database,
+    ) -> StorageResult<Vec<DeviceId>> {
+        let mut successors = Vec::new();
+        for (&id, predecessor) in self.predecessors.iter() {
+            if predecessor.author == author && self.is_orphan(id, database)? {
+                successors.push(id.author);
+            }
+        }
+        Ok(successors)
+    }
+
+    fn is_orphan(&self, id: RecordId, database: &mut Database) -> StorageResult<bool> {
+        let stream = self.get_stream(id.author);
+        stream.map_or(Ok(false), |stream| stream.has_orphan(id.position, database))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Position, RecordHash};
+
+    fn create_id(author_byte: u8, seq: u64) -> RecordId {
+        let hash = RecordHash([author_byte; 32]);
+        RecordId {
+            author: DeviceId([author_byte; 16]),
+            position: Position { seq, hash },
+        }
+    }
+
+    #[test]
+    fn ignores_predecessor_that_could_never_be_applied() {
+        let mut history = History::default();
+        history.record_predecessor(create_id(2, 1), create_id(1, 5));
+        history.record_predecessor(create_id(3, 1), create_id(2, 5));
+
+        history.record_predecessor(create_id(1, 1), create_id(3, 5));
+        history.record_predecessor(create_id(4, 1), create_id(4, 5));
+        history.record_predecessor(create_id(5, 2), create_id(1, 5));
+        history.record_predecessor(create_id(6, 1), create_id(1, u64::MAX));
+
+        let ids = Vec::from_iter(history.predecessors.keys().copied());
+        assert_eq!(ids, [create_id(2, 1), create_id(3, 1)]);
+    }
+}
