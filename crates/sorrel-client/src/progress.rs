@@ -113,8 +113,15 @@ impl Progress {
         match self.phase {
             SyncPhase::Removed => Some(DeviceError::Removed.into()),
             SyncPhase::Forked => Some(ClientError::Forked),
-            _ => self.get_rejection(),
+            _ => self.get_corruption().or_else(|| self.get_rejection()),
         }
+    }
+
+    /// Returns the storage error if no retry can succeed.
+    fn get_corruption(&self) -> Option<ClientError> {
+        self.storage_error
+            .clone()
+            .filter(|error| !error.is_retryable())
     }
 
     pub(crate) fn apply_event(&mut self, event: &Event) {

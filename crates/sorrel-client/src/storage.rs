@@ -1,10 +1,13 @@
 //! A device's durable state: one SQLite database that several processes may share.
 
 mod cipher;
+mod commit_id;
 mod commit_watcher;
 mod files;
+mod integrity;
 mod maintenance;
 mod options;
+mod stale_wal;
 mod write_lock;
 
 use std::cell::Cell;
@@ -19,16 +22,21 @@ use sorrel_sync::{Storage, StorageError};
 pub use self::cipher::StorageKey;
 use self::cipher::ValueCipher;
 pub(crate) use self::commit_watcher::CommitWatcher;
+use self::integrity::{StoredEntry, compute_checksum};
 pub use self::options::{LockTimeoutError, OpenError, StorageOptions};
 use self::write_lock::{WriteLock, is_busy, retry_for};
 
 /// Stored as `user_version`. Zero means that no device was committed yet.
-const SCHEMA_VERSION: u32 = 1;
+const SCHEMA_VERSION: u32 = 2;
+
+/// Version 1 is read as it is, and upgraded by the first transaction that writes. That rewrites no entry.
+const UPGRADE_FROM_VERSION_1: &str =
+    "ALTER TABLE entries ADD COLUMN checksum INTEGER; PRAGMA user_version = 2";
 
 /// `entries` is a rowid table, so that its index holds keys only. In a `WITHOUT ROWID` table, a
 /// lookup reads the whole value of every large row that it compares with. `file_identity` is unused.
 const SCHEMA: &str = "
-    CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL) STRICT;
+    CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, checksum INTEGER) STRICT;
     CREATE TABLE settings (
         encryption_salt BLOB, relay_url BLOB NOT NULL, file_identity TEXT NOT NULL
     ) STRICT;
@@ -64,6 +72,8 @@ pub struct SqliteStorage {
     synced_data_version: Option<i64>,
     /// The open transaction is one of `begin_read`.
     is_read_only: Cell<bool>,
+    /// The open transaction has its commit ID and the current schema.
+    is_write_prepared: Cell<bool>,
     /// A sync of the log failed, and no checkpoint has copied the whole log since.
     has_wal_sync_failed: bool,
     /// The connection's count of changed rows when other processes were last notified.
@@ -80,7 +90,9 @@ impl SqliteStorage {
         relay_url: &str,
         options: &StorageOptions,
     ) -> Result<Self, OpenError> {
-        has_database(directory)?;
+        if has_database(directory)? {
+            stale_wal::discard_stale_wal(directory, options.lock_timeout)?;
+        }
         files::create_database_file(directory).map_err(|error| wrap_io_error(directory, error))?;
         let mut storage = Self::connect(directory, options)?;
         storage.begin()?;
@@ -110,10 +122,11 @@ impl SqliteStorage {
         if !has_database(directory)? {
             return Err(not_found());
         }
+        stale_wal::discard_stale_wal(directory, options.lock_timeout)?;
         let mut storage = Self::connect(directory, options)?;
         match storage.query_value("PRAGMA user_version")? {
             0 => return Err(not_found()),
-            SCHEMA_VERSION => {}
+            1..=SCHEMA_VERSION => {}
             schema_version => return Err(OpenError::UnsupportedSchema { schema_version }),
         }
 
@@ -181,7 +194,14 @@ impl SqliteStorage {
     pub fn write_relay_url(&self, relay_url: &str) -> Result<(), StorageError> {
         let value = Bytes::copy_from_slice(relay_url.as_bytes());
         let stored_value = self.encode_value(RELAY_URL_ASSOCIATED_DATA, value);
-        self.execute("UPDATE settings SET relay_url = ?1", [&*stored_value])?;
+        let update = || {
+            self.prepare_write()?;
+            self.execute("UPDATE settings SET relay_url = ?1", [&*stored_value])
+        };
+        match self.connection.is_autocommit() {
+            true => self.run_transaction(update)?,
+            false => update()?,
+        }
         self.write_lock.announce_commit();
         Ok(())
     }
@@ -217,6 +237,7 @@ impl SqliteStorage {
             data_version: 0,
             synced_data_version: None,
             is_read_only: Cell::new(false),
+            is_write_prepared: Cell::new(false),
             has_wal_sync_failed: false,
             announced_change_count: 0,
             wal_path,
@@ -255,12 +276,33 @@ impl SqliteStorage {
             .map_err(convert_error)
     }
 
-    /// SQLite would upgrade the transaction, which fails for good once another process has committed.
-    fn require_writable(&self) -> Result<(), StorageError> {
-        match self.is_read_only.get() {
-            true => Err(StorageError::Backend(Box::new(ReadOnlyError))),
-            false => Ok(()),
+    /// Precedes every write in a transaction.
+    fn prepare_write(&self) -> Result<(), StorageError> {
+        // SQLite would upgrade the transaction, which fails for good once another process has committed.
+        if self.is_read_only.get() {
+            return Err(StorageError::Backend(Box::new(ReadOnlyError)));
         }
+        if !self.is_write_prepared.get() {
+            if self.query_value::<u32>("PRAGMA user_version")? == 1 {
+                (self.connection.execute_batch(UPGRADE_FROM_VERSION_1)).map_err(convert_error)?;
+            }
+            self.advance_commit_id()?;
+            self.is_write_prepared.set(true);
+        }
+        Ok(())
+    }
+
+    /// Runs `write` in a transaction of its own. Call it between the device's transactions.
+    fn run_transaction(
+        &self,
+        write: impl FnOnce() -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        (self.write_lock.begin_transaction(&self.connection, None)).map_err(convert_error)?;
+        let result = (self.prepare_write())
+            .and_then(|()| write())
+            .and_then(|()| self.execute("COMMIT", ()));
+        self.is_write_prepared.set(false);
+        result.inspect_err(|_| drop(self.execute("ROLLBACK", ())))
     }
 
     fn encode_value(&self, key: &[u8], value: Bytes) -> Bytes {
@@ -301,6 +343,7 @@ impl Storage for SqliteStorage {
 
     fn commit(&mut self) -> Result<(), StorageError> {
         self.is_read_only.set(false);
+        self.is_write_prepared.set(false);
         (self.execute("COMMIT", ())).inspect_err(|_| self.rollback())?;
         let change_count = self.connection.total_changes();
         if std::mem::replace(&mut self.announced_change_count, change_count) != change_count {
@@ -311,29 +354,37 @@ impl Storage for SqliteStorage {
 
     fn rollback(&mut self) {
         self.is_read_only.set(false);
+        self.is_write_prepared.set(false);
         // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
         let _ = self.execute("ROLLBACK", ());
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.connection
-            .prepare_cached("SELECT value FROM entries WHERE key = ?1")
-            .and_then(|mut statement| statement.query_row([key], |row| row.get(0)).optional())
-            .map_err(convert_error)?
-            .map(|stored_value| self.decode_value(key, stored_value))
-            .transpose()
+        let entry = (self
+            .connection
+            .prepare_cached("SELECT * FROM entries WHERE key = ?1"))
+        .and_then(|mut statement| statement.query_row([key], StoredEntry::from_row).optional())
+        .map_err(convert_error)?;
+        match entry {
+            Some(entry) => self
+                .decode_value(key, entry.into_verified_value(key)?)
+                .map(Some),
+            None => self.verify_adjacent_keys(key).map(|()| None),
+        }
     }
 
     fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
-        self.require_writable()?;
+        self.prepare_write()?;
+        let checksum = self.cipher.is_none().then(|| compute_checksum(key, &value));
         self.execute(
-            "INSERT INTO entries VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2",
-            [key, &self.encode_value(key, value)],
+            "INSERT INTO entries VALUES (?1, ?2, ?3)
+             ON CONFLICT (key) DO UPDATE SET value = ?2, checksum = ?3",
+            (key, &*self.encode_value(key, value), checksum),
         )
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), StorageError> {
-        self.require_writable()?;
+        self.prepare_write()?;
         self.execute("DELETE FROM entries WHERE key = ?1", [key])
     }
 
@@ -345,20 +396,24 @@ impl Storage for SqliteStorage {
     ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError> {
         let mut statement = self
             .connection
-            .prepare_cached(
-                "SELECT key, value FROM entries WHERE key >= ?1 AND key < ?2 ORDER BY key",
-            )
+            .prepare_cached("SELECT * FROM entries WHERE key >= ?1 AND key < ?2 ORDER BY key")
             .map_err(convert_error)?;
-        statement
-            .query_map([start, end], |row| Ok((row.get(0)?, row.get(1)?)))
+        let entries = statement
+            .query_map([start, end], StoredEntry::from_row)
             .map_err(convert_error)?
             .take(limit)
-            .map(|row| {
-                let (key, stored_value): (Vec<u8>, _) = row.map_err(convert_error)?;
-                let value = self.decode_value(&key, stored_value)?;
+            .map(|entry| {
+                let entry = entry.map_err(convert_error)?;
+                let key = entry.key.clone();
+                let value = self.decode_value(&key, entry.into_verified_value(&key)?)?;
                 Ok((key, value))
             })
-            .collect()
+            .collect::<Result<Vec<_>, StorageError>>()?;
+        self.verify_adjacent_keys(start)?;
+        if let Some((last_key, _)) = entries.last().filter(|_| entries.len() < limit) {
+            self.verify_adjacent_keys(&[last_key, &[0][..]].concat())?;
+        }
+        Ok(entries)
     }
 }
 
@@ -405,9 +460,19 @@ fn convert_error(error: rusqlite::Error) -> StorageError {
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
             StorageError::Corrupt(error.to_string())
         }
+        None if is_unexpected_row(&error) => StorageError::Corrupt(error.to_string()),
         Some(ErrorCode::DatabaseBusy) => StorageError::Backend(Box::new(LockTimeoutError)),
         _ => StorageError::Backend(Box::new(error)),
     }
+}
+
+/// The schema is strict and `settings` has one row, so only damage causes these errors.
+fn is_unexpected_row(error: &rusqlite::Error) -> bool {
+    use rusqlite::Error::{InvalidColumnType, QueryReturnedMoreThanOneRow, QueryReturnedNoRows};
+    matches!(
+        error,
+        InvalidColumnType(..) | QueryReturnedMoreThanOneRow | QueryReturnedNoRows
+    )
 }
 
 fn wrap_io_error(directory: &Path, error: io::Error) -> OpenError {

@@ -20,8 +20,12 @@ fn list_entries() -> Vec<(Vec<u8>, Bytes)> {
 }
 
 /// The directory is that of a killed process: the last entry is only in the write-ahead log.
-fn copy_stored_directory(name: &str, options: &StorageOptions) -> TempDir {
-    Fixtures::new("device-database", 1).copy_directory(name, |directory| {
+fn copy_stored_directory(version: u32, name: &str, options: &StorageOptions) -> TempDir {
+    let fixtures = match version {
+        1 => Fixtures::for_superseded_version("device-database", version),
+        _ => Fixtures::new("device-database", version),
+    };
+    fixtures.copy_directory(name, |directory| {
         let original = tempfile::tempdir().unwrap();
         let mut storage = SqliteStorage::create(original.path(), RELAY_URL, options).unwrap();
         storage.commit().unwrap();
@@ -40,6 +44,15 @@ fn copy_stored_directory(name: &str, options: &StorageOptions) -> TempDir {
 
 #[test]
 fn opens_version_1_databases() {
+    assert_databases_open(1);
+}
+
+#[test]
+fn opens_version_2_databases() {
+    assert_databases_open(2);
+}
+
+fn assert_databases_open(version: u32) {
     for (name, key) in [
         ("plain", None),
         ("encrypted", Some(StorageKey::new([1; 32]))),
@@ -48,7 +61,7 @@ fn opens_version_1_databases() {
             key,
             ..StorageOptions::default()
         };
-        let directory = copy_stored_directory(name, &options);
+        let directory = copy_stored_directory(version, name, &options);
         let mut storage = SqliteStorage::open(directory.path(), &options).unwrap();
         storage.begin().unwrap();
         assert_eq!(storage.read_relay_url().unwrap(), RELAY_URL);
@@ -56,11 +69,40 @@ fn opens_version_1_databases() {
     }
 }
 
+#[test]
+fn upgrades_version_1_database_with_first_commit_that_writes() {
+    let options = StorageOptions::default();
+    let directory = copy_stored_directory(1, "plain", &options);
+    let [mut storage, mut other_storage] =
+        [(); 2].map(|()| SqliteStorage::open(directory.path(), &options).unwrap());
+    let connection = rusqlite::Connection::open(directory.path().join("device.sqlite")).unwrap();
+    let mut expected_entries = list_entries();
+    for should_commit in [false, true] {
+        storage.begin().unwrap();
+        storage.put(&[9], "new".into()).unwrap();
+        if should_commit {
+            storage.commit().unwrap();
+            expected_entries.push((vec![9], "new".into()));
+        } else {
+            storage.rollback();
+        }
+
+        other_storage.begin().unwrap();
+        assert_eq!(
+            other_storage.scan(&[], &[u8::MAX], 100).unwrap(),
+            expected_entries
+        );
+        other_storage.commit().unwrap();
+        let version = connection.query_one("PRAGMA user_version", [], |row| row.get(0));
+        assert_eq!(version, Ok(1 + u32::from(should_commit)));
+    }
+}
+
 /// The first round rewrites the database, and the second shrinks it in place.
 #[test]
 fn returns_free_pages_of_version_1_database_beside_another_connection() {
     let options = StorageOptions::default();
-    let directory = copy_stored_directory("plain", &options);
+    let directory = copy_stored_directory(1, "plain", &options);
     let [mut storage, mut other_storage] =
         [(); 2].map(|()| SqliteStorage::open(directory.path(), &options).unwrap());
     for _ in 0..2 {
@@ -85,7 +127,7 @@ fn returns_free_pages_of_version_1_database_beside_another_connection() {
 #[test]
 fn refuses_database_of_unknown_version() {
     let options = StorageOptions::default();
-    let directory = copy_stored_directory("plain", &options);
+    let directory = copy_stored_directory(1, "plain", &options);
     let connection = rusqlite::Connection::open(directory.path().join("device.sqlite"));
     (connection
         .unwrap()

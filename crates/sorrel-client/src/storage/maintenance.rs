@@ -39,13 +39,12 @@ impl SqliteStorage {
             return Ok(());
         }
         if self.query_value::<u32>("PRAGMA auto_vacuum")? == INCREMENTAL_VACUUM {
-            self.vacuum_incrementally().map_err(|error| {
-                let _ = self.execute("ROLLBACK", ());
-                convert_error(error)
-            })?;
+            self.run_transaction(|| self.vacuum_incrementally().map_err(convert_error))?;
         } else if free_page_count
             >= self.query_value::<u32>("PRAGMA page_count")? / REWRITE_PAGE_RATIO
         {
+            // `VACUUM` keeps the commit ID, which no backup from before it may have.
+            self.run_transaction(|| Ok(()))?;
             self.rewrite_database().map_err(convert_error)?;
         }
         self.truncate_wal().map(drop)
@@ -86,10 +85,8 @@ impl SqliteStorage {
     }
 
     fn vacuum_incrementally(&self) -> rusqlite::Result<()> {
-        self.write_lock.begin_transaction(&self.connection, None)?;
         // Each row is one freed page, and the statement stops unless all are read.
-        (self.connection).pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
-        self.connection.execute_batch("COMMIT")
+        (self.connection).pragma_query(None, "incremental_vacuum", |_| Ok(()))
     }
 
     fn rewrite_database(&self) -> rusqlite::Result<()> {

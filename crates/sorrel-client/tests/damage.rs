@@ -1,0 +1,219 @@
+//! `SqliteStorage` on files that are not what it last wrote.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sorrel_client::{OpenError, SqliteStorage, StorageOptions};
+use sorrel_fixtures::{Files, read_files, write_files};
+use sorrel_sync::{Storage, StorageError};
+use tempfile::{TempDir, tempdir};
+
+const DATABASE_NAME: &str = "device.sqlite";
+
+type Entries = Vec<(Vec<u8>, Bytes)>;
+
+fn create_directory() -> TempDir {
+    // The prefix needs escaping in a URI.
+    let directory = TempDir::with_prefix("a b?%#").unwrap();
+    let options = StorageOptions::default();
+    let mut storage = SqliteStorage::create(directory.path(), "url", &options).unwrap();
+    storage.commit().unwrap();
+    directory
+}
+
+fn open_storage(directory: &Path) -> SqliteStorage {
+    SqliteStorage::open(directory, &StorageOptions::default()).unwrap()
+}
+
+fn build_key(index: u8) -> Vec<u8> {
+    vec![b'k', b'e', b'y', index]
+}
+
+/// Commits one entry at a time.
+fn write_entries(storage: &mut SqliteStorage, indexes: std::ops::Range<u8>, value_bytes: usize) {
+    for index in indexes {
+        storage.begin().unwrap();
+        (storage.put(&build_key(index), vec![index; value_bytes].into())).unwrap();
+        storage.commit().unwrap();
+    }
+}
+
+fn list_entries(storage: &mut SqliteStorage) -> Entries {
+    storage.begin().unwrap();
+    let entries = storage.scan(&[], &[u8::MAX], usize::MAX).unwrap();
+    storage.commit().unwrap();
+    entries
+}
+
+/// Returns the files and the entries of `directory` after it has gained `indexes` and was closed.
+fn take_backup(directory: &Path, indexes: std::ops::Range<u8>) -> (Files, Entries) {
+    let mut storage = open_storage(directory);
+    write_entries(&mut storage, indexes, 500);
+    let entries = list_entries(&mut storage);
+    drop(storage);
+    (read_files(directory), entries)
+}
+
+/// Returns a directory as a kill of the process that has `directory` open would leave it.
+fn copy_open_directory(directory: &Path) -> TempDir {
+    let copy = tempdir().unwrap();
+    write_files(copy.path(), &read_files(directory));
+    copy
+}
+
+#[test]
+fn opens_backup_that_was_copied_over_the_log_of_a_killed_process() {
+    for (later_count, logged_count) in [(1, 1), (30, 1), (30, 5), (5, 40)] {
+        let directory = create_directory();
+        let (backup, expected_entries) = take_backup(directory.path(), 0..5);
+        take_backup(directory.path(), 5..5 + later_count);
+        let mut storage = open_storage(directory.path());
+        write_entries(&mut storage, 100..100 + logged_count, 500);
+        let killed = copy_open_directory(directory.path());
+
+        write_files(killed.path(), &backup);
+
+        assert_eq!(
+            list_entries(&mut open_storage(killed.path())),
+            expected_entries
+        );
+    }
+}
+
+#[test]
+fn opens_later_backup_over_the_log_of_an_earlier_restore() {
+    let directory = create_directory();
+    let (earlier_backup, _) = take_backup(directory.path(), 0..5);
+    let (later_backup, expected_entries) = take_backup(directory.path(), 5..10);
+    write_files(directory.path(), &earlier_backup);
+    let mut storage = open_storage(directory.path());
+    write_entries(&mut storage, 100..120, 500);
+    let killed = copy_open_directory(directory.path());
+
+    write_files(killed.path(), &later_backup);
+
+    assert_eq!(
+        list_entries(&mut open_storage(killed.path())),
+        expected_entries
+    );
+}
+
+/// Release 0.2.0 has stored no commit IDs.
+#[test]
+fn opens_backup_over_a_log_without_commit_ids() {
+    let directory = create_directory();
+    let insert_rows = |indexes: std::ops::Range<u8>| {
+        let connection = rusqlite::Connection::open(directory.path().join(DATABASE_NAME)).unwrap();
+        connection
+            .execute_batch("PRAGMA application_id = 0")
+            .unwrap();
+        for index in indexes {
+            let row = (build_key(index), vec![index; 500]);
+            (connection.execute("INSERT INTO entries VALUES (?1, ?2, NULL)", row)).unwrap();
+        }
+        connection
+    };
+    drop(insert_rows(0..5));
+    let (backup, expected_entries) = take_backup(directory.path(), 0..0);
+    drop(insert_rows(5..35));
+    let _connection = insert_rows(35..40);
+    let [killed, restored] = [(); 2].map(|()| copy_open_directory(directory.path()));
+
+    write_files(restored.path(), &backup);
+
+    assert_eq!(list_entries(&mut open_storage(killed.path())).len(), 40);
+    assert_eq!(
+        list_entries(&mut open_storage(restored.path())),
+        expected_entries
+    );
+}
+
+#[test]
+fn keeps_the_log_of_a_process_that_was_killed_before_during_or_after_a_checkpoint() {
+    let directory = create_directory();
+    let (backup, _) = take_backup(directory.path(), 0..5);
+    let mut storage = open_storage(directory.path());
+    write_entries(&mut storage, 5..40, 500);
+    let expected_entries = list_entries(&mut storage);
+    let mut files = read_files(directory.path());
+    drop(storage);
+    let old_bytes = &backup[Path::new(DATABASE_NAME)];
+    let new_bytes = fs::read(directory.path().join(DATABASE_NAME)).unwrap();
+
+    for copied_bytes in (0..=new_bytes.len()).step_by(4096) {
+        let old_tail = old_bytes.get(copied_bytes..).unwrap_or_default();
+        files.insert(
+            DATABASE_NAME.into(),
+            [&new_bytes[..copied_bytes], old_tail].concat(),
+        );
+        let killed = tempdir().unwrap();
+        write_files(killed.path(), &files);
+
+        assert_eq!(
+            list_entries(&mut open_storage(killed.path())),
+            expected_entries
+        );
+    }
+}
+
+#[test]
+fn refuses_backup_that_was_copied_over_an_open_database() {
+    let directory = create_directory();
+    let (backup, _) = take_backup(directory.path(), 0..5);
+    take_backup(directory.path(), 5..10);
+    let mut storage = open_storage(directory.path());
+    write_entries(&mut storage, 10..11, 500);
+    write_files(directory.path(), &backup);
+    let options = StorageOptions {
+        lock_timeout: Duration::from_millis(20),
+        ..StorageOptions::default()
+    };
+
+    let error = SqliteStorage::open(directory.path(), &options).err();
+
+    let message = error.expect("`open` succeeded").to_string();
+    assert!(message.contains("does not belong"), "{message}");
+}
+
+/// Reads every entry by its key, and then by scans.
+fn read_all_ways(directory: &Path, entry_count: u8) -> Result<Vec<Entries>, OpenError> {
+    let mut storage = SqliteStorage::open(directory, &StorageOptions::default())?;
+    storage.begin()?;
+    let mut results = Vec::new();
+    for key in (0..entry_count).map(build_key) {
+        let value = storage.get(&key)?;
+        results.push(Vec::from_iter(value.map(|value| (key, value))));
+    }
+    results.push(storage.scan(&build_key(0), &build_key(entry_count), usize::MAX)?);
+    Ok(results)
+}
+
+#[test]
+fn returns_no_wrong_entry_after_a_flipped_bit_in_a_key_or_value() {
+    const ENTRY_COUNT: u8 = 5;
+    let directory = create_directory();
+    write_entries(&mut open_storage(directory.path()), 0..ENTRY_COUNT, 4);
+    let expected = read_all_ways(directory.path(), ENTRY_COUNT).unwrap();
+    let path = directory.path().join(DATABASE_NAME);
+    let bytes = fs::read(&path).unwrap();
+    // Each key is in the index and in the table, where its value follows it.
+    let offsets = memchr::memmem::find_iter(&bytes, b"key").filter(|&offset| offset >= 4096);
+    let mut detected_count = 0;
+
+    for offset in offsets.flat_map(|offset| offset..(offset + 8).min(bytes.len())) {
+        for mask in [1, 0x80] {
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[offset] ^= mask;
+            fs::write(&path, damaged_bytes).unwrap();
+            match read_all_ways(directory.path(), ENTRY_COUNT) {
+                Ok(actual) => assert_eq!(actual, expected, "offset={offset} mask={mask}"),
+                Err(OpenError::Storage(StorageError::Corrupt(_))) => detected_count += 1,
+                Err(error) => panic!("offset={offset} mask={mask}: {error}"),
+            }
+        }
+    }
+
+    assert!(detected_count >= 16 * ENTRY_COUNT, "{detected_count}");
+}

@@ -1,0 +1,32 @@
+# A flipped bit gives the app wrong bytes, or blocks the sender's stream
+
+## Found by
+
+A model that reviewed the code.
+
+## Symptom
+
+`recv` printed a changed blob and succeeded. A changed blob in the outbox became `sent`, and the recipient delivered none from it
+on.
+
+## Cause
+
+SQLite has no checksums, and a stored blob was never compared with its record.
+
+## Fix
+
+Each unencrypted entry has a checksum of its key and value. A lookup that finds nothing, and each end of a scan, compares the
+adjacent index keys with the table. Every blob is checked against its record's hash when it is loaded, which covers those of
+earlier releases. `Corrupt` ends every wait.
+
+## Cost
+
+`device-database` is at version 2. A blob is hashed once more per write and twice per read, and a miss or a scan takes one or two
+more queries. The device fails with the cause, and does not fetch the blob again: a damaged blob in its outbox stops its syncs
+until it is restored or replaced. Not detected: damage to other entries of 0.2.0 before they are rewritten, and page damage that
+drops whole rows without an error from SQLite.
+
+## Test
+
+`returns_no_wrong_entry_after_a_flipped_bit_in_a_key_or_value`, `damage_tests::returns_no_damaged_blob_to_the_app`, and
+`restored::fails_with_the_cause_instead_of_uploading_a_damaged_blob`.
