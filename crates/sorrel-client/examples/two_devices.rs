@@ -19,7 +19,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         .await?;
 
     let receipt = phone.send(Some("note-1"), "buy oat milk").await?;
-    phone.wait_until_sent(receipt.seq).await?;
+    phone.wait_until_sent(&receipt).await?;
 
     laptop.sync_once(Duration::from_secs(10)).await?;
     for entry in laptop.read_inbox(None, 100).await? {

@@ -1,5 +1,6 @@
 //! The API that an app uses.
 
+mod blob_selector;
 mod membership;
 mod push;
 mod startup;
@@ -19,6 +20,8 @@ use sorrel_sync::{
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+pub use self::blob_selector::BlobSelector;
+pub(crate) use self::blob_selector::ReceiptSenders;
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
 use crate::events::Subscriber;
@@ -106,13 +109,16 @@ impl Client {
         Ok(PendingSend(receiver))
     }
 
-    /// Returns the state of this device's blob `seq`, if it exists.
-    pub async fn get_blob_state(&self, seq: u64) -> Result<Option<BlobState>, ClientError> {
-        self.read_device(move |device| match device.find_own_blob(seq)? {
-            Some(id) => Ok(device.get_blob_state(id)?),
-            None => Ok(None),
-        })
-        .await
+    /// Returns the state of this device's `blob`, if it exists.
+    pub async fn get_blob_state(
+        &self,
+        blob: impl Into<BlobSelector>,
+    ) -> Result<Option<BlobState>, ClientError> {
+        let Some(id) = self.find_own_blob(blob.into()).await? else {
+            return Ok(None);
+        };
+        self.read_device(move |device| Ok(device.get_blob_state(id)?))
+            .await
     }
 
     /// Returns up to `limit` inbox entries after `after`, fewer once they total about 4 MiB. An

@@ -6,7 +6,7 @@
 //! # async fn run() -> Result<(), sorrel_client::ClientError> {
 //! let client = Client::open("phone", ClientOptions::default()).await?;
 //! let receipt = client.send(Some("note-17"), "buy oat milk").await?;
-//! client.wait_until_sent(receipt.seq).await?;
+//! client.wait_until_sent(&receipt).await?;
 //! for entry in client.read_inbox(None, 100).await? {
 //!     println!("{}: {:?}", entry.cursor, entry.content);
 //! }
@@ -36,7 +36,7 @@ pub use sorrel_sync::{
 pub use sorrel_wire::mailbox::RefusalReason;
 pub use sorrel_wire::notifier::{PushEndpoint, PushRejection, WebPushKeys};
 
-pub use client::{Client, ClientOptions, PendingSend, SyncOutcome};
+pub use client::{BlobSelector, Client, ClientOptions, PendingSend, SyncOutcome};
 pub use driver::{ConnectionError, ConnectionState, CreditError, CreditSource, Driver};
 pub use error::ClientError;
 pub use events::{ClientEvent, EventStream, EventStreamError};

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::calls::{CALL_QUEUE_CAPACITY, Call, Control, Receivers, Write};
 use self::calls::{Completion, Reply};
+use crate::client::ReceiptSenders;
 use crate::events::Subscriber;
 use crate::storage::CommitWatcher;
 use crate::{ClientError, ClientEvent, ClientOptions, Driver, Progress, SqliteStorage, SyncPhase};
@@ -46,6 +47,7 @@ pub(crate) struct Worker {
     progress_sender: watch::Sender<Progress>,
     uncommitted_operations: Vec<Completion>,
     uncommitted_sends: Vec<UncommittedSend>,
+    pub(crate) receipt_senders: ReceiptSenders,
     /// The device has input, an expired timer or another process's commit to handle.
     is_commit_due: bool,
     has_commit_failed: bool,
@@ -83,6 +85,7 @@ impl Worker {
             progress,
             uncommitted_operations: Vec::new(),
             uncommitted_sends: Vec::new(),
+            receipt_senders: ReceiptSenders::default(),
             is_commit_due: true,
             has_commit_failed: false,
             is_online: options.is_online,
@@ -257,6 +260,7 @@ impl Worker {
         // Callers resume last, so that they find the events and the progress of their commit.
         self.progress_sender.send_replace(self.progress.clone());
         for send in sends {
+            (self.receipt_senders).record_receipt(&send.receipt, self.progress.device_id);
             let _ = send.reply.send(Ok(send.receipt));
         }
         for completion in self.uncommitted_operations.drain(..) {

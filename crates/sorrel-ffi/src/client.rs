@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_client::{
-    BlobId, BlobState, ClientError, Cursor, DeviceError, DeviceId, LinkCode, MAX_BLOB_BYTES,
-    OwnBlob, RelayUrl, SendReceipt,
+    BlobId, BlobSelector, BlobState, ClientError, Cursor, DeviceError, DeviceId, LinkCode,
+    MAX_BLOB_BYTES, OwnBlob, RelayUrl, SendReceipt,
 };
 
 use crate::credits::CreditSource;
@@ -150,8 +150,16 @@ impl Client {
     }
 
     /// Returns the state of this device's blob `seq`, if it exists.
-    pub async fn get_blob_state(&self, seq: u64) -> Result<Option<BlobState>, SorrelError> {
-        Ok(run_call(self.0.get_blob_state(seq)).await?)
+    ///
+    /// A restored device has several IDs, each of which counts from 1, so pass the receipt's `sender`. The
+    /// default is that of this client's latest receipt with `seq`, or else the newest ID with such a blob.
+    #[uniffi::method(default(sender = None))]
+    pub async fn get_blob_state(
+        &self,
+        seq: u64,
+        sender: Option<DeviceId>,
+    ) -> Result<Option<BlobState>, SorrelError> {
+        Ok(run_call(self.0.get_blob_state(BlobSelector { sender, seq })).await?)
     }
 
     /// Returns up to `limit` inbox entries after the cursor `after`, fewer once they total about
@@ -333,24 +341,28 @@ impl Client {
         Ok(run_call(self.limit_time(time_limit).wait_until_added()).await?)
     }
 
-    /// Waits until blob `seq` is sent. Fails once only refused copies remain.
-    #[uniffi::method(default(time_limit = None))]
+    /// Waits until blob `seq` is sent. Fails once only refused copies remain. `sender` is as in `get_blob_state`.
+    #[uniffi::method(default(time_limit = None, sender = None))]
     pub async fn wait_until_sent(
         &self,
         seq: u64,
         time_limit: Option<Duration>,
+        sender: Option<DeviceId>,
     ) -> Result<(), SorrelError> {
-        Ok(run_call(self.limit_time(time_limit).wait_until_sent(seq)).await?)
+        let blob = BlobSelector { sender, seq };
+        Ok(run_call(self.limit_time(time_limit).wait_until_sent(blob)).await?)
     }
 
-    /// Waits until every recipient has acknowledged blob `seq`.
-    #[uniffi::method(default(time_limit = None))]
+    /// Waits until every recipient has acknowledged blob `seq`. `sender` is as in `get_blob_state`.
+    #[uniffi::method(default(time_limit = None, sender = None))]
     pub async fn wait_until_delivered(
         &self,
         seq: u64,
         time_limit: Option<Duration>,
+        sender: Option<DeviceId>,
     ) -> Result<(), SorrelError> {
-        Ok(run_call(self.limit_time(time_limit).wait_until_delivered(seq)).await?)
+        let blob = BlobSelector { sender, seq };
+        Ok(run_call(self.limit_time(time_limit).wait_until_delivered(blob)).await?)
     }
 }
 

@@ -89,7 +89,7 @@ pub struct SendReceipt {
 pub struct InboxEntry {
     /// Pass it to `read_inbox` to continue after this entry.
     pub cursor: Cursor,
-    /// Absent for a loss of unknown size: no member that knew the history is left.
+    /// Absent for a loss of unknown size.
     pub sender: Option<DeviceId>,
     /// Counts that sender's blobs from 1. In a loss report, the first lost one.
     pub seq: u64,

@@ -247,6 +247,11 @@ async def test_continues_backup_as_new_device(tmp_path):
         await backup.remove_device(laptop.get_device_id())
         await phone.flush()
         assert len((await phone.get_status()).members) == 2
+
+        await backup.set_online(False)
+        receipt = await backup.send(b"under the new ID")
+        assert await backup.get_blob_state(receipt.seq, receipt.sender) == BlobState.QUEUED
+        assert await backup.get_blob_state(receipt.seq, laptop.get_device_id()) is None
         await backup.shutdown()
 
 

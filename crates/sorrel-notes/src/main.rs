@@ -210,7 +210,7 @@ async fn receive_changes(client: &Client, database: &Database) -> Result<usize> 
                     "lost: no member has the changes {first_seq} to {last_seq} of sender={sender}"
                 )),
                 InboxContent::LostHistory => {
-                    print_diagnostic("lost: no member is left that knew the earlier changes");
+                    print_diagnostic("lost: no member can supply an unknown number of changes");
                 }
             }
             loss_count += 1;
@@ -263,8 +263,8 @@ async fn send_changes(client: &Client, database: &Database, time_limit: Duration
     database.save_own_blob_count(device_id, own_blob_count)?;
     let client = client.with_time_limit(time_limit);
     client.flush().await?;
-    for last_seq in last_seqs.into_values() {
-        client.wait_until_sent(last_seq).await?;
+    for (sender, seq) in last_seqs {
+        client.wait_until_sent(BlobId { sender, seq }).await?;
     }
     database.clear_unsent_changes()
 }

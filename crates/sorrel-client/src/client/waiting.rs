@@ -6,7 +6,7 @@ use sorrel_sync::{BlobId, BlobState};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Client;
+use super::{BlobSelector, Client};
 use crate::{ClientError, Progress};
 
 impl Client {
@@ -26,12 +26,12 @@ impl Client {
         self.limit_time(addition).await.map(drop)
     }
 
-    /// Waits until blob `seq` is sent: every recipient's copy of it, and of all earlier blobs, is
+    /// Waits until `blob` is sent: every recipient's copy of it, and of all earlier blobs, is
     /// stored on a majority of its replicas. Fails with [`ClientError::Refused`] once only refused
     /// copies remain; the client keeps retrying those.
-    pub async fn wait_until_sent(&self, seq: u64) -> Result<(), ClientError> {
+    pub async fn wait_until_sent(&self, blob: impl Into<BlobSelector>) -> Result<(), ClientError> {
         self.limit_time(async {
-            let id = self.find_own_blob(seq).await?;
+            let id = self.require_own_blob(blob.into()).await?;
             self.check_after_each_commit(move |device, is_idle| {
                 if device.get_blob_state(id)? >= Some(BlobState::Sent) {
                     return Ok(true);
@@ -51,11 +51,14 @@ impl Client {
         .await
     }
 
-    /// Waits until every member, later ones included, has acknowledged blob `seq`. That takes as
+    /// Waits until every member, later ones included, has acknowledged `blob`. That takes as
     /// long as the longest of them stays offline.
-    pub async fn wait_until_delivered(&self, seq: u64) -> Result<(), ClientError> {
+    pub async fn wait_until_delivered(
+        &self,
+        blob: impl Into<BlobSelector>,
+    ) -> Result<(), ClientError> {
         self.limit_time(async {
-            let id = self.find_own_blob(seq).await?;
+            let id = self.require_own_blob(blob.into()).await?;
             self.check_after_each_commit(move |device, _| {
                 Ok(device.get_blob_state(id)? == Some(BlobState::Delivered))
             })
@@ -120,9 +123,9 @@ impl Client {
         }
     }
 
-    async fn find_own_blob(&self, seq: u64) -> Result<BlobId, ClientError> {
-        let id = self.read_device(move |device| Ok(device.find_own_blob(seq)?));
-        id.await?.ok_or(ClientError::UnknownBlob { seq })
+    async fn require_own_blob(&self, selector: BlobSelector) -> Result<BlobId, ClientError> {
+        let id = self.find_own_blob(selector).await?;
+        id.ok_or(ClientError::UnknownBlob { seq: selector.seq })
     }
 }
 

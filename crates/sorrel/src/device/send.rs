@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES};
+use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES, SendReceipt};
 
 use super::arguments::SendArguments;
 use super::syncing::{
@@ -30,13 +30,11 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
                 anyhow!("{}, and syncing failed: {cause}", DeviceError::NotInGroup)
             })?;
         }
-        let seq = client
-            .send(arguments.key.as_deref(), data.clone())
-            .await?
-            .seq;
+        let receipt = client.send(arguments.key.as_deref(), data.clone()).await?;
+        let seq = receipt.seq;
         let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
         let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));
-        wait_until_sent(client, seq, timeout).await.map_err(|error| {
+        wait_until_sent(client, &receipt, timeout).await.map_err(|error| {
             anyhow!(
                 "blob seq={seq} is not sent yet: {error}. It stays in the outbox, and is retried \
                  whenever this device is connected"
@@ -50,8 +48,12 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
     arguments.device.run_with_client(command).await
 }
 
-async fn wait_until_sent(client: &Client, seq: u64, timeout: Duration) -> anyhow::Result<()> {
-    let wait = client.wait_until_sent(seq);
+async fn wait_until_sent(
+    client: &Client,
+    receipt: &SendReceipt,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let wait = client.wait_until_sent(receipt);
     // Otherwise the user could take an interrupted send for a cancelled one, and repeat it.
     run_until_interrupt(run_until_stall(
         client,

@@ -23,6 +23,7 @@ mod phone;
 mod poison;
 mod relay_upgrade;
 mod replacement;
+mod restored;
 mod roster;
 mod run_protocol;
 mod secrets;
