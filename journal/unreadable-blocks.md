@@ -15,3 +15,5 @@ The risk is a passing failure that is taken for damage. A volume that is gone fa
 before a deletion or a merge is durable. One that fails only reads for a while costs this replica's copies until they are
 fetched again, and those that a merge has zeroed wait for the next read or scrub. At start, damage erases the whole store,
 so there a read error still stops the node. It then stays down, and is replaced.
+
+That risk came true for an outage of all replicas, and the zeros are gone: see [the fix](bug-5.1-read-errors-erase-cells.md).

@@ -321,6 +321,11 @@ fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
     if status.incarnation != previous.incarnation {
         tracing::warn!("the disk has lost data; rejoining as a new incarnation");
     }
+    if previous.counters.storage_faults == 0 && status.counters.storage_faults > 0 {
+        tracing::error!(
+            "the disk has damaged or unreadable data; keeping what is intact, and fetching the rest from other replicas"
+        );
+    }
     if status.space_level != previous.space_level {
         tracing::warn!(space_level = ?status.space_level, "space level changed");
     }

@@ -24,7 +24,7 @@ use sorrel_net::listener::bind_listener;
 use sorrel_net::process::{listen_for_shutdown, raise_open_file_limit};
 use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
 use sorrel_net::tick::create_runtime_builder;
-use sorrel_store::{Notifier, StoreError};
+use sorrel_store::Notifier;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -61,17 +61,10 @@ pub async fn serve_node(
     config: &NodeConfig,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {
-    let mut shutdown = std::pin::pin!(shutdown);
     let credentials = check_node_config(config)?;
     // Binding first keeps a second process with this configuration away from the data directory.
     let listener = Arc::new(bind_listener(config.listen_address)?);
-    let mut result = serve_store(config, &credentials, &listener, &mut shutdown).await;
-    if let Err(NodeError::Store(error @ StoreError::Corrupt { .. })) = &result {
-        tracing::error!(%error, "erasing the store to rejoin as a new incarnation");
-        sorrel_store::erase_store(&config.data_directory, &[sorrel_control::STATE_FILE_NAME])?;
-        result = serve_store(config, &credentials, &listener, &mut shutdown).await;
-    }
-    result
+    serve_store(config, &credentials, &listener, shutdown).await
 }
 
 async fn serve_store(

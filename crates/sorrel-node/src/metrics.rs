@@ -89,7 +89,7 @@ fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &NodeStatus) -> [Sample; 26] {
+fn list_counters(status: &NodeStatus) -> [Sample; 27] {
     let counters = &status.counters;
     [
         ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
@@ -118,5 +118,6 @@ fn list_counters(status: &NodeStatus) -> [Sample; 26] {
         ("merged_bytes", "Bytes that merges have written", status.merges.written_bytes),
         ("scrubbed_cells", "Cells verified by the scrub", counters.scrubbed_cells),
         ("corrupt_cells", "Cells that failed their checksum", counters.corrupt_cells),
+        ("storage_faults", "Failed reads and checksums of any part of the store, including those at the start", counters.storage_faults),
     ]
 }

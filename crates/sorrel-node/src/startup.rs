@@ -7,7 +7,9 @@ use std::time::Duration;
 use sorrel_net::Role;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
-use sorrel_store::{DigestKey, Notifier, StorageKey, StoreConfig, StoreOptions, TieredStore};
+use sorrel_store::{
+    DigestKey, Notifier, StorageKey, Store, StoreConfig, StoreOptions, TieredStore,
+};
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::keys::derive_bytes;
 
@@ -51,6 +53,7 @@ pub fn open_node(
         digest_key: derive_digest_key(secrets),
     };
     let mut store_options = StoreOptions::from_memory_bytes(config.store_memory.as_u64());
+    store_options.is_only_replica = map.get_replication_factor() == 1;
     if let Some(interval_us) = config.commit_interval_us {
         store_options.commit_interval = Duration::from_micros(interval_us.into());
     }
@@ -61,6 +64,11 @@ pub fn open_node(
         store_options,
         notifier,
     )?;
+    if store.get_usage().fault_count > 0 {
+        tracing::error!(
+            "the store had damaged or missing files; everything that is intact is kept"
+        );
+    }
     // The options include the birth time of the directory, which the store may have just created.
     let options = build_options(config, secrets)?;
     let noted_incarnation = options.noted_position.map(|(incarnation, _)| incarnation);

@@ -25,6 +25,7 @@ struct Disk {
     /// Operations that still succeed before every one fails.
     remaining_operation_count: Option<u64>,
     should_fail_sync: bool,
+    are_reads_failing: bool,
     blocking_read_count: u64,
 }
 
@@ -154,6 +155,18 @@ impl SimulatedFileSystem {
         let inode = lock_mutex(&self.0).find_inode(name)?;
         (lock_mutex(&inode).unreadable_blocks).insert(offset / BLOCK_BYTES);
         Ok(())
+    }
+
+    /// Makes every read fail with `EIO`, or ends that. A power loss ends it too.
+    pub fn set_reads_failing(&self, are_reads_failing: bool) {
+        lock_mutex(&self.0).are_reads_failing = are_reads_failing;
+    }
+
+    /// Ends the failures of [`Self::fail_block_reads`].
+    pub fn restore_blocks(&self) {
+        for inode in lock_mutex(&self.0).entries.values() {
+            lock_mutex(inode).unreadable_blocks.clear();
+        }
     }
 
     fn create_handle(&self, inode: SharedInode, is_direct: bool) -> Arc<dyn File> {
@@ -323,6 +336,9 @@ impl File for Handle {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.check_alignment(buffer, offset);
         let mut disk = lock_mutex(&self.disk);
+        if disk.are_reads_failing {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let mut inode = lock_mutex(&self.inode);
         if self.is_direct {
             disk.blocking_read_count += 1;
@@ -337,9 +353,11 @@ impl File for Handle {
     }
 
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let are_reads_failing = lock_mutex(&self.disk).are_reads_failing;
         let inode = lock_mutex(&self.inode);
         let mut blocks = list_blocks(offset, buffer.len());
-        Ok(blocks.all(|block| inode.cached_blocks.contains(&block))
+        Ok(!are_reads_failing
+            && blocks.all(|block| inode.cached_blocks.contains(&block))
             && inode.read_contents(buffer, offset).is_ok())
     }
 

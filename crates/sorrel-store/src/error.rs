@@ -58,16 +58,27 @@ pub enum StoreError {
     #[error("disk is full")]
     DiskFull,
 
-    /// An index page or a record failed its checksum, so the shard's contents are unknown. Delete the
-    /// shard and copy it from other replicas.
+    /// An index page, a record or a run's directory failed its checksum. Nothing was applied; call
+    /// [`crate::Store::start_repair`].
     #[error("index of shard={} is corrupt", shard.0)]
     CorruptShard {
         /// The damaged shard.
         shard: ShardId,
     },
 
-    /// Durable data other than one shard is damaged. Empty the directory and rejoin.
-    #[error("store is corrupt: {detail}")]
+    /// The disk cannot read a block of a run now. Its bytes may be intact. Nothing was applied; call
+    /// [`crate::Store::start_repair`].
+    #[error("a block of shard={} is unreadable", shard.0)]
+    UnreadableShard {
+        /// The affected shard.
+        shard: ShardId,
+    },
+
+    /// Both manifests are damaged, or the only replica would lose data by a repair. No file was
+    /// deleted.
+    #[error(
+        "store is corrupt: {detail}; its files are kept: restore them, or empty the data directory to start without its cells"
+    )]
     Corrupt {
         /// The structure that failed its check.
         detail: String,
@@ -82,7 +93,7 @@ pub enum StoreError {
     },
 
     /// A system call failed. The node must stop: after a failed fsync the state of the page cache
-    /// is unknown. In an open store, an unreadable block of a run is reported as damage instead.
+    /// is unknown.
     #[error("storage I/O failed: {0}")]
     Io(io::Error),
 }

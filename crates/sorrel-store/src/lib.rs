@@ -7,6 +7,7 @@ mod digest;
 mod error;
 pub mod executor;
 pub mod fs;
+mod lost_data;
 mod prefetch;
 mod record;
 mod shard;
@@ -17,6 +18,7 @@ mod update;
 
 pub use digest::{Digest, DigestKey, Summary};
 pub use error::StoreError;
+pub use lost_data::{LostData, LostRange};
 pub use prefetch::{Prefetch, PrefetchClass, PrefetchId, ReadMode};
 pub use record::{MAX_RECORD_BYTES, Record};
 pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};
@@ -24,8 +26,6 @@ pub use store::{
     CellKey, CellPage, EntryState, LogPosition, MergeStatus, Notifier, ScrubReport, Store,
     StoreConfig, Usage,
 };
-pub use tiered::{
-    Environment, MAX_LAYER_COUNT, StorageKey, StoreOptions, TieredStore, erase_store, inspect,
-};
+pub use tiered::{Environment, MAX_LAYER_COUNT, StorageKey, StoreOptions, TieredStore, inspect};
 pub use transfer::{ExportId, ImportState, MailboxContents, ShardPage};
 pub use update::{Applied, Update, UpdatePlan};

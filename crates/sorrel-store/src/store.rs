@@ -79,6 +79,23 @@ pub trait Store: Send {
     /// Deletes every cell, tombstone and record of `shard`. Works on a corrupt shard too.
     fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError>;
 
+    /// Returns the shards with a damaged or unreadable run, including those under repair.
+    fn list_faulty_shards(&self) -> Vec<ShardId> {
+        Vec::new()
+    }
+
+    /// Starts the repair of `shard`, unless one is in progress. Until the shard leaves
+    /// [`Self::list_faulty_shards`], every change but its deletion fails with [`StoreError::Busy`],
+    /// and its reads must not be used.
+    ///
+    /// Unreadable blocks are read again until that succeeds. A shard with damage is rewritten with
+    /// everything that is intact, and [`crate::LostData`] then names the mailboxes that lack something.
+    fn start_repair(&mut self, _shard: ShardId) {}
+
+    /// Lets the repair of `shard` treat the blocks that are still unreadable as damaged, unless they
+    /// are too many for bad sectors. The caller must know that another replica can read the shard.
+    fn abandon_unreadable_blocks(&mut self, _shard: ShardId) {}
+
     /// Sets a metadata value, or deletes it with `None`. All metadata stays in memory and is
     /// rewritten at each checkpoint, so keep the total below a few MiB.
     fn set_metadata(&mut self, key: &[u8], value: Option<&[u8]>)
@@ -280,6 +297,8 @@ pub struct Usage {
     pub disk_bytes: u64,
     /// Bytes that the file system can still allocate, less the reserve for the log and merges.
     pub available_bytes: u64,
+    /// Failed reads, and failed checksums other than those of bodies, since the store began to open.
+    pub fault_count: u64,
     /// Whether merges keep up.
     pub merges: MergeStatus,
 }

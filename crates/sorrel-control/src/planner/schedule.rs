@@ -6,9 +6,7 @@ use std::time::Duration;
 use sorrel_wire::frame::NodeId;
 
 use super::{PlannedMove, estimate_shard_limits, plan_moves, plan_moves_within};
-use sorrel_relay::map::{
-    ClusterMap, Incarnation, MapChange, MovePhase, NodeState, ShardEntry, ShardMove,
-};
+use sorrel_relay::map::{ClusterMap, Incarnation, MapChange, MovePhase, NodeState, ShardMove};
 use sorrel_relay::message::SpaceLevel;
 use sorrel_relay::{ControlConfig, NodeStatus};
 
@@ -64,7 +62,7 @@ pub fn schedule_changes(
     let moves = moves.into_iter().filter(|planned| {
         let incoming_count = incoming_counts.entry(planned.to).or_default();
         let may_start = *incoming_count < config.max_moves_per_node.get()
-            && can_finish(map.get_shard(planned.shard), planned, survey)
+            && can_finish(map, planned, survey)
             && started_shards.insert(planned.shard);
         *incoming_count += usize::from(may_start);
         may_start
@@ -177,15 +175,22 @@ fn list_cancellations(map: &ClusterMap, survey: &Survey, config: &ControlConfig)
 }
 
 /// Returns whether the move can run to its end, with the shard accepting writes throughout.
-fn can_finish(entry: &ShardEntry, planned: &PlannedMove, survey: &Survey) -> bool {
+fn can_finish(map: &ClusterMap, planned: &PlannedMove, survey: &Survey) -> bool {
+    let entry = map.get_shard(planned.shard);
     if !survey.is_reachable(planned.to) || entry.is_holder(planned.to) {
         return false;
     }
     if entry.joining.contains(&planned.from) {
-        // The target of a move finishes it first. Any other joining replica has no vote to lose.
+        // The target of a move finishes it first. Any other joining replica has no vote to lose, but
+        // without a majority of sources the join needs what it has kept.
+        let source_count = entry
+            .list_sources()
+            .filter(|id| survey.is_reachable(*id))
+            .count();
         return entry
             .shard_move
-            .is_none_or(|other| other.to != planned.from);
+            .is_none_or(|other| other.to != planned.from)
+            && (source_count >= entry.get_quorum_size() || map.is_lost(planned.from));
     }
     // While the target joins, the other replicas must form a quorum without it.
     let reachable = entry.replicas.iter().filter(|id| survey.is_reachable(**id));

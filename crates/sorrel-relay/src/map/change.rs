@@ -265,7 +265,7 @@ impl ShardEntry {
             return Err(ChangeError::InvalidMove(shard));
         }
         if self.joining.contains(&from) {
-            // No quorum has counted `from`, so it has nothing to hand over.
+            // `from` is no source. It keeps what it has until the replicas have pulled that.
             self.replace_replica(from, to);
             self.joining.push(to);
             if let Some(shard_move) = self.shard_move.as_mut().filter(|other| other.to == from) {

@@ -183,16 +183,11 @@ impl AntiEntropy {
                 synced_at >= live_since && context.now < synced_at + MAX_SYNC_AGE
             })
         };
-        let shards = self.shards.iter();
+        let (shards, incomplete_shards) = (self.shards.iter(), context.list_incomplete_shards());
         shards
+            .filter(|(shard, _)| !incomplete_shards.contains(shard))
             .filter(|(shard, state)| context.is_voter(**shard) && state.peers.iter().all(is_synced))
             .count()
-    }
-
-    /// Returns whether a complete pull of `shard` from `peer_id` has started after `time`.
-    pub fn has_synced_since(&self, shard: ShardId, peer_id: NodeId, time: Duration) -> bool {
-        let state = self.shards.get(&shard);
-        state.and_then(|state| state.peers.get(&peer_id)?.synced_at) > Some(time)
     }
 
     fn find_peer(&mut self, shard: ShardId, peer_id: NodeId) -> Option<&mut PeerState> {

@@ -12,10 +12,13 @@ use super::context::Context;
 use super::context::cold_reads::Work;
 use super::coordinator::Coordinator;
 use super::forwarding::{Forwarder, RoutingScope};
+use super::handoffs::Handoffs;
 use super::heartbeats::{self, HeartbeatOutcome, Heartbeats};
 use super::interface::{
     Action, GatewayEvent, GatewayId, GatewayRequest, Input, NodeOptions, SubscriptionId,
 };
+use super::recovery::Recoveries;
+use super::retention::Retention;
 use super::scrub::Scrubber;
 use super::subscriptions::Subscriptions;
 use super::sync::{self, Exports, PullResult, Pulls, Purpose};
@@ -35,6 +38,9 @@ pub struct Components {
     exports: Exports,
     pub anti_entropy: AntiEntropy,
     pub transfers: Transfers,
+    recoveries: Recoveries,
+    retention: Retention,
+    handoffs: Handoffs,
     heartbeats: Heartbeats,
     scrubber: Scrubber,
     next_tick_at: Duration,
@@ -42,7 +48,7 @@ pub struct Components {
 }
 
 impl Components {
-    pub fn new(options: &NodeOptions, now: Duration) -> Self {
+    pub fn new(options: &NodeOptions, retention: Retention, now: Duration) -> Self {
         Self {
             coordinator: Coordinator::default(),
             forwarder: Forwarder::default(),
@@ -51,6 +57,9 @@ impl Components {
             exports: Exports::default(),
             anti_entropy: AntiEntropy::default(),
             transfers: Transfers::default(),
+            recoveries: Recoveries::default(),
+            retention,
+            handoffs: Handoffs::default(),
             heartbeats: Heartbeats::default(),
             scrubber: Scrubber::new(options.scrub_cells_per_s, now),
             next_tick_at: now,
@@ -251,6 +260,9 @@ impl Components {
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
             PeerMessage::SyncRequest(ref request) => {
+                if (self.handoffs).handle_offer(context, &mut self.pulls, node_id, request) {
+                    return Ok(());
+                }
                 let result = sync::handle_request(
                     context,
                     subscriptions,
@@ -261,6 +273,7 @@ impl Components {
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
             PeerMessage::SyncResponse(ref response) => {
+                self.retention.handle_response(response);
                 let result = self.pulls.handle_response(context, subscriptions, response);
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
@@ -342,6 +355,7 @@ impl Components {
         context.counters.saturated_ticks += u64::from(context.scheduler.handle_tick());
         context.store.run_maintenance(context.now)?;
         context.space.record_usage(context.store.get_usage());
+        self.update_isolation(context)?;
         for node_id in context.peers.expire_peers(context.now, stall) {
             context.actions.push_back(Action::Disconnect(node_id));
             self.handle_disconnection(context, node_id);
@@ -374,15 +388,8 @@ impl Components {
         self.transfers.advance_transfers(context, &mut self.pulls)?;
         self.anti_entropy.start_pulls(context, &mut self.pulls);
         self.anti_entropy.rotate_tombstones(context)?;
-        if context.corrupt_cells.is_overflowing() {
-            self.start_incarnation(context)?;
-            context
-                .corrupt_cells
-                .forget_cells(&mut context.store, |_| true)?;
-        }
-        context.expire_corrupt_cells(|shard, node_id, since| {
-            self.anti_entropy.has_synced_since(shard, node_id, since)
-        })?;
+        self.recoveries.handle_tick(context, &mut self.pulls)?;
+        self.retention.handle_tick(context)?;
         self.scrubber.handle_tick(context)
     }
 
@@ -409,6 +416,10 @@ impl Components {
                     self.anti_entropy.handle_outcome(context, &outcome);
                     self.anti_entropy.start_pulls(context, &mut self.pulls);
                 }
+                Purpose::Recovery | Purpose::SourceCheck => {
+                    self.recoveries.handle_outcome(context, &outcome)
+                }
+                Purpose::Handoff => self.handoffs.handle_outcome(context, &outcome),
                 Purpose::Copy | Purpose::Join => {
                     self.transfers.handle_outcome(context, &outcome);
                     self.transfers.advance_transfers(context, &mut self.pulls)?;
@@ -437,31 +448,25 @@ impl Components {
         map: Arc<ClusterMap>,
     ) -> Result<(), StoreError> {
         let own_id = context.get_node_id();
+        self.retention.record_map_change(context, &map)?;
         context.map_position = metadata::save_value(&mut context.store, MAP_KEY, &map)?;
         context.identity.record_write(context.map_position);
-        // The log keeps a prefix, so no crash keeps a deletion without the map that allows it.
         context.held_shards.clear();
         for (shard, entry) in map.list_shards() {
             match entry.is_holder(own_id) {
                 true => context.held_shards.push(shard),
                 false => context.is_source[usize::from(shard.0)] = false,
             }
-            if !entry.is_holder(own_id)
-                && (context.map.get_shard(shard).is_holder(own_id)
-                    || context.summarize_shard(shard).cell_count > 0)
-            {
-                context.store.delete_shard(shard)?;
-            }
         }
-        context.store.request_sync();
         context.peers.select_neighbors(&map, own_id, context.now);
         self.pulls.abort_pulls(|pull| {
             let entry = map.get_shard(pull.shard);
             entry.epoch != pull.epoch || !entry.is_holder(own_id)
         });
-        (context.corrupt_cells).handle_map_change(&context.map, &map, context.now);
         context.topology = Topology::new(&map);
-        context.map = map;
+        let previous_map = std::mem::replace(&mut context.map, map);
+        self.retention.delete_shards(context, &previous_map)?;
+        context.store.request_sync();
         for node_id in context.peers.list_neighbors() {
             context.share_map(node_id);
         }
@@ -480,13 +485,29 @@ impl Components {
         self.transfers.handle_map_change(context)
     }
 
-    /// The new incarnation precedes the deletion in the log, so the emptied shard never votes.
-    pub fn discard_shard(
-        &mut self,
-        context: &mut Context,
-        shard: ShardId,
-    ) -> Result<(), StoreError> {
-        self.start_incarnation(context)?;
-        context.store.delete_shard(shard).map(drop)
+    /// Stops using `shard` until the store has repaired it. The node keeps its other votes.
+    pub fn isolate_shard(&mut self, context: &mut Context, shard: ShardId) {
+        context.store.start_repair(shard);
+        context.corrupt_cells.isolated_shards.insert(shard);
+        context.is_source[usize::from(shard.0)] = false;
+        (self.pulls)
+            .abort_pulls(|pull| pull.shard == shard && pull.purpose != Purpose::SourceCheck);
+        self.subscriptions.check_leases(context);
+        self.handoffs.restart_handoffs(shard);
+        self.transfers.restart_transfer(shard);
+    }
+
+    fn update_isolation(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        let faulty_shards = context.store.list_faulty_shards();
+        for shard in context.corrupt_cells.isolated_shards.clone() {
+            if !faulty_shards.contains(&shard) {
+                self.transfers.restart_transfer(shard);
+                context.end_isolation(shard)?;
+            }
+        }
+        for shard in faulty_shards {
+            self.isolate_shard(context, shard);
+        }
+        Ok(())
     }
 }

@@ -89,7 +89,6 @@ fn refuses_metadata_of_unknown_version() {
 
     let result = Identity::load(store, DIRECTORY_ID + 1, 0, Duration::ZERO);
 
-    // After `Corrupt`, the node would erase its store.
     assert!(matches!(result, Err(StoreError::Incompatible { .. })));
     assert_eq!(store.get_applied_position(), expected_position);
 }
@@ -123,4 +122,11 @@ fn decodes_stored_records_and_refuses_unknown_version() {
 
     record.value = [&[99], &record.value[1..]].concat().into();
     assert_eq!(RecordState::decode(&record), None);
+}
+
+#[test]
+fn decodes_stored_losses_and_retained_shards() {
+    let fixtures = Fixtures::new("node-recovery", 1);
+    fixtures.assert_samples::<sorrel_store::LostData>("lost-data.txt");
+    fixtures.assert_samples::<super::retention::RetainedShard>("retained-shard.txt");
 }

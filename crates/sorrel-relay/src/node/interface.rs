@@ -236,4 +236,7 @@ pub struct Counters {
     /// Subscriptions that it ended for that reason. For its metrics only.
     #[serde(skip)]
     pub shed_subscriptions: u64,
+    /// Failed reads and checksums of any part of its store. For its metrics only.
+    #[serde(skip)]
+    pub storage_faults: u64,
 }

@@ -10,6 +10,7 @@ mod coordinator;
 mod format_tests;
 mod forwarding;
 mod gossip;
+mod handoffs;
 mod heartbeats;
 mod interface;
 mod metadata;
@@ -17,7 +18,9 @@ mod prefetch;
 mod proposer;
 mod rate_limit;
 mod record;
+mod recovery;
 mod replica;
+mod retention;
 mod scrub;
 mod subscriptions;
 mod sync;
@@ -30,7 +33,7 @@ use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use sorrel_store::{ReadMode, Store, StoreError};
+use sorrel_store::{LostData, ReadMode, Store, StoreError};
 
 pub use interface::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription,
@@ -45,6 +48,7 @@ use self::context::releases::ReleaseCounts;
 use self::context::space::Space;
 use self::context::witnesses::Witnesses;
 use self::context::{Context, State};
+use self::retention::Retention;
 use crate::map::{ClusterMap, Topology};
 use crate::message::RequestId;
 
@@ -89,6 +93,7 @@ impl<S: Store + 'static> Node<S> {
             map: Arc::clone(&map),
             topology: Topology::new(&map),
             held_shards: Vec::new(),
+            offered_shards: Default::default(),
             map_position: Default::default(),
             durable_position: Default::default(),
             witnesses: Witnesses::load(&mut store, identity.get_start())?,
@@ -111,7 +116,12 @@ impl<S: Store + 'static> Node<S> {
             rng,
             store,
         };
-        let mut components = Components::new(&options, now);
+        let mut components = Components::new(&options, Retention::load(&state.store)?, now);
+        let mut lost_data = LostData::load(&state.store)?;
+        if std::mem::take(&mut lost_data.has_log_gap) {
+            Context::start_incarnation(&mut state)?;
+            lost_data.save(&mut state.store)?;
+        }
         if (options.noted_position).is_some_and(|noted| state.identity.is_behind(noted)) {
             Context::start_incarnation(&mut state)?;
         }
@@ -194,7 +204,10 @@ impl<S: Store + 'static> Node<S> {
             subscription_count: self.components.subscriptions.count_subscriptions(),
             forwarded_subscription_count: self.components.forwarder.count_subscriptions(),
             peer_link_count: context.peers.count_open_links(),
-            counters: context.counters,
+            counters: Counters {
+                storage_faults: usage.fault_count + context.counters.corrupt_cells,
+                ..context.counters
+            },
             merges: usage.merges,
         }
     }
@@ -228,8 +241,9 @@ impl<S: Store + 'static> Node<S> {
         let mut result = step(components, context);
         loop {
             match result.and_then(|()| components.drain_internal_events(context)) {
-                Err(StoreError::CorruptShard { shard }) => {
-                    result = components.discard_shard(context, shard);
+                Err(StoreError::CorruptShard { shard } | StoreError::UnreadableShard { shard }) => {
+                    components.isolate_shard(context, shard);
+                    result = Ok(());
                 }
                 result => return result,
             }

@@ -1,6 +1,6 @@
 //! A replica's answer to a coordinator.
 
-use sorrel_store::{Record, StoreError, Update};
+use sorrel_store::{MailboxRange, Record, StoreError, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::RefusalReason;
 
@@ -50,6 +50,7 @@ pub fn handle_remove(
         .map
         .get_shard(shard)
         .is_holder(context.get_node_id())
+        || context.corrupt_cells.isolated_shards.contains(&shard)
         || (!context.is_voter(shard) && context.summarize_shard(shard).cell_count == 0)
     {
         return Ok(());
@@ -81,6 +82,12 @@ fn compute_vote(
     let is_writable = context.is_voter(shard) || entry.joining.contains(&context.get_node_id());
     // The fence: once a joining replica may have read from this one, older epochs store nothing.
     if entry.epoch != epoch || !is_writable || !write.is_within_limits() {
+        return Ok(Vote::Abstained);
+    }
+    let range = MailboxRange::from_mailbox(write.mailbox_id);
+    if context.corrupt_cells.isolated_shards.contains(&shard)
+        || context.corrupt_cells.overlaps_lost_range(range)
+    {
         return Ok(Vote::Abstained);
     }
     if context.is_deferred_queue_full() {

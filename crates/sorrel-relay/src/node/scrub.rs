@@ -30,9 +30,7 @@ impl Scrubber {
         while context.now >= self.resume_at && self.rate_limit.try_consume(BATCH_CELLS as u64) {
             let report = context.store.scrub_cells(BATCH_CELLS)?;
             context.counters.scrubbed_cells += report.checked_count;
-            for key in report.corrupt_cells {
-                context.discard_cells(key.mailbox_id, &[key.cell_id])?;
-            }
+            context.discard_keys(report.corrupt_cells)?;
             if report.is_pass_complete {
                 self.resume_at = context.now + PASS_DELAY;
             }

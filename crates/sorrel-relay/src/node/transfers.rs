@@ -50,6 +50,8 @@ struct Transfer {
     copy_round_count: u32,
     /// The sources from which a join has pulled completely in `epoch`.
     pulled_sources: BTreeSet<NodeId>,
+    /// The same for the other joining replicas.
+    pulled_joiners: BTreeSet<NodeId>,
     /// The sources from which a pull has ended, with any result.
     attempted_sources: BTreeSet<NodeId>,
     /// The log position that makes the finished transfer durable.
@@ -90,6 +92,7 @@ impl Transfers {
                 next_attempt_at: context.now,
                 copy_round_count: 0,
                 pulled_sources: BTreeSet::new(),
+                pulled_joiners: BTreeSet::new(),
                 attempted_sources: BTreeSet::new(),
                 end_position: None,
             });
@@ -117,12 +120,24 @@ impl Transfers {
         transfer.attempted_sources.insert(outcome.peer_id);
         if outcome.result != PullResult::Complete {
             transfer.next_attempt_at = context.now + RETRY_DELAY;
+        } else if outcome.purpose == Purpose::Join && !outcome.is_quorum_read {
+            transfer.pulled_joiners.insert(outcome.peer_id);
         } else if outcome.purpose == Purpose::Join {
             transfer.pulled_sources.insert(outcome.peer_id);
         } else if outcome.fetched_count > MAX_REMAINDER_CELLS {
             transfer.copy_round_count += 1;
         } else {
             transfer.copy_round_count = MAX_COPY_ROUNDS;
+        }
+    }
+
+    /// Forgets what the transfer of `shard` has fetched, because damage may have taken part of it.
+    pub fn restart_transfer(&mut self, shard: ShardId) {
+        if let Some(transfer) = self.transfers.get_mut(&shard) {
+            transfer.pulled_sources.clear();
+            transfer.pulled_joiners.clear();
+            transfer.attempted_sources.clear();
+            transfer.end_position = None;
         }
     }
 
@@ -151,7 +166,9 @@ impl Transfers {
                 .partition(|(_, transfer)| transfer.is_pulling);
             let mut pull_count = pulling.len();
             for (shard, transfer) in idle {
-                if context.now < transfer.next_attempt_at {
+                if context.now < transfer.next_attempt_at
+                    || context.corrupt_cells.isolated_shards.contains(shard)
+                {
                     continue;
                 }
                 if let Some(change) = transfer.find_proposal(context, *shard) {
@@ -203,6 +220,20 @@ impl Transfer {
         let mut live_sources = entry.list_sources().filter(|id| context.peers.is_live(*id));
         pulled.count() >= entry.get_required_source_count()
             && live_sources.all(|node_id| self.attempted_sources.contains(&node_id))
+            && self.list_awaited_joiners(context, entry).is_empty()
+    }
+
+    /// Returns the joining replicas that a join has yet to pull from. With fewer than a majority of
+    /// sources, what they have kept may be the only copy of a confirmed cell.
+    fn list_awaited_joiners(&self, context: &Context, entry: &ShardEntry) -> Vec<NodeId> {
+        if self.purpose != Purpose::Join || entry.list_sources().count() >= entry.get_quorum_size()
+        {
+            return Vec::new();
+        }
+        let others = (entry.joining.iter().copied()).filter(|id| *id != context.get_node_id());
+        let awaited =
+            others.filter(|id| !context.map.is_lost(*id) && !self.pulled_joiners.contains(id));
+        awaited.collect()
     }
 
     fn find_proposal(&mut self, context: &mut Context, shard: ShardId) -> Option<MapChange> {
@@ -227,10 +258,15 @@ impl Transfer {
     }
 
     fn select_source(&self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
-        let sources = context.map.get_shard(shard).list_sources();
-        let candidates: Vec<_> = sources
-            .filter(|id| context.peers.is_live(*id) && !self.pulled_sources.contains(id))
-            .collect();
+        let entry = context.map.get_shard(shard);
+        let sources = entry
+            .list_sources()
+            .filter(|id| !self.pulled_sources.contains(id));
+        let mut candidates: Vec<_> = sources.collect();
+        if !self.is_importing {
+            candidates.extend(self.list_awaited_joiners(context, entry));
+        }
+        candidates.retain(|id| context.peers.is_live(*id));
         candidates.choose(&mut context.rng).copied()
     }
 }

@@ -162,7 +162,7 @@ fn discarded_cell_stops_blocking_reads_once_no_voter_has_it() {
 }
 
 #[test]
-fn node_with_widespread_damage_rejoins() {
+fn node_with_widespread_damage_fetches_its_cells_again() {
     let config = build_config(3, 3, 1);
     let mut cluster = Cluster::start(&config, |options| options.scrub_cells_per_s = 1 << 20);
     cluster.store_cells(0, MAILBOX, 0..1100);
@@ -173,7 +173,12 @@ fn node_with_widespread_damage_rejoins() {
         };
         assert!(cluster.get_node(1).get_store_mut().corrupt_cell(&key));
     }
-    cluster.wait_until(|cluster| cluster.get_status(1).incarnation != Incarnation::INITIAL);
+    cluster.wait_until(|cluster| cluster.get_status(1).counters.corrupt_cells == 1100);
     cluster.wait_until_healthy();
+    let status = cluster.get_status(1);
+    assert_eq!(
+        (status.cell_count, status.incarnation),
+        (1100, Incarnation::INITIAL)
+    );
     assert_eq!(cluster.read_mailbox(1), build_ids(0..1100));
 }

@@ -48,6 +48,8 @@ pub struct Cluster {
     pub(super) traffic: Traffic,
     /// Machines that were destroyed since the cluster last reported itself healthy.
     pub(super) destroyed_count: usize,
+    /// Several disks have latent damage, so the loss of any disk may take a last copy.
+    pub(super) has_majority_damage: bool,
     /// The probability that an answer is checked against the disks.
     pub(super) audit_probability: f64,
 }
@@ -68,6 +70,7 @@ impl Cluster {
             device_events: VecDeque::new(),
             traffic: Traffic::default(),
             destroyed_count: 0,
+            has_majority_damage: false,
             audit_probability: 1.0,
             world,
         };

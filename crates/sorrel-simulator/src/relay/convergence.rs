@@ -9,6 +9,7 @@ use sorrel_wire::{Cell, MailboxId};
 
 use super::clients::ReadMode;
 use super::cluster::Cluster;
+use super::damage::is_readable;
 use super::oracle::{CellIndex, DurabilityClaim, MailboxIndex, Oracle};
 use super::violation::Violation;
 
@@ -74,7 +75,7 @@ impl Cluster {
         result.map(drop)
     }
 
-    /// Checks that some running node has each owed cell.
+    /// Checks that some running node can read each owed cell.
     pub fn check_owed_cells(&mut self) -> Result<(), Violation> {
         let oracle = &self.oracle;
         let mut missing_cells: Vec<_> = oracle.list_owed_cells().collect();
@@ -84,7 +85,7 @@ impl Cluster {
             .filter_map(|host| host.process.as_mut())
         {
             let store = process.node.get_store_mut();
-            missing_cells.retain(|index| !is_live(oracle, store, *index));
+            missing_cells.retain(|index| !is_readable(oracle, store, *index));
         }
         (missing_cells.first()).map_or(Ok(()), |index| Err(Violation::LostCell(*index)))
     }

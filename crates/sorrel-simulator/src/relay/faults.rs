@@ -88,12 +88,13 @@ impl Cluster {
         });
     }
 
-    /// Ends a full or slow disk, and cancels a pending power loss.
+    /// Ends a full, slow or unreadable disk, and cancels a pending power loss.
     pub fn restore_disk(&mut self, node_id: NodeId) {
         self.run_on_host(node_id, |host, _| {
             host.extra_disk_latency = Duration::ZERO;
             host.extra_read_latency = Duration::ZERO;
             host.disk.set_capacity(None);
+            host.disk.set_reads_failing(false);
             host.disk.fail_after_operations(None);
         });
     }

@@ -49,6 +49,7 @@ pub(super) struct Host {
 /// In ascending order of severity.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum IoFault {
+    ReadError,
     FullDisk,
     SyncError,
     /// The power fails in the middle of a write.
@@ -134,7 +135,7 @@ impl Host {
         self.replace_disk(self.take_snapshot(world).0);
     }
 
-    /// A full disk may stay full, but the other injected faults belong to the old handle.
+    /// A full disk may stay full and a read error may return, but the other injected faults belong to the old handle.
     pub fn replace_disk(&mut self, disk: SimulatedFileSystem) {
         self.disk = disk;
         self.io_fault = self.io_fault.min(Some(IoFault::FullDisk));
@@ -215,7 +216,10 @@ impl Host {
         match (error, self.io_fault) {
             (StoreError::Io(_), Some(IoFault::PowerLoss)) => self.cut_power(world),
             (StoreError::Io(_) | StoreError::DiskFull, Some(_)) => self.kill_process(world),
-            (StoreError::Corrupt { .. }, _) if self.damage == Damage::Latent => {
+            // Without a manifest the node stays down, and an operator empties its directory.
+            (StoreError::Corrupt { detail }, _)
+                if self.damage == Damage::Latent && detail.starts_with("manifest") =>
+            {
                 self.kill_process(world);
                 self.replace_disk(SimulatedFileSystem::default());
             }

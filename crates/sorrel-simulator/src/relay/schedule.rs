@@ -15,6 +15,7 @@ use sorrel_wire::frame::NodeId;
 use sorrel_workload::derive_rng;
 
 use super::cluster::Cluster;
+use super::damage::DamageSite;
 use super::gateway::Route;
 use super::host::{Damage, DiskSnapshot};
 use super::network::Address;
@@ -89,7 +90,21 @@ pub enum FaultKind {
     GatewayPause,
     /// The machine of a gateway loses power.
     GatewayPowerLoss,
+    /// The reads of all disks fail, and their writes work.
+    ReadOutage,
+    /// A bit flips on every disk, each in another part of the data.
+    ScatteredDamage,
+    /// The same, and a shard of a damaged node moves.
+    DamagedMove,
 }
+
+/// The kinds that affect a majority of the disks. Few schedules have them, because no disk may be
+/// lost after such damage, and none with real devices, whose cells the damage could take everywhere.
+pub const MAJORITY_FAULT_KINDS: [FaultKind; 3] = [
+    FaultKind::ReadOutage,
+    FaultKind::ScatteredDamage,
+    FaultKind::DamagedMove,
+];
 
 /// Selects one schedule.
 #[derive(Debug, Clone, Default)]
@@ -124,9 +139,14 @@ enum Step {
 }
 
 /// Runs one schedule. At most a minority of a shard's disks is lost between two moments at which
-/// the cluster reports itself healthy; every other fault is unlimited.
+/// the cluster reports itself healthy, and damage leaves a copy of each cell. Every other fault is
+/// unlimited.
 pub fn run_schedule(options: &ScheduleOptions) -> Result<Statistics, Violation> {
     let mut schedule = Schedule::new(options)?;
+    let mut rng = derive_rng(options.seed, "relay majority faults", 0);
+    if options.fault_kinds.is_empty() && rng.random_ratio(1, 3) {
+        schedule.fault_kinds.extend(MAJORITY_FAULT_KINDS);
+    }
     schedule.cluster.start_traffic();
     for round_index in 0..ROUND_COUNT {
         schedule.start_round()?;
@@ -177,6 +197,7 @@ impl Schedule {
         let mut fault_kinds = options.fault_kinds.clone();
         while fault_kinds.is_empty() {
             let kinds = FaultKind::value_variants().iter();
+            let kinds = kinds.filter(|kind| !MAJORITY_FAULT_KINDS.contains(kind));
             fault_kinds.extend(kinds.filter(|_| rng.random()));
         }
         let cluster = Cluster::start(cluster_options)?;
@@ -343,6 +364,12 @@ impl Schedule {
                 cluster.set_map_service_available(!is_active);
             }),
             FaultKind::Move => self.start_move(node_id)?,
+            FaultKind::ReadOutage => self.start_fault(Cluster::set_reads_failing),
+            FaultKind::ScatteredDamage => _ = self.damage_disks()?,
+            FaultKind::DamagedMove => {
+                let from = self.damage_disks()?;
+                self.start_move(from);
+            }
             FaultKind::Growth => {
                 let has_pods = cluster.world.options.pod_size < MAX_HOST_COUNT;
                 let max_host_count = if has_pods {
@@ -360,6 +387,27 @@ impl Schedule {
             }
         }
         Some(())
+    }
+
+    /// Returns one of the damaged nodes.
+    fn damage_disks(&mut self) -> Option<NodeId> {
+        let cluster = &mut self.cluster;
+        // A lost disk that the map does not know of yet would count as a copy.
+        (cluster.has_majority_damage || cluster.count_damaged_disks() == 0).then_some(())?;
+        let sites = [
+            DamageSite::Index,
+            DamageSite::Directory,
+            DamageSite::Run,
+            DamageSite::Log,
+        ];
+        let site = *sites.choose(&mut cluster.world.rng)?;
+        let damaged_ids = cluster.damage_every_disk(site);
+        if site == DamageSite::Log {
+            for node_id in cluster.hosts.keys().copied().collect::<Vec<_>>() {
+                self.schedule_end(move |cluster| cluster.start_node(node_id));
+            }
+        }
+        damaged_ids.choose(&mut self.cluster.world.rng).copied()
     }
 
     /// Stops a minority before or after the snapshot. At the rollback it returns, and others stop.
@@ -503,7 +551,8 @@ fn draw_gateway_options(options: &mut ClusterOptions) {
 impl Cluster {
     /// Returns whether losing the disk of `node_id` keeps the lost disks a minority of each shard.
     fn has_loss_budget(&self, node_id: NodeId) -> bool {
-        (self.hosts.get(&node_id)).is_some_and(|host| host.damage >= Damage::Unrepaired)
-            || self.count_damaged_disks() < self.world.options.replica_count / 2
+        !self.has_majority_damage
+            && ((self.hosts.get(&node_id)).is_some_and(|host| host.damage >= Damage::Unrepaired)
+                || self.count_damaged_disks() < self.world.options.replica_count / 2)
     }
 }

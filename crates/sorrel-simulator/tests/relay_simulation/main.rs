@@ -2,6 +2,7 @@
 
 mod checks;
 mod cold_reads;
+mod damage;
 mod durability;
 mod full_disks;
 mod gateways;

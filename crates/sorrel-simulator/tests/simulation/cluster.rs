@@ -32,7 +32,8 @@ fn keeps_every_promise_under_faults_of_devices_gateways_and_nodes() {
     let clusters = runs.iter().map(|run| run.cluster.unwrap());
     let total = clusters.reduce(std::ops::Add::add).unwrap();
     for (kind, count) in total.fault_counts {
-        assert!(count > 0, "no seed injects {kind:?}");
+        let is_expected = !relay::MAJORITY_FAULT_KINDS.contains(&kind);
+        assert_eq!(count > 0, is_expected, "{kind:?} has count={count}");
     }
     assert!(
         total.finished_joins > 0 && total.forwarded_pushes > 0,

@@ -107,31 +107,6 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     )
 }
 
-/// Like [`File::read_exact_at`], but a block that is unreadable twice reads as zeros. It is for
-/// synced and authenticated data, in which the zeros are then found like any other damage.
-pub(crate) fn read_or_zero_at(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    match file.read_exact_at(buffer, offset) {
-        Err(error) if is_unreadable(&error) => read_each_block(file, buffer, offset),
-        result => result,
-    }
-}
-
-#[cold]
-fn read_each_block(file: &dyn File, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
-    while !buffer.is_empty() {
-        let length = buffer
-            .len()
-            .min(BLOCK_BYTES - offset as usize % BLOCK_BYTES);
-        let (block, remainder) = buffer.split_at_mut(length);
-        match file.read_exact_at(block, offset) {
-            Err(error) if is_unreadable(&error) => block.fill(0),
-            result => result?,
-        }
-        (buffer, offset) = (remainder, offset + length as u64);
-    }
-    Ok(())
-}
-
 /// Makes the error of a sync fatal, whatever its cause. A sync must never be retried, even on a
 /// full disk: the kernel may have dropped the dirty pages, and would then report success.
 pub(crate) fn sync_or_fail(result: io::Result<()>) -> io::Result<()> {

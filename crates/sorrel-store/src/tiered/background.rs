@@ -15,6 +15,7 @@ use super::imports::ImportStep;
 use super::layer::Layer;
 use super::memtable::{Body, Memtable};
 use super::merges::MergedSlice;
+use super::repairs::RepairStep;
 use super::run::Run;
 use super::space::DiskSpace;
 use super::summaries::SummaryTable;
@@ -45,6 +46,7 @@ pub(super) enum Event {
     Merged(Box<MergedSlice>),
     Exported(Box<ExportedPage>),
     Imported(Box<ImportStep>),
+    Repaired(RepairStep),
     Scrubbed {
         deletion_count: u64,
         result: Result<ScrubReport, StoreError>,
@@ -99,6 +101,7 @@ impl TieredStore {
             self.start_checkpoint();
         }
         self.advance_checkpoint();
+        self.advance_repairs();
         // Merges wait for this call to commit, so that several share one manifest.
         self.manifest.is_stale |= self.scrub.is_save_due(self.now);
         self.commit_manifest();
@@ -186,6 +189,7 @@ impl TieredStore {
             Event::Merged(slice) => self.finish_slice(*slice)?,
             Event::Exported(page) => self.exports.add_page(*page),
             Event::Imported(step) => self.finish_import_job(*step)?,
+            Event::Repaired(step) => self.finish_repair_job(step)?,
             Event::FilterBuilt {
                 shard,
                 deletion_count,
@@ -205,7 +209,7 @@ impl TieredStore {
         Ok(())
     }
 
-    /// Confines corruption to its shard, which the scrub then reports. `deletion_count` is the
+    /// Confines damage or a read error to its shard, which then needs a repair. `deletion_count` is the
     /// shard's at the start of the job.
     pub(super) fn confine_corruption<T>(
         &mut self,
@@ -213,7 +217,7 @@ impl TieredStore {
         result: Result<T, StoreError>,
     ) -> Result<Option<T>, StoreError> {
         match result {
-            Err(StoreError::CorruptShard { shard }) => {
+            Err(StoreError::CorruptShard { shard } | StoreError::UnreadableShard { shard }) => {
                 let cold = &mut self.state.shards[usize::from(shard.0)].cold;
                 cold.is_corrupt |= cold.deletion_count == deletion_count;
                 Ok(None)

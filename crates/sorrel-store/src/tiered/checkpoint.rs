@@ -22,6 +22,7 @@ use super::policy::SpacePressure;
 use super::run::Run;
 use super::run::flush::Flush;
 use super::shard::{Frozen, Shard};
+use super::state::State;
 use super::summaries::list_changed_rows;
 use crate::executor::{TaskQueue, lock_mutex};
 use crate::{LogPosition, MailboxRange, StoreError};
@@ -187,33 +188,8 @@ impl TieredStore {
         if !self.manifest.is_stale || self.manifest.is_writing || self.retry_time.is_some() {
             return;
         }
-        let shards = self
-            .state
-            .config
-            .layout
-            .list_shards()
-            .zip(&self.state.shards);
-        let describe_layer = |layer: &Layer| {
-            let descriptors = layer.get_runs().iter().map(|run| run.descriptor);
-            (layer.header, descriptors.collect())
-        };
-        let records = shards.map(|(id, shard)| ShardRecord {
-            shard: id,
-            generations: shard.cold.generations,
-            record_totals: shard.cold.record_totals.clone(),
-            layers: shard.cold.layers.iter().map(describe_layer).collect(),
-        });
-        let manifest = Manifest {
-            is_outdated: false,
-            config: self.state.config,
-            checkpoint: self.checkpoint.clone(),
-            scrub_cursor: self.scrub.save_cursor(self.now),
-            shards: records
-                .filter(|record| {
-                    !record.layers.is_empty() || record.generations != Generations::INITIAL
-                })
-                .collect(),
-        };
+        let scrub_cursor = self.scrub.save_cursor(self.now);
+        let manifest = build_manifest(&self.state, self.checkpoint.clone(), scrub_cursor);
         let mut obsolete_runs = std::mem::take(&mut self.manifest.obsolete_runs);
         let nonce = self.rng.random();
         self.manifest.is_stale = false;
@@ -269,8 +245,38 @@ pub(super) struct ManifestStatus {
     pub obsolete_runs: Vec<Arc<Run>>,
 }
 
+/// Describes the layers of `state`, which are at `checkpoint`.
+pub(super) fn build_manifest(
+    state: &State,
+    checkpoint: Checkpoint,
+    scrub_cursor: u128,
+) -> Manifest {
+    let describe_layer = |layer: &Layer| {
+        let descriptors = layer.get_runs().iter().map(|run| run.descriptor);
+        (layer.header, descriptors.collect())
+    };
+    let shards = state.config.layout.list_shards().zip(&state.shards);
+    let records = shards.map(|(id, shard)| ShardRecord {
+        shard: id,
+        generations: shard.cold.generations,
+        record_totals: shard.cold.record_totals.clone(),
+        layers: shard.cold.layers.iter().map(describe_layer).collect(),
+    });
+    Manifest {
+        is_outdated: false,
+        config: state.config,
+        checkpoint,
+        scrub_cursor,
+        shards: records
+            .filter(|record| {
+                !record.layers.is_empty() || record.generations != Generations::INITIAL
+            })
+            .collect(),
+    }
+}
+
 /// Writes one run per shard that has changes. On failure it leaves no file.
-fn flush_shards(
+pub(super) fn flush_shards(
     context: &Context,
     frozen_shards: Vec<Frozen>,
     event_sender: &Sender<Event>,

@@ -24,7 +24,7 @@ pub(super) struct ColdTier {
     /// Live cells. The other bodies in `layers` are garbage.
     pub cell_count: u64,
     pub record_totals: RecordTotals,
-    /// A background task found damage, so the layers cannot be merged.
+    /// A run is damaged or unreadable, so the layers cannot be merged.
     pub is_corrupt: bool,
     /// Tells whether a job that found damage read the current layers.
     pub deletion_count: u64,
@@ -141,8 +141,11 @@ impl ColdTier {
             stored_bytes += totals.entry_count * ENTRY_BYTES as u64;
             record_bytes += totals.record_bytes;
         }
-        stored_bytes - count_live_bytes(self.cell_count, self.generations.tombstone_counts)
-            + record_bytes.saturating_sub(self.record_totals.byte_count)
+        // The counts of tombstones still include those that a repair has lost.
+        stored_bytes.saturating_sub(count_live_bytes(
+            self.cell_count,
+            self.generations.tombstone_counts,
+        )) + record_bytes.saturating_sub(self.record_totals.byte_count)
     }
 }
 

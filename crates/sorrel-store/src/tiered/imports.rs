@@ -103,6 +103,7 @@ impl TieredStore {
             .skip_through(last_id.map(|run| run.descriptor.last_id));
         let mut memtables = (shard.get_visible_frozen().into_iter()).chain([&shard.active]);
         if self.imports.is_active(shard_id)
+            || self.repairs.is_active(shard_id)
             || memtables.any(|memtable| !memtable.is_empty())
             || layers.len() > 1
             || range.first > range.last

@@ -1,6 +1,9 @@
 //! The manifest: the one file that says which runs and which log make up the store.
 //!
 //! It is replaced atomically, so after a crash the store is at one checkpoint or at the next.
+//!
+//! No run can be decrypted without it, so a second file has the same bytes. Nothing that a manifest
+//! needs is removed until both files are replaced, so either of them describes a complete store.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,11 +19,11 @@ use super::marker::Generations;
 use super::records::RecordTotals;
 use super::run::format::RunDescriptor;
 use super::version_1;
-use crate::fs::{Access, FileSystem, sync_or_fail};
+use crate::fs::{Access, FileSystem, is_disk_full, sync_or_fail};
 use crate::{LogPosition, ShardId, StoreConfig, StoreError};
 
-pub(super) const FILE_NAME: &str = "manifest";
-const TEMPORARY_FILE_NAME: &str = "manifest.tmp";
+const FILE_NAME: &str = "manifest";
+const COPY_FILE_NAME: &str = "manifest.copy";
 const MAGIC: &[u8; 12] = b"sorrel-store";
 /// Version of the manifest, the log and new runs.
 pub(super) const FORMAT_VERSION: u32 = 2;
@@ -68,25 +71,27 @@ impl Manifest {
         self.shards.iter().flat_map(ShardRecord::iterate_runs)
     }
 
-    /// Reads the manifest, if the directory has one.
+    /// Reads the manifest, or its copy if it is damaged or missing. Returns `None` if neither exists.
     pub fn read_file(
         file_system: &dyn FileSystem,
         storage_key: &StorageKey,
     ) -> Result<Option<Self>, StoreError> {
-        let file = match file_system.open_file(FILE_NAME, Access::Read) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result?,
-        };
-        let mut bytes = vec![0; file.get_length()? as usize];
-        file.read_exact_at(&mut bytes, 0)?;
         let create_corruption_error = || StoreError::Corrupt {
-            detail: "manifest failed its checksum".into(),
+            detail: "manifest failed its checksum, and has no intact copy".into(),
+        };
+        let mut bytes = read_bytes(file_system, FILE_NAME)?;
+        if !bytes.as_deref().is_some_and(has_valid_checksum) {
+            bytes = read_bytes(file_system, COPY_FILE_NAME)?.or(bytes);
+        }
+        let Some(mut bytes) = bytes else {
+            return Ok(None);
         };
         // The unkeyed checksum comes first, so that damage is never taken for another version or key.
-        let (contents, _) = bytes
-            .split_last_chunk_mut::<{ blake3::OUT_LEN }>()
-            .filter(|(contents, checksum)| blake3::hash(contents) == **checksum)
-            .ok_or_else(create_corruption_error)?;
+        if !has_valid_checksum(&bytes) {
+            return Err(create_corruption_error());
+        }
+        bytes.truncate(bytes.len() - blake3::OUT_LEN);
+        let contents = &mut bytes[..];
         let is_version_1 = contents.get(MAGIC.len()) == Some(&1);
         let header = encode_header(storage_key, if is_version_1 { 1 } else { FORMAT_VERSION });
         if !contents.starts_with(&header) {
@@ -123,14 +128,60 @@ impl Manifest {
         seal_envelope(&key, nonce, &header, &mut bytes[header.len()..]);
         bytes.extend(*blake3::hash(&bytes).as_bytes());
 
-        let file = file_system.create_file(TEMPORARY_FILE_NAME)?;
-        file.write_all_at(&bytes, 0)?;
-        sync_or_fail(file.sync_data())?;
-        // The directory entries of new runs must be durable before a manifest names them.
-        sync_or_fail(file_system.sync_directory())?;
-        file_system.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
-        sync_or_fail(file_system.sync_directory())
+        replace_files(file_system, &[FILE_NAME, COPY_FILE_NAME], &bytes)
     }
+
+    /// Makes both files equal to the one that [`Self::read_file`] has read, and returns whether the
+    /// other was damaged. A crash between the two renames leaves them different, but intact.
+    pub fn restore_copy(file_system: &dyn FileSystem) -> io::Result<bool> {
+        let original = read_bytes(file_system, FILE_NAME)?;
+        let copy = read_bytes(file_system, COPY_FILE_NAME)?;
+        let (name, bytes, outdated_bytes) =
+            match original.as_deref().is_some_and(has_valid_checksum) {
+                true => (COPY_FILE_NAME, original, copy),
+                false => (FILE_NAME, copy, original),
+            };
+        if let Some(bytes) = bytes.filter(|bytes| Some(bytes) != outdated_bytes.as_ref()) {
+            match replace_files(file_system, &[name], &bytes) {
+                // A store must open on a full disk, and an outdated file must not outlive its runs.
+                Err(error) if is_disk_full(&error) && outdated_bytes.is_some() => {
+                    file_system.remove_file(name)?;
+                }
+                Err(error) if is_disk_full(&error) => {}
+                result => result?,
+            }
+        }
+        Ok(outdated_bytes.map_or(name == FILE_NAME, |bytes| !has_valid_checksum(&bytes)))
+    }
+}
+
+fn read_bytes(file_system: &dyn FileSystem, name: &str) -> io::Result<Option<Vec<u8>>> {
+    let file = match file_system.open_file(name, Access::Read) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let mut bytes = vec![0; file.get_length()? as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(Some(bytes))
+}
+
+fn has_valid_checksum(bytes: &[u8]) -> bool {
+    let parts = bytes.split_last_chunk::<{ blake3::OUT_LEN }>();
+    parts.is_some_and(|(contents, checksum)| blake3::hash(contents) == *checksum)
+}
+
+fn replace_files(file_system: &dyn FileSystem, names: &[&str], bytes: &[u8]) -> io::Result<()> {
+    for name in names {
+        let file = file_system.create_file(&format!("{name}.tmp"))?;
+        file.write_all_at(bytes, 0)?;
+        sync_or_fail(file.sync_data())?;
+    }
+    // The directory entries of new runs must be durable before a manifest names them.
+    sync_or_fail(file_system.sync_directory())?;
+    for name in names {
+        file_system.rename_file(&format!("{name}.tmp"), name)?;
+    }
+    sync_or_fail(file_system.sync_directory())
 }
 
 fn encode_header(storage_key: &StorageKey, version: u32) -> Vec<u8> {

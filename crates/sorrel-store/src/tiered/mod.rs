@@ -8,7 +8,6 @@ mod checkpoint;
 mod cipher;
 mod cold;
 mod context;
-mod directory;
 mod exports;
 mod flat_table;
 mod imports;
@@ -26,7 +25,9 @@ mod options;
 mod policy;
 mod records;
 mod recovery;
+mod repairs;
 mod run;
+mod salvage;
 mod scrub;
 mod shard;
 mod space;
@@ -49,7 +50,6 @@ use self::background::Event;
 use self::checkpoint::{ManifestStatus, Phase};
 pub use self::cipher::StorageKey;
 use self::context::Context;
-pub use self::directory::erase_store;
 use self::exports::Exports;
 use self::imports::Imports;
 use self::log::record::{Control, encode_control, encode_update};
@@ -60,6 +60,7 @@ pub use self::open::Environment;
 pub use self::options::StoreOptions;
 pub use self::policy::MAX_LAYER_COUNT;
 use self::records::RecordChange;
+use self::repairs::Repairs;
 use self::run::page_cache::PageCache;
 use self::scrub::Scrub;
 use self::space::DiskSpace;
@@ -119,6 +120,7 @@ pub struct TieredStore {
     merges: Merges,
     exports: Exports,
     imports: Imports,
+    repairs: Repairs,
     is_building_filter: bool,
     /// Set while jobs pause because one found the disk full.
     retry_time: Option<Duration>,
@@ -126,11 +128,13 @@ pub struct TieredStore {
 }
 
 impl TieredStore {
-    /// Returns whether a checkpoint, a merge, an import job or the building of a filter is in progress.
+    /// Returns whether a checkpoint, a merge, an import job, a repair or the building of a filter is
+    /// in progress.
     pub fn has_background_work(&self) -> bool {
         !matches!(self.phase, Phase::Idle)
             || self.merges.is_running()
             || self.imports.has_work()
+            || self.repairs.has_work()
             || self.is_building_filter
             || self.manifest.is_stale
             || self.manifest.is_writing
@@ -168,7 +172,7 @@ impl TieredStore {
         mailbox_id: &MailboxId,
         record_bytes: usize,
     ) -> Result<(), StoreError> {
-        self.check_no_import(mailbox_id)?;
+        self.check_writable(mailbox_id)?;
         let append_count = u64::from(self.plan.inserted_mask.count_ones());
         let record_cells = (record_bytes / CELL_BYTES) as u64;
         let needs_space = append_count + record_cells > 0;
@@ -200,9 +204,9 @@ impl TieredStore {
         Ok(())
     }
 
-    fn check_no_import(&self, mailbox_id: &MailboxId) -> Result<(), StoreError> {
+    fn check_writable(&self, mailbox_id: &MailboxId) -> Result<(), StoreError> {
         let shard = self.state.config.layout.get_shard(mailbox_id);
-        match self.imports.is_active(shard) {
+        match self.imports.is_active(shard) || self.repairs.is_active(shard) {
             true => Err(StoreError::Busy),
             false => Ok(()),
         }
@@ -359,7 +363,7 @@ impl Store for TieredStore {
     fn discard_cell(&mut self, key: &CellKey) -> Result<LogPosition, StoreError> {
         let state = self.read_blocking(&key.mailbox_id, |view| view.get_state(&key.cell_id))?;
         if state == EntryState::Live {
-            self.check_no_import(&key.mailbox_id)?;
+            self.check_writable(&key.mailbox_id)?;
             self.append_control(Control::DiscardCell(*key));
         }
         Ok(self.log.get_position())
@@ -373,7 +377,29 @@ impl Store for TieredStore {
     fn delete_shard(&mut self, shard: ShardId) -> Result<LogPosition, StoreError> {
         self.state.config.layout.check_shard(shard)?;
         self.abort_import(shard);
+        self.abort_repair(shard);
         Ok(self.append_control(Control::DeleteShard(shard)))
+    }
+
+    fn list_faulty_shards(&self) -> Vec<ShardId> {
+        let shards = self
+            .state
+            .config
+            .layout
+            .list_shards()
+            .zip(&self.state.shards);
+        let faulty = shards.filter(|(id, shard)| {
+            self.repairs.is_active(*id) || (shard.cold.is_corrupt && !shard.is_deletion_pending())
+        });
+        faulty.map(|(id, _)| id).collect()
+    }
+
+    fn start_repair(&mut self, shard: ShardId) {
+        self.open_repair(shard);
+    }
+
+    fn abandon_unreadable_blocks(&mut self, shard: ShardId) {
+        self.abandon_blocks(shard);
     }
 
     fn set_metadata(
@@ -509,6 +535,7 @@ impl Store for TieredStore {
             cell_count: self.imports.count_pending_cells(),
             disk_bytes: self.space.used_bytes,
             available_bytes: self.space.get_available_bytes(),
+            fault_count: self.repairs.fault_count,
             merges: self.measure_merges(),
             ..Usage::default()
         };

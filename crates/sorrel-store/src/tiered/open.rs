@@ -16,15 +16,19 @@ use super::exports::Exports;
 use super::imports::Imports;
 use super::key_hasher::KeyHasher;
 use super::log::{Log, LogTail};
+use super::manifest::Manifest;
 use super::merges::Merges;
 use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch, rewrite_last_frame};
+use super::repairs::Repairs;
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
+use super::salvage::salvage_store;
 use super::scrub::Scrub;
 use super::space::DiskSpace;
+use super::state::State;
 use super::{StorageKey, StoreOptions, TieredStore};
 use crate::executor::{Executor, ThreadExecutor};
-use crate::fs::{Access, DiskFileSystem, FileSystem};
+use crate::fs::{Access, DiskFileSystem, File, FileSystem};
 use crate::update::UpdatePlan;
 use crate::{Notifier, PrefetchId, StoreConfig, StoreError};
 
@@ -83,8 +87,17 @@ impl TieredStore {
             is_closing: AtomicBool::new(false),
             flush_lock: Mutex::default(),
         });
-        let manifest = load_manifest(&context, &mut rng)?;
-        let mut state = load_state(&context, &manifest, &options)?;
+        let mut manifest = load_manifest(&context, &mut rng)?;
+        let mut repairs = Repairs::default();
+        repairs.fault_count += u64::from(Manifest::restore_copy(&*context.file_system)?);
+        let (mut state, files, tail) = match load_contents(&context, &manifest, &options) {
+            Err(StoreError::Corrupt { .. }) if !options.is_only_replica => {
+                repairs.fault_count += 1;
+                manifest = salvage_store(&context, &manifest, &options, &mut rng)?;
+                load_contents(&context, &manifest, &options)?
+            }
+            result => result?,
+        };
         let mut merges = Merges::default();
         for layer in state
             .shards
@@ -94,18 +107,7 @@ impl TieredStore {
             layer.merge_id = merges.allocate_id();
         }
         let checkpoint = manifest.checkpoint;
-
-        let open_file =
-            |file_index| open_log_file(&*context.file_system, file_index, Access::Direct);
-        let files = [open_file(0)?, open_file(1)?];
         let [epoch, next_epoch] = checkpoint.epochs;
-        let tail = replay_epoch(
-            &*files[epoch.file_index],
-            &storage_key,
-            epoch,
-            checkpoint.position,
-            |record| state.apply_record(record),
-        )?;
         rewrite_last_frame(&*files[epoch.file_index], &tail)?;
 
         let mut log = Log::new(files, storage_key, &tail, ChaCha20Rng::from_rng(&mut rng))?;
@@ -143,6 +145,7 @@ impl TieredStore {
             merges,
             exports: Exports::default(),
             imports: Imports::default(),
+            repairs,
             is_building_filter: false,
             retry_time: None,
             failure: None,
@@ -187,4 +190,26 @@ impl TieredStore {
         }
         Ok(())
     }
+}
+
+type LogFiles = [Arc<dyn File>; 2];
+
+/// Opens the runs and the log, replays its first epoch, and verifies the second.
+fn load_contents(
+    context: &Context,
+    manifest: &Manifest,
+    options: &StoreOptions,
+) -> Result<(State, LogFiles, LogTail), StoreError> {
+    let mut state = load_state(context, manifest, options)?;
+    let open_file = |file_index| open_log_file(&*context.file_system, file_index, Access::Direct);
+    let files = [open_file(0)?, open_file(1)?];
+    let (storage_key, checkpoint) = (&context.storage_key, &manifest.checkpoint);
+    let [epoch, next_epoch] = checkpoint.epochs;
+    let file = &*files[epoch.file_index];
+    let tail = replay_epoch(file, storage_key, epoch, checkpoint.position, |record| {
+        state.apply_record(record);
+    })?;
+    let file = &*files[next_epoch.file_index];
+    replay_epoch(file, storage_key, next_epoch, tail.position, |_| {})?;
+    Ok((state, files, tail))
 }

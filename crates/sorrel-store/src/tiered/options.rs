@@ -30,6 +30,9 @@ pub struct StoreOptions {
     /// Least time between the starts of two group commits. An idle log commits at once. It is zero
     /// by default, because a caller that requests one sync per batch sets the rate itself.
     pub commit_interval: Duration,
+    /// No replica can replace lost data, so a repair that would lose any fails with
+    /// [`crate::StoreError::Corrupt`] and deletes nothing.
+    pub is_only_replica: bool,
 }
 
 impl StoreOptions {
@@ -58,6 +61,7 @@ impl Default for StoreOptions {
             merge_interval: Duration::from_secs(180),
             slice_bytes: 1 << 30,
             commit_interval: Duration::ZERO,
+            is_only_replica: false,
         }
     }
 }

@@ -14,6 +14,7 @@ use super::layer::select_runs;
 use super::run::Run;
 use super::run::records::{MAX_INLINE_BYTES, PageEntry, RECORD_OVERHEAD_BYTES, read_newest_entry};
 use super::shard::Shard;
+use super::state::State;
 use super::summaries::ShardTotals;
 use crate::{
     Digest, DigestKey, MailboxRange, Prefetch, ReadMode, Record, ShardLayout, StoreError,
@@ -123,17 +124,10 @@ impl TieredStore {
         if let Some(record) = self.state.record_cache.records.get(mailbox_id) {
             return Ok(record.clone());
         }
-        let (shard, read_mode) = (self.state.get_shard(mailbox_id), self.page_cache.read_mode);
-        if let Some(record) = find_in_memtables(shard, mailbox_id) {
+        if let Some(record) = find_in_memtables(self.state.get_shard(mailbox_id), mailbox_id) {
             return Ok(Some(record.clone()));
         }
-        let hashes = self.state.hasher.hash_record(mailbox_id);
-        let layers = shard.get_visible_layers().iter().rev();
-        let runs = layers.filter_map(|layer| layer.find_run(mailbox_id));
-        let candidates = runs.filter(|run| run.records.may_have_record(hashes));
-        let record = find_in_runs(candidates, mailbox_id, read_mode)?
-            .map(|(run, entry)| run.read_record(entry, read_mode))
-            .transpose()?;
+        let record = read_from_layers(&self.state, mailbox_id, self.page_cache.read_mode)?;
         (self.state.record_cache).replace_record(mailbox_id, record.as_ref());
         Ok(record)
     }
@@ -264,7 +258,28 @@ fn read_digests(
     Ok(())
 }
 
-fn find_in_memtables<'a>(shard: &'a Shard, mailbox_id: &MailboxId) -> Option<&'a Record> {
+pub(super) fn read_from_layers(
+    state: &State,
+    mailbox_id: &MailboxId,
+    read_mode: ReadMode,
+) -> Result<Option<Record>, StoreError> {
+    let hashes = state.hasher.hash_record(mailbox_id);
+    let layers = state
+        .get_shard(mailbox_id)
+        .get_visible_layers()
+        .iter()
+        .rev();
+    let runs = layers.filter_map(|layer| layer.find_run(mailbox_id));
+    let candidates = runs.filter(|run| run.records.may_have_record(hashes));
+    find_in_runs(candidates, mailbox_id, read_mode)?
+        .map(|(run, entry)| run.read_record(entry, read_mode))
+        .transpose()
+}
+
+pub(super) fn find_in_memtables<'a>(
+    shard: &'a Shard,
+    mailbox_id: &MailboxId,
+) -> Option<&'a Record> {
     (shard.active.records.get(mailbox_id))
         .or_else(|| shard.get_visible_frozen()?.records.get(mailbox_id))
 }

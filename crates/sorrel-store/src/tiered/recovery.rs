@@ -11,7 +11,6 @@ use rand::rngs::ChaCha20Rng;
 
 use super::StorageKey;
 use super::context::Context;
-use super::directory::is_data_file;
 use super::layer::Layer;
 use super::log::frame::FrameReader;
 use super::log::record::{Record, decode_record};
@@ -20,9 +19,9 @@ use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::run::Run;
 use super::run::format::RunId;
 use super::state::State;
-use super::summaries::{SummaryTable, overlay_rows};
+use super::summaries::overlay_rows;
 use crate::fs::{Access, AlignedBuffer, File, FileSystem};
-use crate::{LogPosition, StoreError, StoreOptions, Summary};
+use crate::{LogPosition, MailboxRange, StoreError, StoreOptions};
 
 /// Reads the manifest, or creates an empty store if the directory holds none.
 pub(super) fn load_manifest(
@@ -46,7 +45,8 @@ pub(super) fn load_manifest(
     }
     // An interrupted creation leaves at most empty log files and a temporary manifest.
     for name in file_system.list_files()? {
-        if is_data_file(&name) && file_system.open_file(&name, Access::Read)?.get_length()? > 0 {
+        let is_data_file = RunId::is_file_name(&name) || log::FILE_NAMES.contains(&&*name);
+        if is_data_file && file_system.open_file(&name, Access::Read)?.get_length()? > 0 {
             return Err(StoreError::Corrupt {
                 detail: "manifest is missing".into(),
             });
@@ -83,13 +83,10 @@ pub(super) fn load_state(
         Run::start_directory_readahead(&*context.file_system, descriptor);
     }
     for record in &manifest.shards {
-        load_shard(context, record, &mut state).map_err(|error| match error {
-            // Without the summaries the log cannot be replayed, so the damage is not confined.
-            StoreError::CorruptShard { shard } => StoreError::Corrupt {
-                detail: format!("a run of shard={} is damaged or missing", shard.0),
-            },
-            error => error,
-        })?;
+        if !load_shard(context, record, &mut state)?.is_empty() {
+            let detail = format!("a run of shard={} is damaged or missing", record.shard.0);
+            return Err(StoreError::Corrupt { detail });
+        }
     }
     // After a process crash the manifest's rename may not be durable, and the runs that the
     // previous manifest names must outlive it.
@@ -106,18 +103,34 @@ pub(super) fn load_state(
     Ok(state)
 }
 
-fn load_shard(
+/// Leaves out the runs that are missing or have a damaged directory, and returns their ranges. The
+/// shard's summaries and totals are then wrong.
+pub(super) fn load_shard(
     context: &Context,
     record: &ShardRecord,
     state: &mut State,
-) -> Result<(), StoreError> {
+) -> Result<Vec<MailboxRange>, StoreError> {
     let shard = &mut state.shards[usize::from(record.shard.0)];
-    let mut rows = Vec::new();
+    let (mut rows, mut lost_ranges) = (Vec::new(), Vec::new());
     for (header, descriptors) in &record.layers {
         let (mut runs, mut newer_rows) = (Vec::new(), Vec::new());
+        let mut remainder = context.config.layout.get_range(record.shard);
+        remainder.first = remainder.first.max(header.first_id);
         for descriptor in descriptors {
+            let range = MailboxRange {
+                last: descriptor.last_id.min(remainder.last),
+                ..remainder
+            };
+            remainder = remainder.skip_through(Some(range.last));
             let (file_system, storage_key) = (&*context.file_system, &context.storage_key);
-            let (run, directory) = Run::open(file_system, storage_key, record.shard, *descriptor)?;
+            let (run, directory) =
+                match Run::open(file_system, storage_key, record.shard, *descriptor) {
+                    Err(StoreError::CorruptShard { .. }) => {
+                        lost_ranges.push(range);
+                        continue;
+                    }
+                    result => result?,
+                };
             newer_rows.extend(
                 (directory.iter())
                     .filter(|mailbox| mailbox.mailbox_id >= header.first_id)
@@ -128,18 +141,10 @@ fn load_shard(
         rows = overlay_rows(rows.into_iter(), newer_rows).collect();
         shard.cold.layers.push(Layer::new(*header, runs));
     }
-    shard.cold.summaries = SummaryTable::from_rows(&rows);
-    for (key, summary) in rows {
-        shard
-            .totals
-            .replace_summary(key, Summary::default(), summary);
-    }
-    shard.record_totals = record.record_totals.clone();
-    shard.cold.record_totals = record.record_totals.clone();
+    shard.set_cold_totals(context.config.layout, &rows, record.record_totals.clone());
     shard.generations = record.generations;
     shard.cold.generations = record.generations;
-    shard.cold.cell_count = shard.totals.summary.cell_count;
-    Ok(())
+    Ok(lost_ranges)
 }
 
 pub(super) fn open_log_file(

@@ -67,17 +67,6 @@ impl TieredStore {
     /// Returns what the jobs have found since the last call, and starts another if `cell_budget`
     /// and the unused budget of earlier calls allow it.
     pub(super) fn advance_scrub(&mut self, cell_budget: usize) -> Result<ScrubReport, StoreError> {
-        let mut shards = self
-            .state
-            .config
-            .layout
-            .list_shards()
-            .zip(&self.state.shards);
-        if let Some((shard, _)) =
-            shards.find(|(_, shard)| shard.cold.is_corrupt && !shard.is_deletion_pending())
-        {
-            return Err(StoreError::CorruptShard { shard });
-        }
         let max_credit = cell_budget
             .max(SLICE_ENTRIES as usize)
             .try_into()
@@ -115,7 +104,11 @@ impl TieredStore {
             first,
             ..layout.get_range(layout.get_shard(&first))
         };
-        let layers = shard.get_visible_layers();
+        // A repair reads all of a damaged shard.
+        let layers = match shard.cold.is_corrupt {
+            true => &[],
+            false => shard.get_visible_layers(),
+        };
         let slice = select_slice(
             layers,
             remainder,
@@ -143,13 +136,12 @@ impl TieredStore {
         result: Result<ScrubReport, StoreError>,
     ) -> Result<(), StoreError> {
         self.scrub.is_running = false;
-        let report = self
-            .confine_corruption(deletion_count, result)?
-            .unwrap_or_default();
-        self.scrub.credit -= report.checked_count as i64;
+        let report = self.confine_corruption(deletion_count, result)?;
+        let checked_count = report.as_ref().map(|report| report.checked_count);
+        self.scrub.credit -= checked_count.unwrap_or(SLICE_ENTRIES.into()) as i64;
         self.scrub.report = ScrubReport {
             is_pass_complete: self.scrub.next_cursor == 0,
-            ..report
+            ..report.unwrap_or_default()
         };
         Ok(())
     }
@@ -162,6 +154,10 @@ fn verify_runs(
     let mut report = ScrubReport::default();
     for (run, range) in runs {
         context.yield_to_flush()?;
+        // Only a merge or a start reads the directory otherwise. One slice has the run's last ID.
+        if range.contains(&run.descriptor.last_id) {
+            run.read_directory()?;
+        }
         visit_run(
             run,
             &*context.file_system,

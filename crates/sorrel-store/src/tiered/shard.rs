@@ -13,6 +13,7 @@ use super::memtable::{Body, Memtable, prefetch_body};
 use super::policy::MergeSchedule;
 use super::records::RecordTotals;
 use super::run::Run;
+use super::run::rebuild::RebuiltShard;
 use super::summaries::{ShardTotals, SummaryRow, SummaryTable, list_changed_rows, overlay_rows};
 use crate::{MailboxRange, ShardId, ShardLayout, StoreOptions, Summary, Update};
 
@@ -239,6 +240,38 @@ impl Shard {
         self.cold.cell_count = frozen.cell_count;
         self.cold.record_totals = frozen.record_totals;
         frozen.memtable
+    }
+
+    /// Replaces the layers, and moves their runs to `obsolete_runs`. The memtables must be empty.
+    pub fn install_rebuild(
+        &mut self,
+        layout: ShardLayout,
+        rebuilt: RebuiltShard,
+        obsolete_runs: &mut Vec<Arc<Run>>,
+    ) {
+        self.cold.delete_layers(obsolete_runs);
+        if !rebuilt.runs.is_empty() {
+            let runs = rebuilt.runs.into_iter().map(Arc::new).collect();
+            (self.cold.layers).push(Layer::new(LayerHeader::from_level(0), runs));
+        }
+        self.set_cold_totals(layout, &rebuilt.rows, rebuilt.record_totals);
+    }
+
+    /// Sets the summaries and totals to those of the layers. The memtables must be empty.
+    pub fn set_cold_totals(
+        &mut self,
+        layout: ShardLayout,
+        rows: &[SummaryRow],
+        record_totals: RecordTotals,
+    ) {
+        self.totals = ShardTotals::new(layout);
+        for (key, summary) in rows {
+            (self.totals).replace_summary(*key, Summary::default(), *summary);
+        }
+        self.cold.summaries = SummaryTable::from_rows(rows);
+        self.cold.cell_count = self.totals.summary.cell_count;
+        self.cold.record_totals = record_totals.clone();
+        self.record_totals = record_totals;
     }
 }
 

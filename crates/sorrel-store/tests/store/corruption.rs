@@ -15,6 +15,14 @@ use crate::common::{create_config, create_mailbox_id};
 use crate::node::{Node, STORAGE_KEY, create_small_options};
 use crate::simulation::Simulation;
 
+/// With these, damage that loses data is an error instead of the start of a repair.
+fn create_only_replica_options() -> StoreOptions {
+    StoreOptions {
+        is_only_replica: true,
+        ..create_small_options()
+    }
+}
+
 /// Returns a node with three commits of one block each, and no checkpoint.
 fn create_node_with_log() -> Node {
     let mut node = Node::create(create_small_options());
@@ -34,7 +42,7 @@ fn tells_a_torn_log_tail_from_corruption() {
                 node.disk
                     .flip_bit("log-a", frame_index * BLOCK_BYTES + offset)
             );
-            Node::open(node.disk, create_small_options(), 1)
+            Node::open(node.disk, create_only_replica_options(), 1)
                 .map(|node| node.store.get_applied_position())
         };
         assert_eq!(
@@ -71,7 +79,7 @@ fn damaged_header_is_corruption_even_after_the_largest_backlog_of_commits() {
 
     assert!(node.disk.flip_bit("log-a", 0));
     assert!(matches!(
-        Node::open(node.disk, StoreOptions::default(), 2),
+        Node::open(node.disk, create_only_replica_options(), 2),
         Err(StoreError::Corrupt { .. })
     ));
 }
@@ -88,6 +96,10 @@ fn no_bit_flip_causes_a_wrong_answer() {
         options,
         ..
     } = simulation;
+    let options = StoreOptions {
+        is_only_replica: true,
+        ..options
+    };
     let mut outcome_counts = [0; 3];
     for (name, contents) in node
         .disk
@@ -179,9 +191,8 @@ fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
     node.remove_cells(0, 20..21).unwrap();
     node.append_cells(other_index, 0..5).unwrap();
     node.run_seconds(200);
-    assert!(
-        matches!(node.run_scrub(), Err(StoreError::CorruptShard { shard: reported }) if reported == shard)
-    );
+    node.run_scrub().unwrap();
+    assert_eq!(node.store.list_faulty_shards(), [shard]);
     assert_eq!(
         node.store
             .list_cell_ids(&create_mailbox_id(other_index), None, 9)
@@ -197,43 +208,15 @@ fn corrupt_index_is_confined_to_its_shard_until_that_is_deleted() {
 }
 
 #[test]
-fn unreadable_block_of_bodies_damages_only_its_cells() {
-    // The larger run is merged and scrubbed with direct I/O.
-    for batch_count in [1, 10] {
-        let mut node = Node::create(StoreOptions::default());
-        for index in 0..batch_count {
-            node.append_cells(0, 20 * index..20 * (index + 1)).unwrap();
-        }
-        node.store.write_checkpoint().unwrap();
-        let [run_name]: [String; 1] = node.list_run_names().try_into().unwrap();
-        node.disk.fail_block_reads(&run_name, 10_000).unwrap();
-
-        let mailbox_id = create_mailbox_id(0);
-        let cell_ids = node.store.list_cell_ids(&mailbox_id, None, 999).unwrap();
-        let page = node.store.read_cells(&mailbox_id, &cell_ids).unwrap();
-        let corrupt_count = page.corrupt_cell_ids.len();
-        assert!((4..=5).contains(&corrupt_count), "{corrupt_count}");
-        assert_eq!(page.cells.len(), cell_ids.len() - corrupt_count);
-        assert_eq!(node.run_scrub().unwrap().corrupt_cells.len(), corrupt_count);
-
-        node.append_cells(0, 1000..1001).unwrap();
-        node.run_seconds(500);
-        assert!(!node.list_run_names().contains(&run_name));
-        assert_eq!(node.store.read_cells(&mailbox_id, &cell_ids).unwrap(), page);
-    }
-}
-
-#[test]
-fn unreadable_index_is_a_corrupt_shard_and_a_read_error_at_start_is_no_corruption() {
+fn read_error_is_no_corruption_in_the_index_or_at_start() {
     let mut node = Node::create(create_small_options());
     node.append_cells(0, 0..20).unwrap();
     node.store.write_checkpoint().unwrap();
     let run_name = &node.list_run_names()[0];
     node.disk.fail_block_reads(run_name, 0).unwrap();
     let mut node = Node::open(node.disk, create_small_options(), 1).unwrap();
-    node.run_seconds(3);
-    let result = node.run_scrub();
-    assert!(matches!(result, Err(StoreError::CorruptShard { .. })));
+    let result = node.store.list_cell_ids(&create_mailbox_id(0), None, 1);
+    assert!(matches!(result, Err(StoreError::UnreadableShard { .. })));
 
     let directory_offset = node.disk.read_files()[run_name].len() - 1;
     node.disk
@@ -248,12 +231,15 @@ fn missing_file_is_corruption() {
     let mut node = Node::create(create_small_options());
     node.append_cells(0, 0..5).unwrap();
     node.store.write_checkpoint().unwrap();
-    for name in node.disk.list_files().unwrap() {
+    let mut names = node.disk.list_files().unwrap();
+    names.retain(|name| name != "manifest.copy");
+    for name in names {
         let disk = node.disk.recover_after_power_loss(0);
+        disk.remove_file("manifest.copy").unwrap();
         disk.remove_file(&name).unwrap();
         assert!(
             matches!(
-                Node::open(disk, create_small_options(), 1),
+                Node::open(disk, create_only_replica_options(), 1),
                 Err(StoreError::Corrupt { .. })
             ),
             "{name}"
@@ -292,12 +278,6 @@ fn refuses_a_locked_directory_another_key_and_another_configuration() {
             Err(StoreError::Incompatible { .. })
         ));
     }
-
-    let foreign_file = directory.path().join("installer.run");
-    std::fs::write(&foreign_file, "not a run").unwrap();
-    sorrel_store::erase_store(directory.path(), &[]).unwrap();
-    open_store(other_config, STORAGE_KEY).unwrap();
-    assert!(foreign_file.exists());
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod layout;
 mod merges;
 mod node;
 mod records;
+mod repairs;
 mod simulation;
 mod space;
 mod transfers;

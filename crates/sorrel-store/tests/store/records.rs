@@ -160,17 +160,19 @@ fn scrub_finds_damage_to_any_part_of_a_record() {
     for offset in (0..node.disk.read_files()[&name].len()).step_by(7) {
         let disk = node.disk.recover_after_power_loss(0);
         assert!(disk.flip_bit(&name, offset));
-        let result = Node::open(disk, StoreOptions::default(), 1).and_then(|mut node| {
+        let options = StoreOptions {
+            is_only_replica: true,
+            ..StoreOptions::default()
+        };
+        let result = Node::open(disk, options, 1).and_then(|mut node| {
             assert!(!matches!(
                 node.store.is_sealed(&update.mailbox_id),
                 Ok(false)
             ));
             node.run_scrub()
+                .map(|_| node.store.list_faulty_shards().len())
         });
-        let is_reported = matches!(
-            result,
-            Err(StoreError::CorruptShard { .. } | StoreError::Corrupt { .. })
-        );
+        let is_reported = matches!(result, Ok(1) | Err(StoreError::Corrupt { .. }));
         assert!(is_reported, "offset={offset}");
     }
 }

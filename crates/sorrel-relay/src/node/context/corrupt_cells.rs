@@ -1,27 +1,32 @@
-//! Cells that this node has discarded because they failed their checksum.
+//! What damage has taken from this node: single cells, ranges of mailboxes, and for the time of their
+//! repair, whole shards.
 //!
-//! The node may have voted for such a cell. Until it has the cell again, or knows that no other
-//! voter has it, it does not count toward a majority read that covers the mailbox.
+//! The node may have voted for what it lacks. Until it has that again, or has pulled from every node
+//! that may have it, it does not count toward a majority read that covers the mailbox.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sorrel_store::{CellKey, MailboxRange, ShardId, Store, StoreError, Update};
-use sorrel_wire::frame::NodeId;
+use sorrel_store::{
+    CellKey, LostData, LostRange, MailboxRange, ShardId, Store, StoreError, Update,
+};
 use sorrel_wire::{CellId, MailboxId};
 
 use super::Context;
-use crate::map::{ClusterMap, MovePhase};
 use crate::node::metadata::{load_value, save_value};
 
 const MISSING_KEY: &str = "relay/discarded";
 
-/// Beyond this many missing cells, the node rejoins as a new incarnation instead.
+/// Further cells are recorded as one lost range per shard.
 const MAX_MISSING_COUNT: usize = 1024;
 
 pub struct CorruptCells {
     pub(in crate::node) missing: BTreeSet<CellKey>,
-    /// Per shard, the last discard or change of its entry. Only later pulls prove anything.
+    /// A copy of the store's [`LostData::ranges`].
+    lost_ranges: Vec<LostRange>,
+    /// The shards that the store is repairing.
+    pub isolated_shards: BTreeSet<ShardId>,
+    /// Per shard, the last discard or repair. Only later pulls prove anything.
     changed_at: BTreeMap<ShardId, Duration>,
     /// Mailboxes whose subscriptions have not been told of a discard yet.
     unreported: BTreeSet<MailboxId>,
@@ -31,35 +36,36 @@ impl CorruptCells {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         Ok(Self {
             missing: load_value(store, MISSING_KEY)?.unwrap_or_default(),
+            lost_ranges: LostData::load(store)?.ranges,
+            isolated_shards: BTreeSet::new(),
             changed_at: BTreeMap::new(),
             unreported: BTreeSet::new(),
         })
     }
 
-    /// Returns whether a cell in `range` is missing.
+    /// Returns whether anything in `range` may be missing.
     pub fn is_incomplete(&self, range: MailboxRange) -> bool {
         let first = CellKey {
             mailbox_id: range.first,
             cell_id: CellId([0; 16]),
         };
         let next = self.missing.range(first..).next();
-        next.is_some_and(|key| range.contains(&key.mailbox_id))
+        next.is_some_and(|key| range.contains(&key.mailbox_id)) || self.overlaps_lost_range(range)
     }
 
-    pub fn is_overflowing(&self) -> bool {
-        self.missing.len() > MAX_MISSING_COUNT
+    /// Returns whether a mailbox in `range` may lack its seal, its tokens or its slot's promise.
+    #[inline]
+    pub fn overlaps_lost_range(&self, range: MailboxRange) -> bool {
+        let mut ranges = self.lost_ranges.iter().map(|lost| lost.range);
+        ranges.any(|lost| lost.first <= range.last && range.first <= lost.last)
+    }
+
+    pub fn get_change_time(&self, shard: ShardId) -> Duration {
+        self.changed_at.get(&shard).copied().unwrap_or_default()
     }
 
     pub fn pop_unreported_mailbox(&mut self) -> Option<MailboxId> {
         self.unreported.pop_first()
-    }
-
-    pub fn handle_map_change(&mut self, previous: &ClusterMap, map: &ClusterMap, now: Duration) {
-        for (shard, changed_at) in &mut self.changed_at {
-            if previous.get_shard(*shard) != map.get_shard(*shard) {
-                *changed_at = now;
-            }
-        }
     }
 
     /// Forgets the cells that an applied `update` has restored or removed.
@@ -78,7 +84,7 @@ impl CorruptCells {
         })
     }
 
-    pub fn forget_cells(
+    fn forget_cells(
         &mut self,
         store: &mut dyn Store,
         is_forgotten: impl Fn(&CellKey) -> bool,
@@ -97,52 +103,104 @@ impl Context {
         mailbox_id: MailboxId,
         cell_ids: &[CellId],
     ) -> Result<(), StoreError> {
-        // After an import, the next read or scrub finds them again.
-        if cell_ids.is_empty() || self.is_importing(self.get_shard(&mailbox_id)) {
-            return Ok(());
-        }
         let keys = cell_ids.iter().map(|&cell_id| CellKey {
             mailbox_id,
             cell_id,
         });
-        self.counters.corrupt_cells += cell_ids.len() as u64;
-        self.corrupt_cells.missing.extend(keys.clone());
-        self.corrupt_cells.unreported.insert(mailbox_id);
-        let shard = self.get_shard(&mailbox_id);
-        self.corrupt_cells.changed_at.insert(shard, self.now);
+        self.discard_keys(keys.collect())
+    }
+
+    /// The same for any mailboxes. It logs the set of missing cells once per call.
+    pub fn discard_keys(&mut self, mut keys: Vec<CellKey>) -> Result<(), StoreError> {
+        // After an import or a repair, the next read or scrub finds them again.
+        keys.retain(|key| !self.is_suspended(self.get_shard(&key.mailbox_id)));
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.counters.corrupt_cells += keys.len() as u64;
+        for key in &keys {
+            self.corrupt_cells.unreported.insert(key.mailbox_id);
+            let shard = self.get_shard(&key.mailbox_id);
+            self.corrupt_cells.changed_at.insert(shard, self.now);
+        }
+        if self.corrupt_cells.missing.len() + keys.len() > MAX_MISSING_COUNT {
+            self.add_lost_ranges(&keys)?;
+        } else {
+            self.corrupt_cells.missing.extend(&keys);
+            save_value(&mut self.store, MISSING_KEY, &self.corrupt_cells.missing)?;
+        }
         // The record precedes the discards in the log, so no crash keeps one without it.
-        save_value(&mut self.store, MISSING_KEY, &self.corrupt_cells.missing)?;
         for key in keys {
             self.store.discard_cell(&key)?;
         }
         Ok(())
     }
 
-    /// Forgets the missing cells that no other voter has, and those of shards that have moved away.
-    pub fn expire_corrupt_cells(
-        &mut self,
-        has_synced_since: impl Fn(ShardId, NodeId, Duration) -> bool,
-    ) -> Result<(), StoreError> {
-        let (layout, own_id) = (self.map.get_layout(), self.get_node_id());
-        let keys = self.corrupt_cells.missing.iter();
-        let shards: BTreeSet<_> = keys.map(|key| layout.get_shard(&key.mailbox_id)).collect();
-        for shard in shards {
-            let since = *self
-                .corrupt_cells
-                .changed_at
-                .entry(shard)
-                .or_insert(self.now);
-            let entry = self.map.get_shard(shard);
-            let mut other_voters = entry.list_voters().filter(|node_id| *node_id != own_id);
-            // Anti-entropy does not reach the replica that a move has replaced.
-            let is_unrecoverable = entry.find_move(MovePhase::Joining).is_none()
-                && other_voters.all(|node_id| has_synced_since(shard, node_id, since));
-            if is_unrecoverable || !entry.is_holder(own_id) {
-                let is_in_shard = |key: &CellKey| layout.get_shard(&key.mailbox_id) == shard;
-                self.corrupt_cells
-                    .forget_cells(&mut self.store, is_in_shard)?;
-            }
+    /// Records one range per shard that covers `keys`, which are still live.
+    fn add_lost_ranges(&mut self, keys: &[CellKey]) -> Result<(), StoreError> {
+        let mut shard_ranges = BTreeMap::new();
+        for &CellKey { mailbox_id, .. } in keys {
+            let entry = shard_ranges.entry(self.get_shard(&mailbox_id));
+            let range = entry.or_insert(MailboxRange::from_mailbox(mailbox_id));
+            (range.first, range.last) = (range.first.min(mailbox_id), range.last.max(mailbox_id));
         }
+        let lost_ranges = shard_ranges.into_values().map(|range| LostRange {
+            range,
+            expected_summary: Some(self.store.summarize_range(range)),
+        });
+        let lost_ranges: Vec<_> = lost_ranges.collect();
+        self.update_lost_ranges(|ranges| ranges.extend(lost_ranges))
+    }
+
+    /// Lets the node use `shard` again, apart from the ranges that its repair has lost.
+    pub fn end_isolation(&mut self, shard: ShardId) -> Result<(), StoreError> {
+        self.corrupt_cells.isolated_shards.remove(&shard);
+        self.corrupt_cells.changed_at.insert(shard, self.now);
+        self.update_lost_ranges(|_| {})
+    }
+
+    /// Returns the shards with a missing cell or a lost range.
+    pub fn list_incomplete_shards(&self) -> BTreeSet<ShardId> {
+        let cell_ids = self.corrupt_cells.missing.iter().map(|key| key.mailbox_id);
+        let range_ids = (self.corrupt_cells.lost_ranges.iter()).map(|lost| lost.range.first);
+        cell_ids
+            .chain(range_ids)
+            .map(|id| self.get_shard(&id))
+            .collect()
+    }
+
+    /// Forgets what `shard` lacks, because it has been fetched or exists nowhere.
+    pub fn forget_losses(&mut self, shard: ShardId) -> Result<(), StoreError> {
+        let range = self.map.get_layout().get_range(shard);
+        (self.corrupt_cells)
+            .forget_cells(&mut self.store, |key| range.contains(&key.mailbox_id))?;
+        self.update_lost_ranges(|ranges| ranges.retain(|lost| !range.contains(&lost.range.first)))
+    }
+
+    /// Forgets the lost ranges that have their previous cells again.
+    pub fn forget_restored_ranges(&mut self) -> Result<(), StoreError> {
+        let mut restored = self.corrupt_cells.lost_ranges.clone();
+        restored.retain(|lost| {
+            !self.is_suspended(self.get_shard(&lost.range.first))
+                && lost.expected_summary == Some(self.store.summarize_range(lost.range))
+        });
+        if !restored.is_empty() {
+            self.update_lost_ranges(|ranges| ranges.retain(|lost| !restored.contains(lost)))?;
+        }
+        Ok(())
+    }
+
+    fn update_lost_ranges(
+        &mut self,
+        update: impl FnOnce(&mut Vec<LostRange>),
+    ) -> Result<(), StoreError> {
+        let previous = LostData::load(&self.store)?;
+        let mut lost_data = previous.clone();
+        update(&mut lost_data.ranges);
+        if lost_data != previous {
+            lost_data.save(&mut self.store)?;
+        }
+        self.corrupt_cells.lost_ranges = lost_data.ranges;
         Ok(())
     }
 }

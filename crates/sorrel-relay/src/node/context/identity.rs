@@ -255,7 +255,7 @@ impl Context {
             let (index, entry) = (usize::from(shard.0), self.map.get_shard(*shard));
             self.is_source[index] = is_registered
                 && has_group
-                && !self.is_importing(*shard)
+                && !self.is_suspended(*shard)
                 && entry.list_sources().any(|source| source == node_id)
                 && (self.is_source[index] || self.has_enough_witnesses(entry));
         }

@@ -14,7 +14,7 @@ pub mod space;
 pub mod tunnels;
 pub mod witnesses;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub struct State<S: ?Sized> {
     pub topology: Topology,
     /// The shards of which `map` makes this node a holder, so that no tick scans all shards.
     pub held_shards: Vec<ShardId>,
+    /// The shards that this node no longer holds, but offers to their replicas.
+    pub offered_shards: BTreeSet<ShardId>,
     /// The log position that makes `map`, and so the fence of its epochs, durable.
     pub map_position: LogPosition,
     pub durable_position: LogPosition,
@@ -243,6 +245,11 @@ impl Context {
     /// Returns whether the store is importing `shard`, and so refuses every other change of it.
     pub fn is_importing(&self, shard: ShardId) -> bool {
         self.store.get_import_state(shard) != ImportState::Inactive
+    }
+
+    /// Returns whether the store is importing or repairing `shard`, so that nothing may read or change it.
+    pub fn is_suspended(&self, shard: ShardId) -> bool {
+        self.corrupt_cells.isolated_shards.contains(&shard) || self.is_importing(shard)
     }
 
     /// Starts the fsync that deferred answers need.

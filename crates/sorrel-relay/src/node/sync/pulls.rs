@@ -34,6 +34,12 @@ pub enum Purpose {
     Copy,
     /// One source of a joining replica.
     Join,
+    /// Fetches what damage has taken from this node.
+    Recovery,
+    /// Asks whether the peer can answer for the shard, and fetches nothing.
+    SourceCheck,
+    /// Fetches a shard that a former holder offers.
+    Handoff,
     /// One peer of the majority read with this number.
     Subscription(SubscriptionId, u64),
 }
@@ -57,6 +63,8 @@ pub struct PullOutcome {
     pub started_at: Duration,
     /// It copied pages, so its result says nothing about what this node has.
     pub is_import: bool,
+    /// The peer answers only if it has everything that it has voted for.
+    pub is_quorum_read: bool,
     pub fetched_count: u64,
     /// Of the first answer about a single mailbox, and of the last that differed from it, if any.
     pub release_counts: Option<(u32, u32)>,
@@ -113,20 +121,38 @@ impl Pulls {
         shard: ShardId,
         query: SyncQuery,
     ) {
+        self.start_pull_of_queries(context, purpose, peer_id, shard, vec![query]);
+    }
+
+    /// The same for several queries, of which none is a page.
+    pub fn start_pull_of_queries(
+        &mut self,
+        context: &mut Context,
+        purpose: Purpose,
+        peer_id: NodeId,
+        shard: ShardId,
+        queries: Vec<SyncQuery>,
+    ) {
+        let is_quorum_read = match purpose {
+            Purpose::Join => !context.map.get_shard(shard).joining.contains(&peer_id),
+            Purpose::SourceCheck | Purpose::Subscription(..) => true,
+            Purpose::AntiEntropy | Purpose::Copy | Purpose::Recovery | Purpose::Handoff => false,
+        };
         let outcome = PullOutcome {
+            is_quorum_read,
             purpose,
             peer_id,
             shard,
             epoch: context.map.get_shard(shard).epoch,
             started_at: context.now,
-            is_import: matches!(query, SyncQuery::Page { .. }),
+            is_import: matches!(queries[..], [SyncQuery::Page { .. }]),
             fetched_count: 0,
             release_counts: None,
             result: PullResult::Complete,
         };
         let pull = Pull {
             outcome,
-            queries: vec![query],
+            queries,
             in_flight_count: 0,
         };
         let pull_id = context.allocate_request_id();
@@ -234,10 +260,7 @@ impl Pulls {
                 request_id,
                 shard: outcome.shard,
                 epoch: outcome.epoch,
-                is_quorum_read: matches!(
-                    outcome.purpose,
-                    Purpose::Join | Purpose::Subscription(..)
-                ),
+                is_quorum_read: outcome.is_quorum_read,
                 query: query.clone(),
             };
             if !context.send_message(outcome.peer_id, PeerMessage::SyncRequest(request.into())) {
@@ -320,7 +343,7 @@ impl Pulls {
         match outcome.purpose {
             Purpose::Subscription(..) => None,
             Purpose::Copy if is_rebalancing() => Some(&mut self.copy_limit),
-            Purpose::AntiEntropy | Purpose::Copy | Purpose::Join => Some(&mut self.repair_limit),
+            _ => Some(&mut self.repair_limit),
         }
     }
 }

@@ -130,8 +130,9 @@ fn can_answer(context: &Context, request: &SyncRequest) -> bool {
         let ShardId(index) = request.shard;
         let entry = context.map.get_shard(request.shard);
         entry.epoch == request.epoch
-            && entry.is_holder(context.get_node_id())
-            && !context.is_importing(request.shard)
+            && (entry.is_holder(context.get_node_id())
+                || context.offered_shards.contains(&request.shard))
+            && !context.is_suspended(request.shard)
             && (context.is_source[usize::from(index)] || !request.is_quorum_read)
     }
 }

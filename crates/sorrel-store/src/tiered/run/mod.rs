@@ -1,6 +1,7 @@
 //! The cold tier: immutable, encrypted runs that each hold part of one shard, sorted by key.
 
 pub(super) mod export;
+mod faults;
 pub(super) mod filter;
 pub(super) mod flush;
 pub(super) mod format;
@@ -8,6 +9,7 @@ pub(super) mod import;
 pub(super) mod merge;
 mod output;
 pub(super) mod page_cache;
+pub(super) mod rebuild;
 pub(super) mod records;
 pub(super) mod scanner;
 mod writer;
@@ -19,6 +21,7 @@ use std::sync::{Arc, OnceLock};
 use sorrel_wire::aead::AeadKey;
 use sorrel_wire::{CellId, MailboxId};
 
+use self::faults::RunFaults;
 use self::filter::Filter;
 use self::format::{
     DIRECTORY_PAGE_INDEX, DirectoryRecord, PAGE_BYTES, PAGE_ENTRIES, RunDescriptor, RunId, Section,
@@ -30,7 +33,7 @@ use super::StorageKey;
 use super::cipher::open_envelope;
 use super::context::Context;
 use super::memtable::to_cell_id;
-use crate::fs::{Access, File, FileSystem, read_or_zero_at};
+use crate::fs::{Access, File, FileSystem};
 use crate::{MailboxRange, Prefetch, ReadMode, ShardId, StoreError};
 
 /// An open run. Memory holds 20 bytes per mailbox and nothing per cell, except for a filter while
@@ -45,6 +48,7 @@ pub(super) struct Run {
     /// Set if the bodies have their shard's key, as in version 1.
     shard_body_key: Option<Box<AeadKey>>,
     directory: Box<[DirectorySlot]>,
+    faults: RunFaults,
 }
 
 pub(super) struct DirectorySlot {
@@ -93,12 +97,16 @@ impl Run {
             shard_body_key: (descriptor.version == 1)
                 .then(|| Box::new(storage_key.derive_body_key(shard))),
             directory: Box::default(),
+            faults: RunFaults::default(),
         };
-        // Damage at this point erases the whole store, so a read error must not count as damage.
+        // Without its directory the run cannot be used, so a read error prevents the start.
         let mut buffer = vec![0; descriptor.directory_bytes as usize];
         (run.file
             .read_exact_at(&mut buffer, descriptor.get_directory_offset()))
-        .map_err(|error| run.classify_read_error(error))?;
+        .map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => run.record_damage(),
+            _ => error.into(),
+        })?;
         let mailboxes;
         (mailboxes, run.records) = run.decode_directory(&mut buffer)?;
         run.directory = index_directory(&mailboxes);
@@ -214,7 +222,7 @@ impl Run {
                 )),
                 _ => postcard::from_bytes(plaintext).ok(),
             })
-            .ok_or(self.create_corruption_error())
+            .ok_or_else(|| self.record_damage())
     }
 
     /// Adds the index pages of a mailbox to `prefetch`.
@@ -276,16 +284,7 @@ impl Run {
                 false => Err(StoreError::NotCached(Prefetch::default())),
             };
         }
-        read_or_zero_at(&*self.file, buffer, offset)
-            .map_err(|error| self.classify_read_error(error))
-    }
-
-    /// A truncated file is corruption, not an I/O failure.
-    fn classify_read_error(&self, error: io::Error) -> StoreError {
-        match error.kind() {
-            io::ErrorKind::UnexpectedEof => self.create_corruption_error(),
-            _ => error.into(),
-        }
+        self.read_from_file(&*self.file, buffer, offset)
     }
 
     /// Reads and decrypts consecutive index pages, which fill `buffer`.
@@ -303,13 +302,9 @@ impl Run {
         for (page, page_index) in buffer.chunks_exact_mut(PAGE_BYTES).zip(first_page_index..) {
             self.key
                 .open(create_nonce(Section::Index, page_index), &[], page)
-                .map_err(|_| self.create_corruption_error())?;
+                .map_err(|_| self.record_damage())?;
         }
         Ok(())
-    }
-
-    fn create_corruption_error(&self) -> StoreError {
-        StoreError::CorruptShard { shard: self.shard }
     }
 }
 

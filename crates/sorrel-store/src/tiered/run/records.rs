@@ -14,7 +14,7 @@ use super::Run;
 use super::filter::{FilterBlocks, FilterProbe};
 use super::format::{Section, create_nonce};
 use crate::tiered::key_hasher::RecordHashes;
-use crate::{Digest, MailboxRange, Prefetch, ReadMode, Record, StoreError};
+use crate::{Digest, LostRange, MailboxRange, Prefetch, ReadMode, Record, StoreError};
 
 /// A longer value is stored outside its page, so that pages stay dense and fences few.
 pub const MAX_INLINE_BYTES: usize = 256;
@@ -231,7 +231,7 @@ impl Run {
                 &[],
                 &mut buffer,
             )
-            .map_err(|_| self.create_corruption_error())?;
+            .map_err(|_| self.record_damage())?;
         buffer.truncate(buffer.len() - TAG_BYTES);
         Ok(buffer)
     }
@@ -243,18 +243,49 @@ impl RecordScanner<'_> {
         while self.entries.is_empty()
             && let Some(fence) = self.fences.split_off_first()
         {
-            let page = self.run.read_extent(fence.extent, self.read_mode)?;
-            let mut input = &page[..];
-            while !input.is_empty() {
-                let entry: PageEntry<&[u8]>;
-                (entry, input) = postcard::take_from_bytes(input)
-                    .map_err(|_| self.run.create_corruption_error())?;
-                if self.range.contains(&entry.mailbox_id) {
-                    self.entries.push_back(entry.copy_entry());
-                }
-            }
+            self.load_page(fence)?;
         }
         Ok(self.entries.front().map(|entry| entry.mailbox_id))
+    }
+
+    /// Advances to the next intact entry, and adds the IDs of the damaged pages before it to
+    /// `lost_ranges`.
+    pub fn skip_damaged_pages(
+        &mut self,
+        lost_ranges: &mut Vec<LostRange>,
+    ) -> Result<(), StoreError> {
+        while self.entries.is_empty()
+            && let Some(fence) = self.fences.split_off_first()
+        {
+            match self.load_page(fence) {
+                Err(StoreError::CorruptShard { .. }) => {
+                    let mut fences = self.run.records.fences.iter();
+                    let previous = fences.rfind(|other| other.last_id < fence.last_id);
+                    let range = MailboxRange {
+                        last: self.range.last.min(fence.last_id),
+                        ..self.range.skip_through(previous.map(|other| other.last_id))
+                    };
+                    lost_ranges
+                        .extend((range.first <= range.last).then_some(LostRange::from(range)));
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn load_page(&mut self, fence: &Fence) -> Result<(), StoreError> {
+        let page = self.run.read_extent(fence.extent, self.read_mode)?;
+        let mut input = &page[..];
+        while !input.is_empty() {
+            let entry: PageEntry<&[u8]>;
+            (entry, input) =
+                postcard::take_from_bytes(input).map_err(|_| self.run.record_damage())?;
+            if self.range.contains(&entry.mailbox_id) {
+                self.entries.push_back(entry.copy_entry());
+            }
+        }
+        Ok(())
     }
 
     pub fn read_entry(&mut self) -> Result<Option<PageEntry>, StoreError> {

@@ -9,7 +9,7 @@ use super::Run;
 use super::format::{
     BODY_BYTES, ENTRY_BYTES, Entry, MIN_DIRECT_BYTES, PAGE_BYTES, PAGE_ENTRIES, decode_entry,
 };
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, read_or_zero_at};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem};
 use crate::tiered::memtable::to_cell_id;
 use crate::{CellKey, MailboxRange, ReadMode, StoreError};
 
@@ -158,8 +158,7 @@ impl<'a> RunScanner<'a> {
         let (blocks, tail) = self.bodies.get_slice(length).split_at_mut(direct_length);
         self.body_indexes = indexes;
         if let Some(file) = direct_file {
-            let result = read_or_zero_at(&**file, blocks, offset);
-            result.map_err(|error| self.run.classify_read_error(error))?;
+            self.run.read_from_file(&**file, blocks, offset)?;
             if !is_last {
                 // The next read starts with the body that the last block cuts.
                 let body_count = (direct_length - self.body_start) / descriptor.get_body_bytes();

@@ -192,6 +192,7 @@ impl RunWriter {
             file: self.output.file.clone(),
             key: self.key,
             shard_body_key: None,
+            faults: Default::default(),
             directory: index_directory(&self.mailboxes),
         };
         Ok((Some(run), self.output))

@@ -1,0 +1,228 @@
+//! The repair of a shard with a damaged or unreadable run, while the other shards go on.
+//!
+//! Like an import, a rewrite changes the runs without the log, whose replay depends on them. So it
+//! starts only when the memtables have no change of the shard, and admits none until a manifest names
+//! its runs. The old runs are removed after that manifest.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::ChaCha20Rng;
+
+use super::TieredStore;
+use super::background::Event;
+use super::run::rebuild::{Rebuild, RebuiltShard};
+use crate::executor::TaskQueue;
+use crate::{LogPosition, LostData, ShardId, StoreError};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The store fails once no part of a run has been readable for this long.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// More unreadable blocks in one shard point to a fault of the disk that may end.
+const MAX_ABANDONED_BLOCKS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    shards: BTreeMap<ShardId, Repair>,
+    last_id: u64,
+    /// See [`crate::Usage::fault_count`].
+    pub fault_count: u64,
+}
+
+struct Repair {
+    /// Tells its jobs from those of a repair that a deletion has ended.
+    id: u64,
+    step: Step,
+    outage_start: Option<Duration>,
+}
+
+enum Step {
+    /// The next job is chosen at this time.
+    Waiting(Duration),
+    Running,
+    /// The lost ranges are durable at this position.
+    Installing(Box<RebuiltShard>, LogPosition),
+    /// The manifest with this number names the new runs.
+    Committing(u64),
+}
+
+/// The result of a job.
+pub(super) struct RepairStep {
+    shard: ShardId,
+    repair_id: u64,
+    outcome: Outcome,
+}
+
+enum Outcome {
+    Retried { is_outage: bool },
+    Rebuilt(Result<Box<RebuiltShard>, StoreError>),
+}
+
+impl Repairs {
+    pub fn is_active(&self, shard: ShardId) -> bool {
+        self.shards.contains_key(&shard)
+    }
+
+    /// Returns whether a repair would advance without the passing of time.
+    pub fn has_work(&self) -> bool {
+        (self.shards.values()).any(|repair| !matches!(repair.step, Step::Waiting(_)))
+    }
+}
+
+impl TieredStore {
+    pub(super) fn open_repair(&mut self, shard_id: ShardId) {
+        let shard = &mut self.state.shards[usize::from(shard_id.0)];
+        if self.repairs.is_active(shard_id) || shard.is_deletion_pending() {
+            return;
+        }
+        shard.cold.is_corrupt = true;
+        self.abort_import(shard_id);
+        self.repairs.last_id += 1;
+        let repair = Repair {
+            id: self.repairs.last_id,
+            step: Step::Waiting(self.now),
+            outage_start: None,
+        };
+        self.repairs.shards.insert(shard_id, repair);
+    }
+
+    pub(super) fn abort_repair(&mut self, shard: ShardId) {
+        let step = self.repairs.shards.remove(&shard).map(|repair| repair.step);
+        if let Some(Step::Installing(rebuilt, _)) = step {
+            self.discard_rebuilt_runs(*rebuilt);
+        }
+    }
+
+    pub(super) fn abandon_blocks(&mut self, shard: ShardId) {
+        let layers = self.state.shards[usize::from(shard.0)].get_visible_layers();
+        let runs = layers.iter().flat_map(|layer| layer.get_runs());
+        let counts =
+            (runs.clone()).map(|run| run.count_unreadable_blocks() + run.count_abandoned_blocks());
+        let repair = self.repairs.shards.get(&shard);
+        if repair.is_some_and(|repair| repair.outage_start.is_none())
+            && counts.sum::<usize>() <= MAX_ABANDONED_BLOCKS
+        {
+            runs.for_each(|run| run.abandon_unreadable_blocks());
+        }
+    }
+
+    /// Counts the runs' new faults, and takes the step of each repair whose conditions hold.
+    pub(super) fn advance_repairs(&mut self) {
+        let runs = (self.state.shards.iter()).flat_map(|shard| shard.cold.iterate_runs());
+        self.repairs.fault_count += runs.map(|run| run.take_fault_count()).sum::<u64>();
+        for (shard_id, repair) in std::mem::take(&mut self.repairs.shards) {
+            let shard = &mut self.state.shards[usize::from(shard_id.0)];
+            let step = match repair.step {
+                Step::Waiting(time) if self.now >= time => {
+                    self.start_repair_job(shard_id, repair.id)
+                }
+                // A checkpoint would overwrite the shard's totals with those that it has frozen.
+                Step::Installing(rebuilt, position)
+                    if shard.frozen.is_none() && position <= self.log_progress.durable_position =>
+                {
+                    let layout = self.state.config.layout;
+                    shard.install_rebuild(layout, *rebuilt, &mut self.manifest.obsolete_runs);
+                    self.state.record_cache.clear();
+                    self.manifest.is_stale = true;
+                    Some(Step::Committing(self.manifest.started_count + 1))
+                }
+                Step::Committing(number) if number <= self.manifest.durable_count => None,
+                step => Some(step),
+            };
+            (self.repairs.shards).extend(step.map(|step| (shard_id, Repair { step, ..repair })));
+        }
+    }
+
+    /// Returns `None` if the shard has no fault any more.
+    fn start_repair_job(&mut self, shard_id: ShardId, repair_id: u64) -> Option<Step> {
+        let to_event = move |outcome| {
+            Event::Repaired(RepairStep {
+                shard: shard_id,
+                repair_id,
+                outcome,
+            })
+        };
+        let shard = &mut self.state.shards[usize::from(shard_id.0)];
+        let runs = shard.cold.iterate_runs().cloned();
+        let unreadable_runs: Vec<_> = runs
+            .filter(|run| run.count_unreadable_blocks() > 0)
+            .collect();
+        if !unreadable_runs.is_empty() {
+            self.spawn_job(TaskQueue::Scan, move |_| {
+                let runs = unreadable_runs.iter();
+                let is_outage = runs.filter(|run| !run.retry_unreadable_blocks()).count() > 0;
+                to_event(Outcome::Retried { is_outage })
+            });
+            return Some(Step::Running);
+        }
+        if !shard.cold.iterate_runs().any(|run| run.is_damaged()) {
+            shard.cold.is_corrupt = false;
+            return None;
+        }
+        if !shard.active.is_empty() {
+            self.start_checkpoint();
+            return Some(Step::Waiting(self.now));
+        }
+        if (shard.get_visible_frozen()).is_some_and(|memtable| !memtable.is_empty())
+            || shard.cold.count_live_bytes() > self.space.free_bytes
+        {
+            return Some(Step::Waiting(self.now));
+        }
+        let (input, rng) = (
+            (shard_id, &shard.cold),
+            ChaCha20Rng::from_rng(&mut self.rng),
+        );
+        let rebuild = Rebuild::new(&self.context, input, true, self.options.slice_bytes, rng);
+        self.spawn_job(TaskQueue::LargeMerge, move |context| {
+            to_event(Outcome::Rebuilt(rebuild.write_runs(context).map(Box::new)))
+        });
+        Some(Step::Running)
+    }
+
+    pub(super) fn finish_repair_job(&mut self, step: RepairStep) -> Result<(), StoreError> {
+        let (shard, now) = (step.shard, self.now);
+        let repair = self.repairs.shards.get_mut(&shard);
+        let Some(repair) = repair.filter(|repair| repair.id == step.repair_id) else {
+            if let Outcome::Rebuilt(Ok(rebuilt)) = step.outcome {
+                self.discard_rebuilt_runs(*rebuilt);
+            }
+            return Ok(());
+        };
+        repair.step = Step::Waiting(now + RETRY_INTERVAL);
+        match step.outcome {
+            Outcome::Retried { is_outage: false } => repair.outage_start = None,
+            Outcome::Retried { is_outage: true } => {
+                if now >= *repair.outage_start.get_or_insert(now) + OUTAGE_TIMEOUT {
+                    let message = format!(
+                        "reads of shard={} have failed for timeout={OUTAGE_TIMEOUT:?}",
+                        shard.0
+                    );
+                    return Err(io::Error::other(message).into());
+                }
+            }
+            Outcome::Rebuilt(Err(StoreError::UnreadableShard { .. })) => {}
+            Outcome::Rebuilt(result) => {
+                let rebuilt = result?;
+                if self.options.is_only_replica && !rebuilt.lost_ranges.is_empty() {
+                    let detail = format!("shard={} is damaged, and has no other replica", shard.0);
+                    return Err(StoreError::Corrupt { detail });
+                }
+                let mut lost_data = LostData::load(self)?;
+                lost_data.ranges.extend(&rebuilt.lost_ranges);
+                let step = Step::Installing(rebuilt, lost_data.save(self)?);
+                (self.repairs.shards.entry(shard)).and_modify(|repair| repair.step = step);
+            }
+        }
+        Ok(())
+    }
+
+    fn discard_rebuilt_runs(&mut self, rebuilt: RebuiltShard) {
+        self.manifest.is_stale = true;
+        (self.manifest.obsolete_runs).extend(rebuilt.runs.into_iter().map(Arc::new));
+    }
+}

@@ -1,0 +1,224 @@
+//! Makes a store consistent that does not open, because a run's directory or the log is damaged or
+//! a file is missing. It keeps every run and every frame that is intact.
+//!
+//! One manifest commits the result together with its [`LostData`]. Until then no file is changed, so
+//! after a crash the next start repeats it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+
+use super::checkpoint::{build_manifest, flush_shards};
+use super::context::Context;
+use super::log::frame::FrameReader;
+use super::log::record::{Control, Record, decode_record};
+use super::log::{self, LogEpoch};
+use super::manifest::{Checkpoint, Manifest};
+use super::records::{RecordChange, find_in_memtables, read_from_layers};
+use super::recovery::{load_shard, open_log_file};
+use super::run::flush::Flush;
+use super::run::page_cache::PageCache;
+use super::run::rebuild::Rebuild;
+use super::state::State;
+use super::view::MailboxView;
+use crate::fs::{Access, BLOCK_BYTES};
+use crate::lost_data::METADATA_KEY;
+use crate::{
+    EntryState, LogPosition, LostData, LostRange, ReadMode, ShardId, StoreError, StoreOptions,
+};
+
+struct Salvage<'a> {
+    context: &'a Arc<Context>,
+    state: State,
+    page_cache: PageCache,
+    position: LogPosition,
+    lost_data: LostData,
+}
+
+/// Replaces `manifest` on the disk with one that opens, and returns that.
+pub(super) fn salvage_store(
+    context: &Arc<Context>,
+    manifest: &Manifest,
+    options: &StoreOptions,
+    rng: &mut ChaCha20Rng,
+) -> Result<Manifest, StoreError> {
+    let mut damaged_shards = BTreeSet::new();
+    loop {
+        let mut salvage = Salvage {
+            context,
+            state: State::new(context, options),
+            page_cache: PageCache::new(),
+            position: manifest.checkpoint.position,
+            lost_data: LostData::default(),
+        };
+        salvage.state.metadata = manifest.checkpoint.metadata.clone();
+        let result = (salvage.load_shards(manifest, &damaged_shards, options, rng))
+            .and_then(|()| salvage.replay_log(manifest));
+        match result {
+            Ok(()) => return salvage.commit_state(manifest.scrub_cursor, rng),
+            // The replay has met a damaged page.
+            Err(StoreError::CorruptShard { shard }) if damaged_shards.insert(shard) => {}
+            Err(error @ StoreError::UnreadableShard { .. }) => {
+                return Err(io::Error::other(error).into());
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+impl Salvage<'_> {
+    /// Rewrites `damaged_shards`, and the shards of which a run does not open.
+    fn load_shards(
+        &mut self,
+        manifest: &Manifest,
+        damaged_shards: &BTreeSet<ShardId>,
+        options: &StoreOptions,
+        rng: &mut ChaCha20Rng,
+    ) -> Result<(), StoreError> {
+        for record in &manifest.shards {
+            let ranges = load_shard(self.context, record, &mut self.state)?;
+            if ranges.is_empty() && !damaged_shards.contains(&record.shard) {
+                continue;
+            }
+            let shard = &mut self.state.shards[usize::from(record.shard.0)];
+            let (input, rng) = ((record.shard, &shard.cold), ChaCha20Rng::from_rng(rng));
+            let rebuild = Rebuild::new(self.context, input, false, options.slice_bytes, rng);
+            let rebuilt = rebuild.write_runs(self.context)?;
+            let ranges = ranges.into_iter().filter(|range| range.first <= range.last);
+            self.lost_data.ranges.extend(ranges.map(LostRange::from));
+            self.lost_data.ranges.extend(&rebuilt.lost_ranges);
+            // Opening the new manifest removes the old runs.
+            shard.install_rebuild(self.context.config.layout, rebuilt, &mut Vec::new());
+        }
+        Ok(())
+    }
+
+    /// Applies every intact frame, also those after a damaged one.
+    fn replay_log(&mut self, manifest: &Manifest) -> Result<(), StoreError> {
+        for epoch in manifest.checkpoint.epochs {
+            let file_system = &*self.context.file_system;
+            let file = match open_log_file(file_system, epoch.file_index, Access::Read) {
+                Err(StoreError::Corrupt { .. }) => {
+                    self.lost_data.has_log_gap = true;
+                    continue;
+                }
+                result => result?,
+            };
+            let mut reader = FrameReader::new(&*file, epoch.derive_key(&self.context.storage_key))?;
+            loop {
+                let mut frame = match reader.read_frame() {
+                    Ok(Some(frame)) => frame,
+                    Ok(None) => break,
+                    Err(StoreError::Corrupt { .. }) => {
+                        self.lost_data.has_log_gap = true;
+                        reader.offset += BLOCK_BYTES as u64;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                };
+                self.lost_data.has_log_gap |= frame.previous_position != self.position;
+                self.position = self.position.max(frame.previous_position);
+                while !frame.records.is_empty() {
+                    let Some(record) = decode_record(&mut frame.records) else {
+                        self.lost_data.has_log_gap = true;
+                        break;
+                    };
+                    self.apply_record(record)?;
+                    self.position.0 += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A record states its effect on the complete store, so that is computed again for this one.
+    fn apply_record(&mut self, record: Record<'_>) -> Result<(), StoreError> {
+        let update = match record {
+            Record::Update(update) => update,
+            Record::Control(control) => {
+                if let Control::DiscardCell(key) = &control
+                    && MailboxView::new(&self.state, key.mailbox_id, &mut self.page_cache)
+                        .get_state(&key.cell_id)?
+                        != EntryState::Live
+                {
+                    return Ok(());
+                }
+                self.state.apply_control(control);
+                return Ok(());
+            }
+        };
+        let mailbox_id = &update.mailbox_id;
+        let mut view = MailboxView::new(&self.state, *mailbox_id, &mut self.page_cache);
+        let (mut cells, mut tombstones) = (Vec::new(), Vec::new());
+        for (cell_id, body) in update.iterate_cells() {
+            if view.get_state(&cell_id)? == EntryState::Absent {
+                cells.push((cell_id, body));
+            }
+        }
+        for (cell_id, _) in update.iterate_tombstones() {
+            match view.get_state(&cell_id)? {
+                EntryState::Tombstone => {}
+                state => tombstones.push((cell_id, state == EntryState::Live)),
+            }
+        }
+        let mut record_change = None;
+        if let Some(change) = &update.record_change {
+            let previous = match find_in_memtables(self.state.get_shard(mailbox_id), mailbox_id) {
+                Some(record) => Some(record.clone()),
+                None => read_from_layers(&self.state, mailbox_id, ReadMode::Blocking)?,
+            };
+            let (digest_key, record) = (&self.state.config.digest_key, change.record.clone());
+            record_change = Some(RecordChange::new(
+                digest_key,
+                mailbox_id,
+                previous.as_ref(),
+                record,
+            ));
+        }
+        (self.state).apply_update(
+            mailbox_id,
+            cells.into_iter(),
+            tombstones.into_iter(),
+            record_change,
+        );
+        Ok(())
+    }
+
+    /// Writes a checkpoint with new epochs, whose keys open none of the old frames.
+    fn commit_state(
+        mut self,
+        scrub_cursor: u128,
+        rng: &mut ChaCha20Rng,
+    ) -> Result<Manifest, StoreError> {
+        let (context, state) = (self.context, &mut self.state);
+        let earlier = LostData::decode(state.metadata.get(METADATA_KEY).map(Vec::as_slice))?;
+        self.lost_data.has_log_gap |= earlier.has_log_gap;
+        self.lost_data.ranges.extend(earlier.ranges);
+        (state.metadata).insert(METADATA_KEY.to_vec(), self.lost_data.encode());
+
+        state.freeze_memtables();
+        let frozen_shards = state.shards.iter().filter_map(|shard| shard.frozen.clone());
+        let flush = Flush::new(context, ChaCha20Rng::from_rng(rng), true);
+        let runs = flush_shards(context, frozen_shards.collect(), &channel().0, flush)?;
+        let mut runs = runs.into_iter().peekable();
+        for (id, shard) in context.config.layout.list_shards().zip(&mut state.shards) {
+            shard.install_flush(runs.next_if(|run| run.shard == id), &mut Vec::new());
+        }
+        let checkpoint = Checkpoint {
+            position: self.position,
+            metadata: state.metadata.clone(),
+            epochs: [0, 1].map(|file_index| LogEpoch::generate(file_index, rng)),
+        };
+        let manifest = build_manifest(state, checkpoint, scrub_cursor);
+        manifest.write_file(&*context.file_system, &context.storage_key, rng.random())?;
+        // A missing log is created only now, or a crash would hide that it was missing.
+        for name in log::FILE_NAMES {
+            context.file_system.create_file(name)?.sync_data()?;
+        }
+        Ok(manifest)
+    }
+}

@@ -1,0 +1,276 @@
+//! A repair keeps everything that is intact, and reports what is not.
+
+use std::time::Duration;
+
+use sorrel_store::executor::TaskQueue;
+use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
+use sorrel_store::{
+    EntryState, LostData, MailboxRange, ShardId, Store, StoreError, StoreOptions, Summary, Update,
+};
+
+use crate::common::{create_cell, create_config, create_mailbox_id, create_record};
+use crate::node::Node;
+
+const INDEX_PAGE_BYTES: usize = 2016;
+
+fn get_shard() -> ShardId {
+    create_config().layout.get_shard(&create_mailbox_id(0))
+}
+
+/// Returns a node with `cell_count` cells of mailbox 0 in one run, and the run's file name.
+fn create_node_with_run(cell_count: u32, options: StoreOptions) -> (Node, String) {
+    let mut node = Node::create(options);
+    for index in (0..cell_count).step_by(20) {
+        node.append_cells(0, index..index + 20).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
+    (node, name)
+}
+
+fn start_repair_after_scrub(node: &mut Node) {
+    node.run_scrub().unwrap();
+    assert_eq!(node.store.list_faulty_shards(), [get_shard()]);
+    node.store.start_repair(get_shard());
+}
+
+/// Returns the number of readable cells, and checks that the summaries describe the live ones.
+fn count_readable_cells(node: &mut Node) -> usize {
+    let store = &mut node.store;
+    let (mut summary, mut readable_count) = (Summary::default(), 0);
+    for key in store
+        .list_cell_keys(MailboxRange::ALL, None, usize::MAX)
+        .unwrap()
+    {
+        summary += (create_config().digest_key).summarize_cell(&key.mailbox_id, &key.cell_id);
+        readable_count += store
+            .read_cells(&key.mailbox_id, &[key.cell_id])
+            .unwrap()
+            .cells
+            .len();
+    }
+    assert_eq!(store.summarize_range(MailboxRange::ALL), summary);
+    readable_count
+}
+
+fn has_lost_mailbox(node: &Node, mailbox_index: u32) -> bool {
+    let ranges = LostData::load(&node.store).unwrap().ranges;
+    (ranges.iter()).any(|lost| lost.range.contains(&create_mailbox_id(mailbox_index)))
+}
+
+#[test]
+fn merge_keeps_the_cells_of_a_block_that_is_unreadable_for_a_while() {
+    // The larger run is merged and scrubbed with direct I/O.
+    for cell_count in [20, 200] {
+        let (mut node, name) = create_node_with_run(cell_count, StoreOptions::default());
+        node.disk.fail_block_reads(&name, 10_000).unwrap();
+        node.append_cells(0, 1000..1001).unwrap();
+        node.run_seconds(500);
+        start_repair_after_scrub(&mut node);
+        node.run_seconds(100);
+        assert!(node.list_run_names().contains(&name));
+
+        node.disk.restore_blocks();
+        node.run_seconds(500);
+        assert!(!node.list_run_names().contains(&name));
+        assert_eq!(node.store.list_faulty_shards(), []);
+        assert_eq!(count_readable_cells(&mut node), cell_count as usize + 1);
+        assert!(node.store.get_usage().fault_count > 0);
+    }
+}
+
+#[test]
+fn abandoned_block_of_bodies_damages_only_its_cells() {
+    for cell_count in [20, 200] {
+        let (mut node, name) = create_node_with_run(cell_count, StoreOptions::default());
+        node.disk.fail_block_reads(&name, 10_000).unwrap();
+        start_repair_after_scrub(&mut node);
+        node.store.abandon_unreadable_blocks(get_shard());
+        node.run_seconds(5);
+        assert!(!node.list_run_names().contains(&name));
+        let corrupt_count = node.run_scrub().unwrap().corrupt_cells.len();
+        assert!((4..=5).contains(&corrupt_count), "{corrupt_count}");
+        assert_eq!(
+            count_readable_cells(&mut node),
+            cell_count as usize - corrupt_count
+        );
+    }
+}
+
+#[test]
+fn damaged_index_page_costs_only_its_cells_whenever_the_power_fails() {
+    for operation_count in 0.. {
+        let (mut node, name) = create_node_with_run(300, StoreOptions::default());
+        node.disk.flip_bit(&name, INDEX_PAGE_BYTES);
+        node.append_cells(0, 300..310).unwrap();
+        sync_log(&mut node);
+        start_repair_after_scrub(&mut node);
+        assert!(matches!(
+            node.append_cells(0, 400..401),
+            Err(StoreError::Busy)
+        ));
+        node.disk.fail_after_operations(Some(operation_count));
+        let is_complete = (1..40).all(|second| {
+            TaskQueue::ALL
+                .into_iter()
+                .for_each(|queue| _ = node.executor.run_task(queue));
+            (node.store.run_maintenance(Duration::from_secs(second))).is_ok()
+        });
+
+        let disk = node.disk.recover_after_power_loss(operation_count);
+        let mut node = Node::open(disk, StoreOptions::default(), 1).unwrap();
+        node.run_scrub().unwrap();
+        for shard in node.store.list_faulty_shards() {
+            assert!(!is_complete);
+            node.store.start_repair(shard);
+        }
+        node.run_seconds(5);
+        assert_eq!(
+            count_readable_cells(&mut node),
+            210,
+            "operation_count={operation_count}"
+        );
+        assert!(has_lost_mailbox(&node, 0));
+        if is_complete {
+            return;
+        }
+    }
+}
+
+#[test]
+fn damaged_page_of_markers_brings_back_no_cell_of_an_empty_mailbox() {
+    let (mut node, _) = create_node_with_run(20, StoreOptions::default());
+    // The run rises to a level that the next flush is not merged with.
+    node.run_seconds(500);
+    let old_name = node.list_run_names().remove(0);
+    node.remove_cells(0, 0..20).unwrap();
+    node.store.write_checkpoint().unwrap();
+    let mut names = node.list_run_names();
+    names.retain(|name| *name != old_name);
+    node.disk.flip_bit(&names[0], 0);
+    start_repair_after_scrub(&mut node);
+    node.run_seconds(5);
+    let state = node
+        .store
+        .get_state(&create_mailbox_id(0), &create_cell(0).id);
+    assert_eq!(state.unwrap(), EntryState::Absent);
+    assert_eq!(LostData::load(&node.store).unwrap(), LostData::default());
+}
+
+#[test]
+fn damaged_record_page_is_reported_for_each_record_that_it_held() {
+    let mut node = Node::create(StoreOptions::default());
+    let layout = create_config().layout;
+    let indexes =
+        (0..400).filter(|index| layout.get_shard(&create_mailbox_id(*index)) == get_shard());
+    let record = create_record(true, 1, 200);
+    for index in indexes.clone() {
+        node.store
+            .apply_update(Update::from_record(create_mailbox_id(index), &record))
+            .unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    node.disk.flip_bit(&node.list_run_names()[0], 5000);
+    start_repair_after_scrub(&mut node);
+    node.run_seconds(5);
+    let mut lost_count = 0;
+    for index in indexes.clone() {
+        let is_lost = node
+            .store
+            .get_record(&create_mailbox_id(index))
+            .unwrap()
+            .is_none();
+        assert_eq!(is_lost, has_lost_mailbox(&node, index));
+        lost_count += u64::from(is_lost);
+    }
+    assert!((1..=10).contains(&lost_count), "{lost_count}");
+    assert_eq!(
+        node.store.get_usage().record_count + lost_count,
+        indexes.count() as u64
+    );
+}
+
+#[test]
+fn only_replica_fails_and_keeps_a_run_with_a_damaged_index_page() {
+    let options = StoreOptions {
+        is_only_replica: true,
+        ..StoreOptions::default()
+    };
+    let (mut node, name) = create_node_with_run(300, options);
+    node.disk.flip_bit(&name, 0);
+    start_repair_after_scrub(&mut node);
+    let has_failed = (1..20).any(|second| {
+        node.executor.run_task(TaskQueue::LargeMerge);
+        (node.store.run_maintenance(Duration::from_secs(second))).is_err()
+    });
+    assert!(has_failed);
+    node.disk.flip_bit(&name, 0);
+    assert_eq!(
+        count_readable_cells(&mut Node::open(node.disk, options, 1).unwrap()),
+        300
+    );
+}
+
+#[test]
+fn either_manifest_opens_the_store_and_restores_the_other() {
+    let (mut node, _) = create_node_with_run(20, StoreOptions::default());
+    for name in ["manifest", "manifest.copy", "manifest"] {
+        node.disk.flip_bit(name, 100);
+        node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+        assert_eq!(count_readable_cells(&mut node), 20);
+        assert_eq!(node.store.get_usage().fault_count, 1);
+    }
+    node.disk.flip_bit("manifest", 100);
+    node.disk.flip_bit("manifest.copy", 100);
+    let expected_files = node.disk.read_files();
+    let result = Node::open(node.disk.clone(), StoreOptions::default(), 2);
+    assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+    assert!(node.disk.read_files() == expected_files);
+}
+
+#[test]
+fn damaged_or_missing_run_at_start_costs_only_its_cells() {
+    for is_missing in [false, true] {
+        let (mut node, name) = create_node_with_run(20, StoreOptions::default());
+        node.append_cells(0, 20..30).unwrap();
+        node.append_cells(1, 0..5).unwrap();
+        node.store.write_checkpoint().unwrap();
+        // The log removes cells of the lost run and of the intact one.
+        node.remove_cells(0, 15..22).unwrap();
+        sync_log(&mut node);
+        match is_missing {
+            true => node.disk.remove_file(&name).unwrap(),
+            false => assert!(
+                node.disk
+                    .flip_bit(&name, node.disk.read_files()[&name].len() - 1)
+            ),
+        }
+        for seed in 1..3 {
+            node = Node::open(node.disk, StoreOptions::default(), seed).unwrap();
+            assert_eq!(count_readable_cells(&mut node), 13);
+            assert!(has_lost_mailbox(&node, 0));
+            assert!(!LostData::load(&node.store).unwrap().has_log_gap);
+        }
+    }
+}
+
+#[test]
+fn damaged_log_frame_costs_only_its_mutations() {
+    let mut node = Node::create(StoreOptions::default());
+    for index in 0..4 {
+        node.append_cells(0, index..index + 1).unwrap();
+        sync_log(&mut node);
+    }
+    node.remove_cells(0, 1..3).unwrap();
+    sync_log(&mut node);
+    node.disk.flip_bit("log-a", BLOCK_BYTES);
+    let mut node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+    assert_eq!(count_readable_cells(&mut node), 2);
+    assert!(LostData::load(&node.store).unwrap().has_log_gap);
+    assert_eq!(node.store.get_usage().fault_count, 1);
+}
+
+fn sync_log(node: &mut Node) {
+    node.store.request_sync();
+    while node.executor.run_task(TaskQueue::Log) {}
+}
