@@ -1,7 +1,7 @@
 # The steps of .ci/run and their dependencies. journal/ci-time.md has their durations.
 STEPS := check-format install-tools lint-scripts lint-workspace lint-peer-driver build-tests \
     test-workspace check-promises test-operations test-unified-push build-bindings test-bindings \
-    check-release-features check-phone-dependencies test-benchmarks
+    check-release-features check-phone-dependencies test-benchmarks build-releases test-regressions
 .PHONY: all $(STEPS)
 all: $(STEPS)
 
@@ -43,9 +43,15 @@ test-workspace: build-tests
 build-bindings: install-tools
 	time $(OWN_TARGET) .ci/$@
 
-install-tools lint-scripts check-promises test-operations test-unified-push test-bindings test-benchmarks:
+install-tools lint-scripts check-promises test-operations test-unified-push test-bindings test-benchmarks \
+        build-releases test-regressions:
 	time .ci/$@
 
 lint-scripts test-benchmarks: install-tools
 check-promises test-operations test-unified-push test-bindings: install-tools build-tests
 test-bindings: build-bindings
+test-regressions: install-tools build-tests build-bindings build-releases
+# Its many clusters would starve those of the other tests, so in a complete run it follows them.
+ifeq ($(MAKECMDGOALS),)
+test-regressions: test-workspace check-promises test-operations
+endif

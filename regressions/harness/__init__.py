@@ -1,0 +1,1 @@
+"""Runs the real programs in private namespaces. regressions/README.md is the manual."""

@@ -1,0 +1,73 @@
+"""Slow links and failing system calls."""
+
+import contextlib
+import queue
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from .processes import require_condition
+
+
+class SlowLink:
+    """An HTTP proxy for devices, with a rate and a round trip."""
+
+    def __init__(self, bytes_per_s: float = float("inf"), round_trip_s: float = 0) -> None:
+        self._bytes_per_s, self._round_trip_s = bytes_per_s, round_trip_s
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def _accept_connections(self) -> None:
+        while True:
+            client, _ = self._listener.accept()
+            with contextlib.suppress(OSError, IndexError):
+                host, port = client.recv(4096).split()[1].decode().split(":")
+                gateway = socket.create_connection((host, int(port)))
+                client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+                for source, target in ((client, gateway), (gateway, client)):
+                    target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    chunks = queue.SimpleQueue[tuple[float, bytes]]()
+                    for function, stream in ((self._read, source), (self._write, target)):
+                        threading.Thread(
+                            target=function, args=(stream, chunks), daemon=True
+                        ).start()
+
+    def _read(self, source: socket.socket, chunks: queue.SimpleQueue[tuple[float, bytes]]) -> None:
+        """Queues each chunk with the time at which it leaves the link, and an empty one last."""
+        idle_time = 0.0
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(int(min(1 << 16, max(256, self._bytes_per_s / 20)))):
+                idle_time = max(idle_time, time.monotonic()) + len(chunk) / self._bytes_per_s
+                chunks.put((idle_time + self._round_trip_s / 2, chunk))
+        chunks.put((0, b""))
+
+    def _write(self, target: socket.socket, chunks: queue.SimpleQueue[tuple[float, bytes]]) -> None:
+        with contextlib.suppress(OSError):
+            for due_time, chunk in iter(chunks.get, (0, b"")):
+                time.sleep(max(0, due_time - time.monotonic()))
+                target.sendall(chunk)
+            target.shutdown(socket.SHUT_RDWR)
+
+
+def inject_fault(process_id: int, system_calls: str, fault: str) -> subprocess.Popen[bytes]:
+    """Applies strace's `fault` to `system_calls` until the returned process is terminated."""
+    options = ["-f", "-qq", "-o", "/dev/null", f"-etrace={system_calls}"]
+    tracer = subprocess.Popen(
+        ["strace", *options, f"-einject={system_calls}:{fault}", f"-p{process_id}"]
+    )
+
+    def is_attached() -> bool:
+        paths = Path(f"/proc/{process_id}/task").glob("*/status")
+        with contextlib.suppress(OSError):
+            return all(f"TracerPid:\t{tracer.pid}\n" in path.read_text() for path in paths)
+        return False
+
+    require_condition(is_attached, f"strace did not attach to process_id={process_id}")
+    return tracer
+
+
+def stall_fsync(process_id: int) -> subprocess.Popen[bytes]:
+    return inject_fault(process_id, "fsync,fdatasync", "delay_enter=2000s")

@@ -1,0 +1,100 @@
+"""The network and the disks of a test. `regressions/run` gives each test its own namespaces."""
+
+import os
+import shutil
+import socket
+from collections.abc import Iterable
+from pathlib import Path
+
+from .processes import require, run_command
+
+# Every host reaches the test's own namespace at this address.
+ROUTER_ADDRESS = "10.77.255.1"
+
+
+def prepare_namespaces(directory: Path) -> None:
+    """Enables routing, and mounts a tmpfs on `directory`. Fails outside of private namespaces."""
+    outer_namespaces = os.environ.get("OUTER_NAMESPACES", "").split()
+    namespaces = [os.readlink(f"/proc/self/ns/{kind}") for kind in ("net", "mnt", "pid")]
+    require(
+        len(outer_namespaces) == len(namespaces)
+        and set(outer_namespaces).isdisjoint(namespaces)
+        and all(name != "eth0" for _, name in socket.if_nameindex()),
+        "the test is not in private namespaces; start it with regressions/run",
+    )
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        del os.environ[name]
+    run_ip_commands(
+        "link set lo up",
+        f"address add {ROUTER_ADDRESS}/32 dev lo",
+    )
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    mount_volume(directory, "50%")
+
+
+def run_ip_commands(*commands: str, prefix: Iterable[str] = ()) -> None:
+    run_command(*prefix, "ip", "-batch", "-", data="\n".join(commands).encode())
+
+
+def mount_volume(directory: Path, size: str) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    run_command("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory)
+
+
+def fill_volume(directory: Path, free_bytes: int = 0) -> None:
+    """Grows a file of another program in `directory` until its volume has `free_bytes`."""
+    with open(directory / "other-file", "ab") as file:
+        added_bytes = shutil.disk_usage(directory).free - free_bytes
+        if added_bytes > 0:
+            os.posix_fallocate(file.fileno(), file.tell(), added_bytes)
+
+
+class Network:
+    """One namespace per host, routed through the test's own, so partitions drop real packets."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._addresses: dict[str, str] = {}
+        self._rules: list[str] = []
+
+    def add_host(self, name: str) -> str:
+        """Returns the address of the new host."""
+        subnet = f"10.77.{len(self._addresses)}"
+        path = self._directory / f"{name}.net"
+        path.touch()
+        run_command("unshare", f"--net={path}", "true")
+        run_ip_commands(
+            f"link add {name} type veth peer name uplink netns {path}",
+            f"address add {subnet}.1/24 dev {name}",
+            f"link set {name} up",
+        )
+        run_ip_commands(
+            "link set lo up",
+            f"address add {subnet}.2/24 dev uplink",
+            "link set uplink up",
+            f"route add default via {subnet}.1",
+            prefix=self.build_prefix(name),
+        )
+        self._addresses[name] = f"{subnet}.2"
+        return self._addresses[name]
+
+    def get_address(self, name: str) -> str:
+        return self._addresses.get(name, ROUTER_ADDRESS)
+
+    def build_prefix(self, name: str) -> list[str]:
+        """Returns the words that run a command on the host `name`, if that was added."""
+        path = self._directory / f"{name}.net"
+        return ["nsenter", f"--net={path}"] if path.exists() else []
+
+    def partition_hosts(self, first_names: Iterable[str], second_names: Iterable[str]) -> None:
+        """Drops the packets between the two sets of hosts. Devices and commands reach both."""
+        second_addresses = [self._addresses[name] for name in second_names]
+        pairs = [(self._addresses[a], b) for a in first_names for b in second_addresses]
+        pairs += [(target, source) for source, target in pairs]
+        rules = [f"from {source} to {target} blackhole" for source, target in pairs]
+        run_ip_commands(*(f"rule add {rule}" for rule in rules))
+        self._rules += rules
+
+    def heal_partitions(self) -> None:
+        run_ip_commands(*(f"rule del {rule}" for rule in self._rules))
+        self._rules.clear()

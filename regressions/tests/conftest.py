@@ -1,0 +1,58 @@
+import os
+from pathlib import Path
+
+import pytest
+from harness.isolation import prepare_namespaces
+
+
+def pytest_addoption(parser):
+    parser.addoption("--control", action="store_true", help="leave each test's trigger out")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "known_issue(id): fails until that bug is fixed")
+
+
+def pytest_collection_modifyitems(config, items):
+    for item in items:
+        marker = item.get_closest_marker("known_issue")
+        if marker and not config.getoption("control"):
+            reason = f"journal/bug-{marker.args[0]}-*.md"
+            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+
+
+@pytest.fixture
+def root(tmp_path):
+    """An empty directory. The end of the namespaces deletes its files, and ends every process."""
+    prepare_namespaces(tmp_path)
+    yield tmp_path
+    for path in sorted(tmp_path.glob("*.log")):
+        print(path.name, *path.read_text(errors="replace").splitlines()[-10:], sep="\n  ")
+
+
+@pytest.fixture
+def has_trigger(request):
+    return not request.config.getoption("control")
+
+
+@pytest.fixture
+def timeout_s(request, has_trigger):
+    """For the checked promise. An expected failure waits for all of it, so there it is short."""
+    return 30 if has_trigger and request.node.get_closest_marker("known_issue") else 180
+
+
+def find_release(version):
+    path = Path(os.environ.get("SORREL_RELEASES", "target/releases")).resolve() / version / "sorrel"
+    if not path.exists():
+        pytest.skip(f"{path} is missing; `.ci/run build-releases` builds it from the history")
+    return path
+
+
+@pytest.fixture
+def first_release():
+    return find_release("0.1.0")
+
+
+@pytest.fixture
+def previous_release():
+    return find_release("0.2.0")

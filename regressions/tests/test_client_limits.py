@@ -1,0 +1,98 @@
+"""The client's memory, events and backups."""
+
+import asyncio
+import os
+import shutil
+import signal
+from datetime import timedelta
+
+import pytest
+from harness.background_sync import sync_in_background
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
+from harness.processes import MIB, map_in_parallel, require
+
+TIME_LIMIT = timedelta(seconds=240)
+
+
+@pytest.mark.known_issue("17.4")
+def test_low_memory_sync_serves_repairs_within_15_mib(root, has_trigger):
+    phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
+    phone.send_blobs([os.urandom(MIB) for _ in range(5)])
+    sync_devices([tablet, phone], 2)
+    devices = [phone.add_device(f"device{index}") for index in range(20 if has_trigger else 1)]
+    map_in_parallel(lambda device: sync_devices([device]), devices)
+
+    assert sync_in_background(phone.directory, is_low_memory=True)["peak_mib"] <= 15
+
+
+@pytest.mark.known_issue("17.5")
+def test_event_stream_that_is_read_does_not_overflow(root, has_trigger):
+    import sorrel
+
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    blob_count = 20_000 if has_trigger else 500
+    phone.send_blobs(create_notes(blob_count))
+    laptop.receive_inbox()
+
+    async def count_delivered_events():
+        client = await sorrel.Client.open(
+            str(phone.directory), sorrel.ClientOptions(is_online=False)
+        )
+        stream = await client.subscribe_events(1024)
+        sync = asyncio.create_task(client.sync_once(TIME_LIMIT))
+        delivered_count = 0
+        try:
+            while delivered_count < blob_count:
+                await stream.wait_for_events(TIME_LIMIT)
+                delivered_count += sum(event.is_delivered() for event in stream.take_events())
+        except sorrel.SorrelError.Permanent as error:
+            require(error.kind == sorrel.ErrorKind.OVERFLOWED, str(error))
+        await sync
+        await client.shutdown()
+        return delivered_count
+
+    assert asyncio.run(count_delivered_events()) == blob_count
+
+
+@pytest.mark.known_issue("17.6")
+def test_app_learns_of_a_restore_that_its_extension_detected(root, has_trigger):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    backup = laptop.copy_directory("backup")
+    phone.send_blobs([b"note"])
+    laptop.receive_inbox()
+    Session(phone)
+    if has_trigger:
+        sync_in_background(backup.directory, is_low_memory=True)
+
+    session = Session(backup)
+    session.require_event("synced")
+
+    assert session.list_events("restored")
+
+
+@pytest.mark.known_issue("17.7")
+def test_copy_of_a_running_directory_is_usable(root, has_trigger):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    session, laptop_session = Session(phone), Session(laptop)
+    blobs = []
+
+    def receive_blobs(count):
+        blobs.extend(os.urandom(200_000) for _ in range(count))
+        keys = [session.send_blob(blob) for blob in blobs[-count:]]
+        session.require_event("sent", key=keys[-1])
+        laptop_session.require_event("blob", seq=len(blobs))
+
+    # A checkpoint between two files leaves a log that does not belong to the copied database.
+    for index in range(20 if has_trigger else 1):
+        receive_blobs(2)
+        laptop_session.process.send_signal(signal.SIGSTOP)
+        copy = laptop.copy_directory(f"copy{index}")
+        laptop_session.process.send_signal(signal.SIGCONT)
+        if has_trigger:
+            receive_blobs(30)
+            shutil.copy(laptop.directory / "device.sqlite-wal", copy.directory)
+
+        is_synced, inbox = copy.receive_inbox(60)
+
+        assert is_synced and decode_blobs(inbox) == blobs

@@ -1,0 +1,109 @@
+"""A full relay refuses writes, and still delivers, repairs and frees space."""
+
+import os
+import signal
+import time
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, create_groups
+from harness.isolation import fill_volume, mount_volume
+from harness.processes import MIB, require_condition, wait_until
+
+
+def start_cluster_on_volumes(root, size):
+    cluster = Cluster(root, options=["--shards", 16])
+    for name in cluster.nodes:
+        mount_volume(cluster.get_data_directory(name), size)
+    return cluster.start_all()
+
+
+def restart_node(cluster, name, run_while_stopped):
+    cluster.stop_processes(name, signal_number=signal.SIGTERM)
+    run_while_stopped()
+    cluster.start_processes(name)
+    require_condition(lambda: cluster.is_healthy(name), f"{name} does not vote")
+    time.sleep(3)
+
+
+def set_capacity(cluster, used_percent):
+    """Sets `capacity` so that the cells of node-0 are `used_percent` of it."""
+    cell_count = cluster.get_metric("node-0", "cells")
+    cluster.set_option(cluster.nodes, "capacity", cell_count * 1024 * 100 // used_percent)
+
+
+def start_full_cluster(root, used_percent):
+    """Returns a cluster at `used_percent` of its capacity, and a pair with empty mailboxes."""
+    cluster = Cluster(root, options=["--shards", 16]).start_all()
+    (filler, _), pair = create_groups(cluster, 2)
+    filler.send_blobs([os.urandom(4 * MIB)])
+    cluster.wait_until_healthy()
+    set_capacity(cluster, used_percent)
+    cluster.restart_nodes(*cluster.nodes)
+    return cluster, pair
+
+
+def fill_disks(cluster, used_percent):
+    """Grows another program's file on each node's volume until that is `used_percent` full."""
+
+    def fill_next_disk():
+        for name in cluster.nodes:
+            if cluster.get_metric(name, "used_percent") < used_percent:
+                directory = cluster.get_data_directory(name)
+                store_bytes = cluster.get_metric(name, "disk_bytes")
+                target_bytes = store_bytes * (99 - used_percent) // used_percent
+                added_bytes = cluster.get_metric(name, "available_bytes") - target_bytes
+                with open(directory / "other-file", "ab") as file:
+                    file.write(bytes(max(added_bytes, 4096)))
+                time.sleep(2.5)
+                return False
+        return True
+
+    require_condition(fill_next_disk, f"the nodes do not reach used_percent={used_percent}")
+
+
+@pytest.mark.known_issue("15.1")
+def test_full_relay_delivers_after_a_rolling_restart(root, has_trigger, timeout_s):
+    cluster = start_cluster_on_volumes(root, "128m")
+    (filler, _), (phone, laptop) = create_groups(cluster, 2)
+    filler.send_blobs([os.urandom(MIB) for _ in range(16)])
+    # After a checkpoint and a restart, the size of the store stays nearly constant.
+    time.sleep(15)
+    cluster.restart_nodes(*cluster.nodes)
+    fill_disks(cluster, 92)
+    for name in cluster.nodes:
+        restart_node(cluster, name, lambda: has_trigger and phone.send_blobs([b"note"]))
+        if not has_trigger:
+            phone.send_blobs([b"note"])
+    fill_disks(cluster, 100)
+
+    session = Session(laptop)
+
+    assert wait_until(lambda: len(session.list_blobs()) == 3, timeout_s)
+
+
+@pytest.mark.known_issue("15.2")
+def test_restarted_node_catches_up_above_90_percent(root, has_trigger, timeout_s):
+    cluster, (phone, _) = start_full_cluster(root, 92 if has_trigger else 85)
+
+    restart_node(cluster, "node-2", lambda: phone.send_blobs([b"note"]))
+
+    assert wait_until(lambda: cluster.get_status()["is_replicated"], timeout_s, 1)
+
+
+@pytest.mark.known_issue("15.3")
+def test_send_is_answered_when_another_program_has_filled_the_disks(root, has_trigger, timeout_s):
+    cluster = start_cluster_on_volumes(root, "256m")
+    phone, _ = create_group(cluster, "phone laptop")
+    phone.send_blobs([b"before"])
+    for name in cluster.nodes:
+        fill_volume(cluster.get_data_directory(name), 0 if has_trigger else 8 * MIB)
+    # The next checkpoint of each node finds the disk full.
+    time.sleep(25)
+
+    session = Session(phone)
+    session.send_blob(os.urandom(50_000))
+
+    assert wait_until(
+        lambda: session.list_events("sent") + session.list_events("refused"), timeout_s
+    )

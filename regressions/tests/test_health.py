@@ -1,0 +1,50 @@
+"""What an operator is told about a relay that does not work."""
+
+import shutil
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import create_group
+from harness.faults import stall_fsync
+from harness.processes import require_condition, wait_until
+
+
+@pytest.mark.parametrize("has_traffic", [False, True])
+def test_node_with_hung_fsync_is_unhealthy(root, has_traffic, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+
+    tracer = stall_fsync(cluster.processes["node-0"].pid)
+    if has_traffic:
+        phone.send_blobs([b"note"])
+
+    assert wait_until(lambda: not cluster.is_healthy("node-0"), timeout_s)
+    status = cluster.get_status()
+    assert not status["is_replicated"]
+    assert "node_ids=[0] cannot write to their disks" in status["problems"]
+    tracer.terminate()
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.known_issue("7.5")
+def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    backup = shutil.copytree(cluster.directory, root / "backup", ignore=lambda *_: ["data"])
+    cluster.run_command("rotate-key", "start")
+    cluster.restart_nodes(*cluster.nodes)
+    if has_trigger:
+        cluster.run_command("rotate-key", "activate")
+        cluster.reload_gateways()
+        require_condition(
+            lambda: cluster.run_command("rotate-key", "finish", check=False).returncode == 0,
+            "the gateway does not announce the new key",
+        )
+    phone.send_blobs([b"before"])
+
+    cluster.stop_processes(*cluster.processes)
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(backup, cluster.directory)
+    cluster.start_all()
+
+    assert phone.try_send(b"after", timeout_s)

@@ -1,0 +1,57 @@
+"""What a holder of the access token, an old URL or a link code can do."""
+
+import os
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import Device, Session, create_group
+from harness.processes import MIB
+
+
+@pytest.mark.known_issue("18.2")
+def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
+    cluster = Cluster(root)
+    cluster.set_option(cluster.gateways, "address_bytes", "4MiB")
+    cluster.set_option(cluster.gateways, "address_bytes_per_s", "1KiB")
+    phone, _ = create_group(cluster.start_all(), "phone laptop")
+    session = Session(phone)
+    key = session.send_blob(os.urandom(5 * MIB))
+    session.require_event("refused", reason="address_limit")
+    session.kill_process()
+
+    if has_trigger:
+        cluster.stop_processes("gateway-0")
+        cluster.start_processes("gateway-0")
+        cluster.wait_until_healthy()
+
+    assert not Session(phone).wait_for_event("sent", 240 if has_trigger else 10, key=key)
+
+
+@pytest.mark.known_issue("18.4")
+def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger):
+    cluster = Cluster(root, gateway_count=2).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    cluster.run_command("remove-gateway", 0)
+    cluster.stop_processes("gateway-0")
+    for step in ("start", "finish", "verify"):
+        cluster.run_command("rotate-token", step)
+        cluster.reload_gateways()
+
+    if has_trigger:
+        cluster.start_processes("gateway-0")
+
+    assert not phone.try_send(b"note", 240 if has_trigger else 10)
+
+
+@pytest.mark.known_issue("18.5")
+def test_link_code_does_not_let_another_group_take_the_device(root, has_trigger):
+    cluster = Cluster(root).start_all()
+    (phone,), (stranger,) = create_group(cluster, "phone"), create_group(cluster, "stranger")
+    laptop = Device(cluster, "laptop")
+    link_code = laptop.create_identity("link")
+
+    for adder in [stranger, phone] if has_trigger else [phone]:
+        adder.run_command("add", "--timeout=120s", link_code, check=False)
+    laptop.receive_inbox(10)
+
+    assert stranger.get_id() not in [member["id"] for member in laptop.get_status()["members"]]

@@ -1,0 +1,130 @@
+"""A phone that connects for seconds at a time."""
+
+import os
+import shutil
+import time
+
+import pytest
+from harness.background_sync import sync_in_background
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, create_notes, sync_devices
+from harness.faults import SlowLink
+from harness.isolation import fill_volume, mount_volume
+from harness.processes import MIB, require, wait_until
+
+TIME_LIMIT_S = 10
+OFFLINE = "--proxy=http://127.0.0.1:1"
+
+
+def create_restored_pair(cluster, is_restored):
+    """Returns a laptop, and a phone or its backup from before the phone's last sync."""
+    phone, laptop = create_group(cluster, "phone laptop")
+    backup = phone.copy_directory("backup")
+    laptop.send_blobs([b"first"])
+    phone.receive_inbox()
+    return laptop, backup if is_restored else phone
+
+
+@pytest.mark.known_issue("12.1")
+def test_restored_device_continues_its_backlog_in_the_next_sync(root, has_trigger):
+    laptop, phone = create_restored_pair(Cluster(root).start_all(), has_trigger)
+    laptop.send_blobs(create_notes(2000))
+    Session(laptop)
+    # One sync carries half of the backlog.
+    link = SlowLink(100_000, 0.05)
+
+    outcomes = (sync_in_background(phone.directory, TIME_LIMIT_S, link.url) for _ in range(8))
+
+    assert any(outcome["is_synced"] for outcome in outcomes)
+
+
+@pytest.mark.known_issue("20.10")
+def test_restored_device_drains_a_mailbox_of_over_65536_cells(root, has_trigger, timeout_s):
+    cluster = Cluster(root, options=["--mailbox-quota", "128MiB"]).start_all()
+    laptop, phone = create_restored_pair(cluster, is_restored=True)
+    laptop.send_blobs([os.urandom(16 * MIB) for _ in range(4 if has_trigger else 3)])
+
+    session, _ = Session(phone), Session(laptop)
+
+    assert session.wait_for_event("synced", timeout_s)
+
+
+@pytest.mark.known_issue("12.2")
+def test_upload_continues_in_the_next_sync(root, has_trigger):
+    cluster = Cluster(root)
+    cluster.set_option(cluster.nodes, "tombstone_retention_s", 1)
+    phone, laptop = create_group(cluster.start_all(), "phone laptop")
+    phone.run_command("send", OFFLINE, "--timeout=1s", data=os.urandom(900_000), check=False)
+    if has_trigger:
+        Session(laptop)
+    # One sync carries about half of the blob.
+    link = SlowLink(50_000, 0.05)
+
+    def is_sent_after_sync():
+        sync_in_background(phone.directory, TIME_LIMIT_S, link.url)
+        # The relay forgets the acked cells, as it does within 40 minutes by default.
+        time.sleep(12)
+        wait_until(lambda: not any(cluster.list_node_values("tombstone_count").values()), 120)
+        return phone.get_status()["outbox"]["queued"] == 0
+
+    assert any(is_sent_after_sync() for _ in range(4))
+
+
+@pytest.mark.known_issue("12.3")
+def test_syncs_on_a_slow_link_make_progress(root, has_trigger):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    laptop.send_blobs(create_notes(40))
+    link = SlowLink(3000, 0.2)
+
+    for time_limit_s in [TIME_LIMIT_S] * 4 if has_trigger else [4 * TIME_LIMIT_S]:
+        sync_in_background(phone.directory, time_limit_s, link.url)
+
+    assert phone.get_status()["inbox"] > 0
+
+
+@pytest.mark.known_issue("12.4")
+def test_sender_that_connects_briefly_evicts_under_pressure(root, has_trigger):
+    cluster = Cluster(root, options=["--mailbox-quota", "1MiB"]).start_all()
+
+    def count_refusals(index):
+        phone, tablet, _ = create_group(cluster, f"phone{index} tablet{index} laptop{index}")
+
+        def is_refused(blob):
+            return "mailbox_quota" in phone.run_command("send", data=blob, check=False).stderr
+
+        require(any(is_refused(os.urandom(100_000)) for _ in range(12)), "no send was refused")
+        refusal_count = 0
+        for note in create_notes(4):
+            sync_devices([tablet])
+            if not has_trigger:
+                require(phone.try_send(note, 120), "a connected sender does not evict")
+            refusal_count += is_refused(note)
+        return refusal_count
+
+    # A process that a busy machine delays does evict, so several groups try.
+    assert all(count_refusals(index) <= 1 for index in range(30 if has_trigger else 1))
+
+
+@pytest.mark.known_issue("12.5")
+def test_low_memory_sync_acknowledges_beside_a_large_blob(root, has_trigger):
+    phone, tablet, laptop = create_group(Cluster(root).start_all(), "phone tablet laptop")
+    tablet.send_blobs([os.urandom(2 * MIB if has_trigger else MIB // 2)])
+    phone.send_blobs(create_notes(5))
+
+    for _ in range(3):
+        sync_in_background(laptop.directory, is_low_memory=True)
+        sync_devices([tablet, phone])
+
+    assert phone.get_status()["outbox"]["delivered"] == 5
+
+
+@pytest.mark.known_issue("12.6")
+def test_prune_needs_less_space_than_it_frees(root, has_trigger):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(MIB) for _ in range(20)])
+    sync_devices([laptop, phone], 2)
+    mount_volume(root / "volume", "96m")
+    phone.directory = shutil.move(phone.directory, root / "volume")
+    fill_volume(root / "volume", (10 if has_trigger else 40) * MIB)
+
+    assert phone.run_command("prune", check=False).returncode == 0

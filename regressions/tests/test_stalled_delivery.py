@@ -1,0 +1,147 @@
+"""Deliveries and evictions that wait for a member or a shard that they do not need."""
+
+import os
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, create_notes, sync_devices
+from harness.processes import MIB, require, require_condition, wait_until
+
+
+def count_cells(cluster):
+    return cluster.get_metric("node-0", "cells")
+
+
+@pytest.mark.known_issue("13.1")
+def test_new_device_gets_later_blobs_while_a_member_sleeps(root, has_trigger, timeout_s):
+    phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
+    phone.send_blobs([b"old note"])
+    sync_devices([tablet, phone], 2)
+    if has_trigger:
+        phone.prune_inbox()
+        tablet.prune_inbox()
+
+    session = Session(phone.add_device("laptop"))
+    Session(phone).send_blob(b"new note")
+
+    assert wait_until(lambda: b"new note" in session.list_blobs(), timeout_s)
+
+
+@pytest.mark.known_issue("13.2")
+def test_recovered_history_is_served(root, has_trigger, timeout_s):
+    notes = create_notes(300 if has_trigger else 250)
+    phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
+    phone.send_blobs(notes)
+    sync_devices([tablet, phone], 2)
+    backup = tablet.copy_directory("backup")
+    phone.prune_inbox()
+    tablet.prune_inbox()
+    session, _, _ = map(Session, (phone.add_device("laptop"), phone, tablet))
+    session.require_event("lost")
+    with Session(backup):
+        require_condition(lambda: session.list_blobs() == notes, "the laptop has not recovered")
+    backup.run_command("leave", "--force", "--timeout=120s")
+
+    session = Session(phone.add_device("desktop"))
+
+    assert wait_until(lambda: session.list_blobs() == notes, timeout_s)
+
+
+@pytest.mark.known_issue("13.3")
+def test_partial_blob_is_evicted_from_a_dormant_mailbox(root, has_trigger, timeout_s):
+    cluster = Cluster(root, options=["--mailbox-quota", "8MiB"]).start_all()
+    phone, tablet, _ = create_group(cluster, "phone tablet laptop")
+    session, tablet_session = Session(phone), Session(tablet)
+
+    for blob_bytes in [10 * MIB] if has_trigger else [5 * MIB] * 2:
+        session.send_blob(os.urandom(blob_bytes))
+    key = session.send_blob(b"note")
+    tablet_session.require_event("blob", data="bm90ZQ==")
+
+    assert session.wait_for_event("sent", timeout_s, key=key)
+
+
+@pytest.mark.known_issue("20.9")
+def test_mailbox_far_above_a_lowered_quota_is_evicted(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="5s")
+    sync_devices([phone, tablet, laptop], 5)
+    for _ in range(12):
+        phone.run_command("send", "--timeout=120s", data=os.urandom(MIB))
+
+    cluster.set_option(cluster.nodes, "mailbox_quota", "4MiB" if has_trigger else "8MiB")
+    cluster.restart_nodes(*cluster.nodes)
+    Session(tablet).require_event("synced")
+
+    assert phone.try_send(b"note", timeout_s)
+
+
+@pytest.mark.known_issue("13.4")
+def test_device_drains_while_the_shard_of_its_peer_is_unavailable(root, has_trigger, timeout_s):
+    cluster = Cluster(root, "aaaaa", ["--shards", 16]).start_all()
+    dead_nodes = cluster.nodes[3:]
+
+    def has_surviving_mailbox(sender):
+        """Sends a blob, and returns whether one of `dead_nodes` at most stores it."""
+        before = cluster.list_node_values("cell_count")
+        sender.send_blobs([os.urandom(200_000)])
+
+        def list_replicas():
+            counts = cluster.list_node_values("cell_count").items()
+            return {name for name, count in counts if count > before[name] + 150}
+
+        require_condition(lambda: len(list_replicas()) == 3, "the blob lacks a replica")
+        return not list_replicas().issuperset(dead_nodes)
+
+    for index in range(200):
+        phone, laptop = create_group(cluster, f"phone{index} laptop{index}")
+        if has_surviving_mailbox(laptop) != has_trigger:
+            phone.receive_inbox()
+            if has_surviving_mailbox(phone):
+                break
+    else:
+        require(False, "no pair has the required placement")
+    cluster.stop_processes(*dead_nodes)
+
+    assert Session(laptop).wait_for_event("blob", timeout_s)
+
+
+@pytest.mark.known_issue("13.5")
+def test_restricted_device_can_accept_the_loss_of_dead_members(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, tablet = create_group(cluster, "phone tablet", release_after="1s")
+    laptop = phone.add_device("laptop", *(["--no-roster-changes"] if has_trigger else []))
+    sync_devices([laptop, tablet, phone])
+    phone.send_blobs([os.urandom(100_000)])
+    require_condition(lambda: count_cells(cluster) > 200, "the blob is not stored")
+    holder_sessions = [Session(phone), Session(tablet)]
+    require_condition(lambda: count_cells(cluster) < 50, "the blob was not evicted")
+    for session in holder_sessions:
+        session.kill_process()
+    session = Session(laptop)
+    session.require_event("waiting")
+
+    for device in (phone, tablet):
+        laptop.run_command("remove", "--force", device.get_id(), check=False)
+
+    assert session.wait_for_event("lost", timeout_s)
+
+
+@pytest.mark.known_issue("13.6")
+def test_removal_releases_a_repair_answer_of_an_earlier_epoch(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, tablet = create_group(cluster, "phone tablet", release_after="2s")
+    phone.send_blobs([os.urandom(MIB) for _ in range(10)])
+    sync_devices([tablet, phone], 2)
+    laptop = phone.add_device("laptop")
+    sync_devices([tablet, phone])
+    laptop.receive_inbox(1)
+    sync_devices([tablet, phone])
+    require(count_cells(cluster) > 5000, "no holder has answered")
+
+    if has_trigger:
+        Session(phone.add_device("desktop"))
+    phone.remove_device(laptop.get_id(), "--force")
+    Session(phone), Session(tablet)
+
+    assert wait_until(lambda: count_cells(cluster) <= 100, timeout_s)

@@ -1,0 +1,197 @@
+"""Upgrades from the programs of earlier releases."""
+
+import os
+import time
+
+import pytest
+from harness.background_sync import sync_in_background
+from harness.cluster import Cluster
+from harness.devices import (
+    Session,
+    assert_complete_or_told,
+    create_group,
+    create_notes,
+    sync_devices,
+)
+from harness.processes import MIB, require_condition, wait_until
+
+NOTES = create_notes(5)
+SMALL_QUOTA = ["--mailbox-quota", "1MiB"]
+
+
+def fill_mailboxes(sender):
+    """Sends blobs of one cell until the other members' mailboxes have no room for a status."""
+    with Session(sender) as session:
+        for note in create_notes(1100, "filler"):
+            session.send_blob(note)
+        require_condition(
+            lambda: len({event["recipient"] for event in session.list_events("refused")}) == 3,
+            "a mailbox is not full",
+        )
+        time.sleep(2)
+
+
+@pytest.mark.known_issue("10.1")
+def test_restored_backup_is_not_falsely_synced(root, first_release, has_trigger):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    backup = laptop.copy_directory("backup")
+    phone.send_blobs(NOTES)
+    if has_trigger:
+        laptop.receive_inbox()
+
+    cluster.upgrade_program()
+
+    assert_complete_or_told(backup, NOTES)
+
+
+@pytest.mark.known_issue("10.2")
+def test_device_that_upgrades_after_relay_data_loss_stays_in_its_group(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="8s")
+    cluster.upgrade_program()
+    sync_devices([phone, tablet] if has_trigger else [phone, tablet, laptop], 2)
+    cluster.erase_all_nodes()
+    sessions = [Session(phone), Session(tablet)]
+    # Several probe intervals, in which they repeat what the relay has lost.
+    time.sleep(15)
+
+    sessions.append(Session(laptop))
+    sessions[-1].send_blob(b"note")
+
+    def is_told(session):
+        return session.list_events("forked") or session.list_events("upgrade_conflict")
+
+    assert wait_until(lambda: sessions[0].list_blobs() or any(map(is_told, sessions)), timeout_s)
+
+
+@pytest.mark.known_issue("10.3")
+def test_blobs_that_a_removal_has_voided_are_reported_as_lost(root, first_release, has_trigger):
+    cluster = Cluster(root, options=SMALL_QUOTA, program=first_release).start_all()
+    phone, desktop, tablet, laptop = create_group(cluster, "phone desktop tablet laptop")
+    if not has_trigger:
+        tablet.send_blobs(NOTES)
+    fill_mailboxes(desktop)
+    phone.run_command("remove", tablet.get_id(), "--timeout=3s", check=False)
+    sync_devices([laptop, tablet])
+    if has_trigger:
+        tablet.send_blobs(NOTES)
+    sync_devices([phone])
+
+    cluster.upgrade_program()
+    sync_devices([phone, laptop, desktop, tablet], 3)
+
+    assert_complete_or_told(laptop, NOTES)
+
+
+@pytest.mark.known_issue("10.4")
+def test_removed_device_that_upgrades_first_does_not_split_the_group(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, options=SMALL_QUOTA, program=first_release).start_all()
+    phone, desktop, tablet, laptop = create_group(cluster, "phone desktop tablet laptop")
+    fill_mailboxes(desktop)
+    phone.run_command("remove", tablet.get_id(), "--timeout=3s", check=False)
+
+    cluster.upgrade_program()
+    sync_devices([tablet, laptop, phone] if has_trigger else [phone, tablet, laptop])
+    phone_session, laptop_session, _ = map(Session, (phone, laptop, tablet))
+    phone_session.send_blob(b"note")
+
+    assert wait_until(lambda: b"note" in laptop_session.list_blobs(), timeout_s)
+
+
+@pytest.mark.known_issue("10.5")
+def test_backup_adds_no_removed_device(root, first_release, has_trigger, timeout_s):
+    cluster = Cluster(root, program=first_release).start_all()
+    (phone,) = create_group(cluster, "phone")
+    removed_ids = set()
+    for batch_index in range(2 if has_trigger else 1):
+        ids = [phone.add_device(f"device{batch_index}-{index}").get_id() for index in range(40)]
+        if batch_index == 0:
+            backup = phone.copy_directory("backup")
+        for device_id in ids:
+            phone.remove_device(device_id)
+        removed_ids.update(ids)
+
+    cluster.upgrade_program()
+    phone.receive_inbox()
+    session, _ = Session(phone), Session(backup)
+
+    def list_member_ids():
+        return {member["id"] for member in phone.get_status()["members"]}
+
+    session.require_event("member_added")
+    assert not wait_until(lambda: list_member_ids() & removed_ids, 120 if has_trigger else 20, 1)
+
+
+@pytest.mark.known_issue("10.6")
+def test_backup_from_before_its_first_sync_rejoins(root, first_release, has_trigger, timeout_s):
+    cluster = Cluster(root, program=first_release).start_all()
+    if not has_trigger:
+        cluster.upgrade_program()
+    (phone,) = create_group(cluster, "phone")
+    laptop = phone.add_device("laptop")
+    backup = laptop.copy_directory("backup")
+    laptop.receive_inbox()
+    phone.send_blobs(NOTES)
+
+    cluster.upgrade_program()
+    sync_devices([phone, laptop])
+    session, _ = Session(backup), Session(phone)
+
+    assert wait_until(lambda: session.list_blobs() == NOTES, timeout_s)
+
+
+@pytest.mark.known_issue("10.7")
+def test_member_does_not_wait_for_a_removed_device(root, first_release, has_trigger, timeout_s):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="2s")
+    phone.send_blobs(NOTES)
+    with Session(phone), Session(tablet):
+        require_condition(
+            lambda: cluster.get_metric("node-0", "cells") < len(NOTES), "no note was evicted"
+        )
+    sync_devices([laptop])
+    backup = laptop.copy_directory("backup")
+    phone.run_command("remove", tablet.get_id(), "--timeout=3s", check=False)
+    sync_devices([tablet, laptop])
+    laptop = backup if has_trigger else laptop
+
+    cluster.upgrade_program()
+    laptop.remove_device(phone.get_id(), "--force")
+    session, _ = Session(laptop), Session(tablet)
+
+    assert session.wait_for_event("synced", timeout_s)
+
+
+@pytest.mark.known_issue("10.8")
+def test_low_memory_import_stays_within_15_mib(root, first_release, has_trigger):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone.send_blobs([os.urandom(16 * MIB if has_trigger else 100) for _ in range(3)])
+
+    cluster.upgrade_program()
+
+    assert sync_in_background(laptop.directory, is_low_memory=True)["peak_mib"] <= 15
+
+
+@pytest.mark.known_issue("18.6")
+def test_removal_releases_the_mailbox_of_a_device_that_never_upgraded(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="1h")
+    if not has_trigger:
+        cluster.upgrade_program()
+        sync_devices([phone, tablet, laptop], 2)
+    phone.send_blobs([os.urandom(MIB)])
+    sync_devices([tablet, phone])
+
+    cluster.upgrade_program()
+    with Session(phone), Session(tablet):
+        phone.remove_device(laptop.get_id(), "--force")
+
+        assert wait_until(lambda: cluster.get_metric("node-0", "cells") < 100, timeout_s)

@@ -1,0 +1,105 @@
+"""Pushes to sleeping phones, and the use of credit."""
+
+import os
+import time
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, sync_devices
+from harness.processes import MIB, map_in_parallel, require, require_condition, wait_until
+from harness.services import CreditBackend, PushService
+
+
+def start_cluster_with_notifier(root, *options):
+    service, cluster = PushService(), Cluster(root, options=options)
+    cluster.add_notifier(service.origin)
+    return cluster.start_all(), service
+
+
+def register_phone(service, laptop, phone):
+    endpoint = f"{service.origin}/{phone.name}"
+    phone.run_command("set-push", "--web-push", endpoint, "--timeout=120s")
+    sync_devices([laptop])
+
+
+@pytest.mark.known_issue("17.1")
+def test_one_404_does_not_end_wake_ups(root, has_trigger, timeout_s):
+    cluster, service = start_cluster_with_notifier(root)
+    pairs = [create_group(cluster, f"laptop{index} phone{index}") for index in range(6)]
+
+    def is_woken(pair, timeout_s):
+        laptop, phone = pair
+        time.sleep(1.5)
+        push_count = service.paths.count(f"/{phone.name}")
+        laptop.send_blobs([b"note"])
+        has_push = wait_until(lambda: service.paths.count(f"/{phone.name}") > push_count, timeout_s)
+        sync_devices([phone])
+        return has_push
+
+    for laptop, phone in pairs:
+        register_phone(service, laptop, phone)
+        for _ in range(2):
+            phone.send_blobs([b"note"])
+            sync_devices([laptop, phone])
+    service.status_code = 404 if has_trigger else 201
+    require(all(map_in_parallel(lambda pair: is_woken(pair, 120), pairs)), "no first push")
+    service.status_code = 201
+
+    assert all(map_in_parallel(lambda pair: is_woken(pair, timeout_s), pairs))
+
+
+@pytest.mark.known_issue("17.2")
+def test_refusal_above_the_watermark_wakes_the_recipient(root, has_trigger, timeout_s):
+    option = "--node-capacity=10MiB" if has_trigger else "--mailbox-quota=64KiB"
+    cluster, service = start_cluster_with_notifier(root, option)
+    laptop, phone = create_group(cluster, "laptop phone")
+    register_phone(service, laptop, phone)
+    if has_trigger:
+        filler, _ = create_group(cluster, "filler dormant")
+        filler.send_blobs([os.urandom(7 * MIB)])
+
+        def is_above_watermark():
+            filler.run_command("send", "--timeout=5s", data=os.urandom(100_000), check=False)
+            return min(cluster.list_node_values("used_percent").values()) >= 80
+
+        require_condition(is_above_watermark, "the relay is below its watermark")
+
+    session = Session(laptop)
+    session.send_blob(os.urandom(200_000))
+    key = session.send_blob(b"note")
+    handled_count = 0
+
+    def sync_after_push():
+        nonlocal handled_count
+        if len(service.paths) > handled_count:
+            handled_count = len(service.paths)
+            sync_devices([phone])
+        return session.list_events("sent", key=key)
+
+    assert wait_until(sync_after_push, timeout_s)
+
+
+@pytest.mark.known_issue("17.3")
+def test_idle_processes_of_a_directory_use_no_credit(root, has_trigger, timeout_s):
+    cluster = Cluster(root)
+    option = CreditBackend(cluster, token_count=8).build_option()
+    laptop, _ = create_group(cluster.start_all(), "laptop phone")
+    sessions = [Session(laptop, option) for _ in range(6 if has_trigger else 1)]
+    for session in sessions:
+        session.require_event("synced")
+
+    for _ in range(20):
+        key = sessions[0].send_blob(os.urandom(MIB))
+
+        assert sessions[0].wait_for_event("sent", timeout_s, key=key)
+
+
+@pytest.mark.known_issue("20.17")
+def test_send_waits_for_a_slow_credit_backend(root, has_trigger):
+    cluster = Cluster(root)
+    option = CreditBackend(cluster, token_count=4).build_option(20 if has_trigger else 1)
+    laptop, _ = create_group(cluster.start_all(), "laptop phone")
+
+    result = laptop.run_command("send", "--timeout=60s", option, data=b"note", check=False)
+
+    assert result.returncode == 0
