@@ -123,7 +123,7 @@ class SilentMemberAbandoned(DeviceEvent):
 
 @dataclass(frozen=True)
 class HandoverFinished(DeviceEvent):
-    successor_id: str
+    successor_id: str | None
 
 
 @dataclass(frozen=True)

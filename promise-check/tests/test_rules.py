@@ -100,6 +100,8 @@ ADD_C = [e.DeviceAdded("c", "C", "code", "a"), *list_members("a", "b", "c"), sta
 NEW_DEVICE = [*COMPLETE_PAIR, *ADD_C]
 HISTORY = [receive_blob(1, "c"), receive_blob(2, "c")]
 LOSS = e.LossReported("c", "loss", "A", 1, 2)
+PRUNED_HOLDER = [*COMPLETE_PAIR, e.Pruned("b"), *ADD_C]
+"""Only a holds two blobs that c lacks."""
 EVICTED = [*form_group("a", "b", "c"), *send_blob(1), *send_blob(2), *WAKE, start_session("c")]
 """Device c lacks two blobs that a and b hold."""
 RESTORE_B = [
@@ -241,6 +243,20 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
             [*COMPLETE_PAIR, e.Pruned("a"), *ADD_C],
             [*NEW_DEVICE, e.HandoverFinished("a", "C"), *destroy_devices("ab")],
         ]
+    ),
+    *(
+        ("loss", [*PRUNED_HOLDER, kill_session("a"), *departure, LOSS, *list_members("b", "c")])
+        for departure in [
+            remove_devices("a", "a", is_forced=False),
+            remove_devices("b", "a", is_forced=False),
+            [e.HandoverFinished("a", None), e.DeviceDestroyed("a")]
+            + remove_devices("c", "a", is_forced=True),
+        ]
+    ),
+    (
+        "acknowledgment",
+        [*COMPLETE_PAIR, kill_session("b"), e.CommandStarted("a", "handover")]
+        + [e.HandoverFinished("a", None)],
     ),
     ("loss", [*RESTORE_B, RESTORE_LOSS, e.DeviceDestroyed("b'")]),
     ("loss", [*EVICTED, *destroy_devices("ab"), replace(LOSS, last_seq=3)]),

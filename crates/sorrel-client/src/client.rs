@@ -285,3 +285,28 @@ impl Future for PendingSend {
         reply.map(|reply| reply.unwrap_or(Err(ClientError::Closed)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientOptions, DeviceConfig};
+
+    #[tokio::test]
+    async fn ends_the_transaction_of_a_read_that_does_not_use_the_storage() {
+        let key = "AgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgI";
+        let url = format!("sorrel1://127.0.0.1:1/{key}/{key}/AwMDAwMDAwMDAwMDAwMDAw");
+        let (directory, url) = (tempfile::tempdir().unwrap(), url.parse().unwrap());
+        let options = ClientOptions {
+            is_online: false,
+            ..ClientOptions::default()
+        };
+        let client = Client::link(directory.path(), &url, DeviceConfig::default(), options);
+        let client = client.await.unwrap();
+
+        for _ in 0..3 {
+            client.read_device(|_| Ok(())).await.unwrap();
+        }
+
+        client.get_status().await.unwrap();
+    }
+}

@@ -175,6 +175,14 @@ impl SqliteStorage {
             .inspect_err(|_| drop(self.execute("ROLLBACK", ())))
     }
 
+    /// Ends the transaction of [`Self::begin_read`], unless the device has used and ended it.
+    pub(crate) fn end_read(&self) {
+        if self.is_read_only.replace(false) {
+            // SQLite rolls back by itself after some errors, and `ROLLBACK` then fails harmlessly.
+            let _ = self.execute("ROLLBACK", ());
+        }
+    }
+
     /// Starts a write transaction that the next `begin` continues. Returns false if another process
     /// holds the lock beyond `timeout`. Any other failure is left for that `begin` to report.
     pub(crate) fn try_begin_write(&self, timeout: Duration) -> bool {

@@ -109,6 +109,7 @@ impl Worker {
         let device = self.driver.get_device_mut();
         let result = read(device);
         device.finish_reads();
+        self.get_storage().end_read();
         // A storage error ends the connection.
         self.is_commit_due |= result.is_err();
         result

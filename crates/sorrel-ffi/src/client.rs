@@ -310,8 +310,8 @@ impl Client {
         }?)
     }
 
-    /// Waits until this device is synced, and `successor`, or else any member, has acknowledged each
-    /// blob that it holds.
+    /// Waits until this device is synced, and `successor`, or else any member, has each blob that it
+    /// holds. Only answers that members give during the call count.
     #[uniffi::method(default(successor = None, time_limit = None))]
     pub async fn wait_until_safe_to_wipe(
         &self,

@@ -69,7 +69,7 @@ pub enum ErrorKind {
     UpgradeRequired,
     /// A removal needs `force`, because this device lacks blobs.
     MissingBlobs,
-    /// Leaving needs `force`, because no other member has some of this device's blobs.
+    /// Leaving or a removal needs `force`, because only the departing device keeps some blobs.
     ExclusiveBlobs,
     /// The link code has added its device to another group, or this device has joined one.
     LinkCodeUsed,

@@ -153,7 +153,7 @@ pub struct MemberStatus {
     pub may_change_roster: bool,
     /// The member of which it is a restored backup or a clone.
     pub previous_id: Option<DeviceId>,
-    /// Blobs of any sender that this device has and the member has not acknowledged.
+    /// Blobs of any sender that this device has and the member has not received.
     pub unacknowledged_count: u64,
 }
 
@@ -170,7 +170,7 @@ pub struct Status {
     pub missing_count: u64,
     pub inbox_count: u64,
     pub own_blob_count: u64,
-    /// Blobs of any sender that no other member has acknowledged.
+    /// Blobs of any sender that the group could lose with this device.
     pub exclusive_count: u64,
     /// The members whose answer about the missing blobs is outstanding.
     pub silent_members: Vec<DeviceId>,

@@ -95,6 +95,7 @@ pub(crate) enum ChangeAction {
 pub(crate) struct CustodyFacts {
     /// `None` while the records in flight may still close the gaps.
     pub completeness: Option<ChangeResult>,
+    /// The blobs that the group could lose with the device that is to leave or be removed.
     pub exclusive_count: u64,
 }
 
@@ -171,6 +172,19 @@ impl Changes {
         !self.stored.queued.is_empty()
     }
 
+    pub fn has_queued_removal(&self, device_id: DeviceId) -> bool {
+        let mut changes = self.stored.queued.iter().map(|queued| &queued.change);
+        changes.any(|change| matches!(change, Change::Remove(target) if *target == device_id))
+    }
+
+    /// Returns the device that the first queued change removes, unless that is this one.
+    pub fn get_removal_target(&self) -> Option<DeviceId> {
+        match self.stored.queued.front()?.change {
+            Change::Remove(target) => Some(target),
+            _ => None,
+        }
+    }
+
     pub fn count_pending(&self) -> usize {
         self.stored.queued.len() + self.stored.logged.len()
     }
@@ -225,6 +239,7 @@ impl Changes {
         reader: &mut Reader,
         context: &mut Context,
     ) -> ChangeAction {
+        // A later change starts with a drain, so `facts` only ever decide the first.
         while let (Some(queued), Some(position)) =
             (self.stored.queued.front(), roster.get_position())
         {
@@ -277,10 +292,14 @@ impl Changes {
                     .link_code
                     .poll(public_identity, roster.get_group_id(), context),
                 Change::Remove(target) if *target == own_id => Some(Err(Rejection::Removed)),
-                Change::Remove(_) if !queued.is_forced => facts.completeness.clone(),
+                Change::Remove(_) if !queued.is_forced && facts.completeness != Some(Ok(())) => {
+                    facts.completeness.clone()
+                }
                 Change::Leave if queued.own_id != own_id => Some(Err(Rejection::Restored)),
                 Change::Leave if member_count == 1 => Some(Err(Rejection::LastMember)),
-                Change::Leave if !queued.is_forced && facts.exclusive_count > 0 => {
+                Change::Leave | Change::Remove(_)
+                    if !queued.is_forced && facts.exclusive_count > 0 =>
+                {
                     let blob_count = facts.exclusive_count;
                     Some(Err(Rejection::ExclusiveBlobs { blob_count }))
                 }

@@ -4,6 +4,7 @@
 //! arguments. A rollback replaces them all, so no process state outlives the transaction it came from.
 
 mod epochs;
+mod holdings;
 mod probes;
 mod receive;
 mod statuses;
@@ -21,6 +22,7 @@ use crate::error::Rejection;
 use crate::exchange::{Exchange, flush_status};
 use crate::group::Group;
 use crate::history::History;
+use crate::holders::{HandoverPolls, Holders, Holdings};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::import::Import;
@@ -52,6 +54,8 @@ pub(crate) struct Components {
     pub links: Links,
     pub reassembly: Reassembly,
     pub history: History,
+    pub holdings: Holdings,
+    pub handover: HandoverPolls,
     pub outbox: Outbox,
     pub exchange: Exchange,
     pub liveness: Liveness,
@@ -255,17 +259,12 @@ impl Components {
         }
     }
 
-    /// Counts the blobs that no other member has acknowledged.
-    pub fn count_exclusive_blobs(&self) -> u64 {
-        let holder_ids = || {
-            self.group
-                .iter()
-                .flat_map(|group| group.iterate_holder_ids())
-        };
-        let branches = self.history.iterate_branches();
-        let counts = branches
-            .map(|(_, branch)| branch.count_blobs_after(branch.find_held_seq(holder_ids())));
-        counts.sum::<u64>() + self.history.count_orphans()
+    pub fn build_holders(&self) -> Holders<'_> {
+        let (own_id, sources) = (
+            self.identities.get_current_id(),
+            (&self.roster, &self.holdings),
+        );
+        Holders::new(own_id, sources, &self.liveness, &self.changes)
     }
 
     /// Returns whether anything is left to upload, apart from what is refused or delayed.
@@ -293,6 +292,7 @@ impl Components {
         self.links.transfer(database, direction)?;
         self.reassembly.transfer(database, direction)?;
         self.history.transfer(database, direction)?;
+        self.holdings.transfer(database, direction)?;
         self.outbox.transfer(database, direction)?;
         self.exchange.transfer(database, direction)?;
         self.liveness.transfer(database, direction)?;
@@ -382,8 +382,10 @@ impl Components {
             self.history
                 .discard_unverifiable_orphans(group.own_id, &self.roster, context)?;
         }
+        let sources = (&self.roster, &self.holdings);
         let inputs = RepairInputs {
             group,
+            holders: &Holders::new(group.own_id, sources, &self.liveness, &self.changes),
             roster: &self.roster,
             liveness: &self.liveness,
             history: &mut self.history,
@@ -391,7 +393,8 @@ impl Components {
         };
         self.repair.drive(inputs, is_new_drain, context)?;
         self.clean_up_fragments(group, is_new_drain, context)?;
-        let changed_authors = self.acknowledge_changes(context);
+        let changed_authors = self.acknowledge_changes(context)?;
+        self.exchange_holdings(group, context);
         // Records may have arrived in commits that did not get here.
         let changed_authors = (!is_new_drain).then_some(&changed_authors);
         self.transfers
@@ -401,7 +404,9 @@ impl Components {
         self.replay
             .drive(&mut self.roster, &self.identities, context)?;
         self.send_statuses(group, context)?;
+        let sources = (&self.roster, &self.holdings);
         let inputs = ReleaseInputs {
+            holders: &Holders::new(group.own_id, sources, &self.liveness, &self.changes),
             identities: &self.identities,
             roster: &self.roster,
             group,
@@ -431,7 +436,9 @@ impl Components {
         if !context.timers.take_expired(Timer::CustodyPlan) {
             return Ok(());
         }
+        let sources = (&self.roster, &self.holdings);
         let inputs = PlannerInputs {
+            holders: &Holders::new(group.own_id, sources, &self.liveness, &self.changes),
             identities: &self.identities,
             group,
             history: &self.history,
@@ -490,7 +497,7 @@ impl Components {
             };
             let facts = CustodyFacts {
                 completeness,
-                exclusive_count: self.count_exclusive_blobs(),
+                exclusive_count: self.count_departing_blobs(group, &mut context.database)?,
             };
             match self.changes.drive(
                 group.own_id,

@@ -7,6 +7,7 @@ use sorrel_wire::mailbox::WriteOperation;
 
 use crate::counters::Counters;
 use crate::database::Database;
+use crate::holders::HandoverSlot;
 use crate::session::{Address, Session};
 use crate::storage::Storage;
 use crate::time::{Backoff, BackoffLimits};
@@ -25,6 +26,7 @@ pub(crate) struct Context<S: ?Sized = dyn Storage> {
     pub max_blob_bytes: usize,
     /// This process means to stay connected.
     pub is_listening: bool,
+    pub handover: HandoverSlot,
     #[cfg(feature = "simulation")]
     pub hooks: crate::device::simulation::Hooks,
     pub database: Database<S>,

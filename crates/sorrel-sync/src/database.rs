@@ -87,6 +87,8 @@ pub(crate) enum Singleton {
     Predecessors = 60,
     CommonSeqs = 61,
     UnconfirmedRejection = 62,
+    Holdings = 50,
+    SparedCopies = 51,
 }
 
 impl From<Singleton> for Key {

@@ -330,6 +330,7 @@ impl<S: Storage> Device<S> {
             is_refilling: false,
             max_blob_bytes: runtime.max_assembled_blob_bytes.max(2 * MAX_PACKED_BYTES),
             is_listening: false,
+            handover: Default::default(),
             #[cfg(feature = "simulation")]
             hooks: simulation::Hooks::default(),
             database: Database::new(storage),

@@ -131,9 +131,9 @@ pub enum Rejection {
         silent_members: Vec<DeviceId>,
     },
 
-    /// No other member has acknowledged some blobs of the device that is to leave.
+    /// Only the device that is to leave, or be removed, is known to keep some blobs.
     #[error(
-        "only this device is known to have blob_count={blob_count} blobs; let another member sync first, or force it to leave"
+        "only the departing device is known to keep blob_count={blob_count} blobs; let the other members sync with it first, or force the change"
     )]
     ExclusiveBlobs {
         /// The number of those blobs.

@@ -59,6 +59,8 @@ const ALL_SINGLETONS: &[Singleton] = {
         Predecessors,
         CommonSeqs,
         UnconfirmedRejection,
+        Holdings,
+        SparedCopies,
     ]
 };
 
@@ -95,6 +97,8 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
+        Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
+        Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
         Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::CommonSeqs => Fixtures::assert_samples::<BTreeMap<RecordId, u64>>,

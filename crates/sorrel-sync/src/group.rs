@@ -22,9 +22,6 @@ pub(crate) struct Peer {
     pub address: Address,
     /// The same for a device and its copies.
     pub holder_id: DeviceId,
-    /// A copy of it has joined, so the storage that made its acknowledgments may be gone.
-    pub has_copy: bool,
-    pub first_epoch: u64,
 }
 
 impl Group {
@@ -36,10 +33,6 @@ impl Group {
             let peer = Peer {
                 address: roster.derive_address(&epoch, peer_id),
                 holder_id: member.holder_id,
-                has_copy: roster.has_copy(peer_id),
-                first_epoch: roster
-                    .get_listing(peer_id)
-                    .map_or(0, |listing| listing.first_epoch),
             };
             (peer_id, peer)
         });
@@ -58,13 +51,5 @@ impl Group {
 
     pub fn get_address(&self, peer_id: DeviceId) -> &Address {
         &self.peers[&peer_id].address
-    }
-
-    /// Iterates over the peers whose acknowledgment shows that a second storage has a record.
-    pub fn iterate_holder_ids(&self) -> impl Iterator<Item = DeviceId> + Clone {
-        let peers = self.peers.iter();
-        peers
-            .filter(|(_, peer)| peer.holder_id != self.own_holder_id && !peer.has_copy)
-            .map(|(&peer_id, _)| peer_id)
     }
 }

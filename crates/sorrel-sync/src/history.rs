@@ -180,15 +180,6 @@ impl History {
             .fold(0, u64::saturating_add)
     }
 
-    /// Counts the stored blobs that `device_id` has not acknowledged.
-    pub fn count_unacknowledged(&self, device_id: DeviceId) -> u64 {
-        let branches = self.iterate_branches();
-        let counts = branches.map(|(_, branch)| {
-            branch.count_blobs_after(branch.get_watermarks(device_id).acknowledged)
-        });
-        counts.sum::<u64>() + self.count_orphans()
-    }
-
     pub fn count_orphans(&self) -> u64 {
         self.streams
             .values()
@@ -291,6 +282,14 @@ impl History {
         seq.copied().unwrap_or(0)
     }
 
+    /// Records that `original_id`, of which this storage is a copy, has pruned or lost what it has.
+    pub fn record_pruned_by_original(&mut self, original_id: DeviceId) {
+        for id in Vec::from_iter(self.iterate_branches().map(|(id, _)| id)) {
+            let pruned_seq = self.get_stream_of(id).find_pruned_seq(id.index);
+            self.record_pruned(id.author, original_id, pruned_seq);
+        }
+    }
+
     pub fn forget_watermarks(&mut self, device_id: DeviceId) {
         for stream in self.streams.values_mut() {
             stream.pruned_seqs.remove(&device_id);
@@ -323,7 +322,7 @@ impl History {
     pub fn prune(
         &mut self,
         through: Cursor,
-        get_prunable_seq: impl Fn(BranchId, &Branch) -> u64,
+        get_prunable_seq: impl Fn(BranchId) -> u64,
         database: &mut Database,
     ) -> StorageResult<u64> {
         let streams = &mut self.streams;
@@ -339,7 +338,7 @@ impl History {
             let stream = self.get_stream_of(id);
             let branch = &stream.branches[id.index];
             let mut pruned_seq = branch.pruned_seq;
-            let mut reader = stream.read_branch(id.index, pruned_seq, get_prunable_seq(id, branch));
+            let mut reader = stream.read_branch(id.index, pruned_seq, get_prunable_seq(id));
             while let Some(mut record) = reader.read_next(stream, database)?
                 && (record.is_local() || record.id.position.seq <= branch.consumed_seq)
             {

@@ -19,6 +19,7 @@ mod exchange;
 mod format_tests;
 mod group;
 mod history;
+mod holders;
 mod identities;
 mod identity;
 mod import;
@@ -60,6 +61,7 @@ pub use device::{
 };
 pub use error::{CloseReason, DeviceError, Rejection};
 pub use history::{Cursor, InboxContent, InboxEntry};
+pub use holders::Handover;
 pub use identity::{DeviceId, LinkCode, MAX_NAME_BYTES, ParseError};
 pub use outbox::BlobState;
 pub use record::{BlobId, MAX_BLOB_BYTES, Position, RecordHash, RecordId};

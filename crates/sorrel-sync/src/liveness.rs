@@ -125,7 +125,7 @@ impl Liveness {
     }
 
     pub fn get_inventory_epoch(&self, peer_id: DeviceId) -> Option<u64> {
-        self.peers[&peer_id].inventory_epoch
+        self.peers.get(&peer_id)?.inventory_epoch
     }
 
     pub fn record_inventory(&mut self, peer_id: DeviceId, epoch: u64) {

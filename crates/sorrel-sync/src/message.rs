@@ -111,6 +111,9 @@ pub(crate) struct BranchSummary {
 }
 
 /// How many records below a [`BranchSummary::head`] the watermarks of one member are.
+///
+/// In the entry for the sender itself, the first watermark is the lost record after which the branch
+/// begins. The second is the head if the sender is about to be wiped, and otherwise 0.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Lag {
     /// Index among the members of [`Report::epoch`], in ID order.

@@ -16,6 +16,7 @@ pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::group::Group;
 use crate::history::{BranchId, History, Watermarks};
+use crate::holders::{Holders, Seqs, find_run_end};
 use crate::identity::DeviceId;
 use crate::reader::{Reader, Ticket};
 use crate::record::BlobId;
@@ -151,8 +152,14 @@ impl Outbox {
     /// Makes each new member a recipient of all that is not `sent`.
     ///
     /// It fetches earlier blobs from any holder. Those that only their author has are uploaded for it
-    /// as well, so that it need not wait for the author's next connection.
-    pub fn enter_epoch(&mut self, group: &Group, roster: &Roster, history: &mut History) {
+    /// as well, so that it need not wait for the author's next connection. No holder knows of the new
+    /// member yet. If one prunes before it does, the custody plan deposits those blobs.
+    pub fn enter_epoch(
+        &mut self,
+        (group, roster): (&Group, &Roster),
+        holders: &Holders,
+        history: &mut History,
+    ) {
         let stored = &mut *self.stored;
         stored.partial_uploads.clear();
         stored
@@ -173,11 +180,16 @@ impl Outbox {
                     // A copy has most of the history already.
                     let is_copy =
                         member.previous_id.is_some() || member.holder_id == group.own_holder_id;
-                    let held_seq = branch.find_held_seq(group.iterate_holder_ids());
+                    let holder_ids = holders
+                        .iterate_holder_ids()
+                        .filter(|&id| !holders.is_handing_over(id));
+                    let held = Seqs::from_iter(
+                        holder_ids.flat_map(|holder_id| holders.list_held(history, id, holder_id)),
+                    );
                     let start_seq = if is_copy {
                         u64::MAX
                     } else {
-                        held_seq.max(branch.pruned_seq)
+                        find_run_end(&held, branch.pruned_seq)
                     };
                     history.raise_watermarks(
                         id,

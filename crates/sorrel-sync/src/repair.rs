@@ -15,6 +15,7 @@ use crate::envelope::MessageKind;
 use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::History;
+use crate::holders::Holders;
 use crate::identity::DeviceId;
 use crate::liveness::Liveness;
 use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
@@ -83,6 +84,7 @@ struct Episode {
 pub(crate) struct RepairInputs<'a> {
     pub group: &'a Group,
     pub roster: &'a Roster,
+    pub holders: &'a Holders<'a>,
     pub liveness: &'a Liveness,
     pub history: &'a mut History,
     pub exchange: &'a mut Exchange,
@@ -271,6 +273,11 @@ impl Repair {
         Ok(())
     }
 
+    /// A peer has said what it holds, which may include lost records.
+    pub fn record_new_holdings(&mut self) {
+        self.has_new_answer = true;
+    }
+
     /// Makes the next commit look at the gaps again, which have changed.
     pub fn record_new_gaps(&mut self, context: &mut Context) {
         if self
@@ -335,22 +342,33 @@ impl Repair {
     }
 
     /// A backup or a clone may have what every other member had lost or pruned, so each is asked for it.
-    /// Nothing waits for the answer.
+    /// So is a member that has recovered it. Nothing waits for the answer.
     fn request_lost_records(
         &mut self,
         inputs: RepairInputs,
         context: &mut Context,
     ) -> StorageResult {
+        let ranges = inputs.history.list_lost_ranges(&mut context.database)?;
+        let mut ends = Vec::new();
+        for range in &ranges {
+            let id = inputs
+                .history
+                .locate_record(range.get_last_id(), &mut context.database)?;
+            ends.extend(id.map(|id| (id, range.last.seq)));
+        }
         let members = inputs.roster.iterate_members();
-        let copies = members
-            .filter(|&(id, member)| member.previous_id.is_some() && id != inputs.group.own_id);
-        for (peer_id, _) in copies {
-            let ranges = inputs.history.list_lost_ranges(&mut context.database)?;
+        let sources = members.filter(|&(peer_id, member)| {
+            let holds_end =
+                |&(id, seq)| inputs.holders.holds_blob(inputs.history, id, seq, peer_id);
+            peer_id != inputs.group.own_id
+                && (member.previous_id.is_some() || ends.iter().any(holds_end))
+        });
+        for (peer_id, _) in sources {
             let is_repeat = self
                 .get_request(peer_id)
                 .is_some_and(|request| request.ranges == ranges);
             if !is_repeat && self.may_hold(peer_id, &ranges) {
-                self.send_request(peer_id, ranges, inputs.exchange, context);
+                self.send_request(peer_id, ranges.clone(), inputs.exchange, context);
             }
         }
         Ok(())

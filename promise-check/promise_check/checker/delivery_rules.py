@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from .. import events
+from .departures import list_departure_losses
 from .losses import find_loss_cause
 from .rule import describe_blobs
 from .state import Blob, DeviceState, GroupState, get_lost_seqs
@@ -30,12 +31,12 @@ def check_custody(group: GroupState, event: events.Event) -> Iterator[str]:
     for blob in _list_overdue_blobs(group, device):
         if device.device_id not in blob.recipient_ids or not is_next_blob(device, blob):
             continue
-        holder_ids = {blob.author.original_id} | {
-            other.original_id
+        holder_names = {blob.author.name} | {
+            other.name
             for other in group.devices.values()
             if other is not device and other.was_online_since(blob.submit_time)
         }
-        if len(holder_ids) < 2:
+        if len(holder_names) < 2:
             yield f"{device.name} is waiting for {blob}, which only its author can hold"
 
 
@@ -47,6 +48,7 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
         if not group.removal_times and not group.copied_ids:
             yield f"{event.device} reported a loss of unknown size without a removal or a copy"
         return
+    yield from list_departure_losses(group, event)
     blobs = group.list_reported_blobs(event)
     lost_blobs = [blob for blob in blobs if find_loss_cause(group, blob)]
     kept_blobs = [blob for blob in blobs if blob not in lost_blobs and blob.seq is not None]

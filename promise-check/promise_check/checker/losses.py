@@ -86,10 +86,10 @@ def _is_kept_for_recipient(group: GroupState, blob: Blob, holders: list[DeviceSt
     def has_failed(device: DeviceState) -> bool:
         return device.is_destroyed or group.may_be_removed(device) or group.is_copied(device)
 
-    failed_holder_ids = {
-        device.original_id
+    failed_holder_names = {
+        device.name
         for device in group.devices.values()
         if (device is blob.author or device.was_online_since(blob.submit_time))
         and has_failed(device)
     }
-    return len(failed_holder_ids) < 2 or not all(map(has_failed, holders))
+    return len(failed_holder_names) < 2 or not all(map(has_failed, holders))

@@ -61,7 +61,7 @@ def check_quorum(group: GroupState, event: events.Event) -> Iterator[str]:
 
 
 def check_acknowledgment(group: GroupState, event: events.Event) -> Iterator[str]:
-    """`delivered` and a handover need the member to have been online since the submission."""
+    """`delivered` needs the member to have run since the submission, and a handover since its start."""
     match event:
         case events.StateReported(state="delivered", key=str(key)) if key in group.blobs:
             for recipient_id in _list_absent_recipients(group, group.blobs[key]):
@@ -73,9 +73,12 @@ def check_acknowledgment(group: GroupState, event: events.Event) -> Iterator[str
                 if is_known and not group.was_member_online_since(member_id, -math.inf):
                     yield f"{event.device} counts blobs as delivered to {member_id}, which never ran"
         case events.HandoverFinished():
-            for blob in filter(group.devices[event.device].has_blob, group.blobs.values()):
-                if not group.was_member_online_since(event.successor_id, blob.submit_time):
-                    yield f"{blob} was handed over although {event.successor_id} has not run since"
+            device = group.devices[event.device]
+            successors = group.list_successors(device, event.successor_id)
+            for blob in filter(device.has_blob, group.blobs.values()):
+                start_time = max(blob.submit_time, device.handover_start_time)
+                if not any(successor.was_online_since(start_time) for successor in successors):
+                    yield f"{blob} was handed over although no successor has run since"
 
 
 def check_quota(group: GroupState, event: events.Event) -> Iterator[str]:

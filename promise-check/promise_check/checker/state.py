@@ -53,6 +53,16 @@ class Session:
     last_sent_blob: Blob | None = None
 
 
+@dataclass
+class Departure:
+    """A device was safe to wipe, or was running when it was removed without force."""
+
+    blobs: frozenset[Blob]
+    member_ids: frozenset[str]
+    holders: list["DeviceState"]
+    """The directories that it may have relied on."""
+
+
 @dataclass(eq=False)
 class DeviceState:
     """One directory."""
@@ -68,6 +78,8 @@ class DeviceState:
     session: Session | None = None
     process_count: int = 0
     last_offline_time: float = -math.inf
+    handover_start_time: float = -math.inf
+    departure: Departure | None = None
     is_backup: bool = False
     is_destroyed: bool = False
     has_reported_removal: bool = False
@@ -171,6 +183,12 @@ class GroupState:
 
     def list_directories(self, device_id: str) -> list[DeviceState]:
         return [device for device in self.devices.values() if device_id in device.device_ids]
+
+    def list_successors(self, device: DeviceState, successor_id: str | None) -> list[DeviceState]:
+        """Lists the directories that a handover of `device` may rely on."""
+        if successor_id is not None:
+            return self.list_directories(successor_id)
+        return [other for other in self.devices.values() if other is not device and other.is_live]
 
     def was_member_online_since(self, device_id: str, start_time: float) -> bool:
         directories = self.list_directories(device_id)

@@ -4,6 +4,7 @@ import math
 
 from .. import events
 from ..history import Record
+from .departures import record_departure
 from .losses import find_loss_cause, is_intact_holder, update_loss_cause
 from .state import Blob, DeviceState, GroupState, InboxEntry, Removal, Session, get_lost_seqs
 
@@ -73,6 +74,8 @@ def _apply_directory_event(
             _apply_pruning(group, device)
         case events.CommandStarted():
             device.process_count += 1
+            if event.command == "handover":
+                device.handover_start_time = time
         case events.SessionStarted():
             device.process_count += 1
             cursors = [None, *(entry.cursor for entry in device.inbox)]
@@ -133,7 +136,8 @@ def _apply_roster_event(
             device.confirmed_id_index = len(device.device_ids) - 1
             group.added_ids.add(device.device_id)
         case events.HandoverFinished():
-            successors = frozenset(group.list_directories(event.successor_id))
+            record_departure(group, device, is_handover=True)
+            successors = frozenset(group.list_successors(device, event.successor_id))
             for blob in filter(device.has_blob, group.blobs.values()):
                 if is_intact_holder(group, device, blob):
                     blob.custodian_sets.append(successors)
@@ -167,6 +171,11 @@ def _commit_removal(group: GroupState, target_id: str, time: float) -> None:
         return
     removers = {removal.remover for removal in group.removals if removal.target_id == target_id}
     targets = [device for device in group.devices.values() if target_id in device.list_active_ids()]
+    attempts = [removal for removal in group.removals if removal.target_id == target_id]
+    if attempts and not any(removal.is_forced for removal in attempts):
+        for target in targets:
+            if target.is_live and not group.is_copied(target):
+                record_departure(group, target, is_handover=False)
     if not removers.isdisjoint(targets):
         # It has left, so any other member may be the custodian.
         removers = {device for device in group.devices.values() if not device.is_backup}

@@ -68,8 +68,8 @@ async def _is_delivered(group: Group, device: Device) -> bool:
 
 
 def _find_full_dead_member(group: Group, status: dict[str, Any]) -> str | None:
-    """Eviction needs two holders, and the copies of one device count as one."""
-    if len({device.original_id for device in group.state.list_remaining_devices()}) > 1:
+    """Eviction needs two holders."""
+    if len(group.state.list_remaining_devices()) > 1:
         return None
     full_ids = [
         member["id"] for member in status["members"] if member["refusal"] and member["queued"]

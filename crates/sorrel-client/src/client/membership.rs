@@ -1,6 +1,6 @@
 //! The calls of a [`Client`] that change the group, or prepare to give up this device.
 
-use sorrel_sync::{ChangeId, ChangeState, DeviceError, DeviceId, LinkCode, SyncState};
+use sorrel_sync::{ChangeId, ChangeState, DeviceError, DeviceId, LinkCode};
 
 use super::waiting::ConnectionLease;
 use super::{Client, SqliteDevice};
@@ -23,7 +23,8 @@ impl Client {
     }
 
     /// Syncs, and then removes a device from this group. It is rejected, and changes nothing, while
-    /// this device lacks blobs, since the removed one may be their last holder.
+    /// this device lacks blobs, since the removed one may be their last holder, and while only that
+    /// one keeps blobs that another member lacks.
     pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
         self.change_roster(true, move |device| device.remove_device(device_id, false))
             .await
@@ -36,8 +37,8 @@ impl Client {
     }
 
     /// Removes this device from its group. It is rejected, and changes nothing, while this device
-    /// holds blobs that no other member has acknowledged. It succeeds on a device that is no member any
-    /// more, so a call that has timed out can be repeated.
+    /// has [exclusive](crate::Status::exclusive_count) blobs. It succeeds on a device that is no member
+    /// any more, so a call that has timed out can be repeated.
     pub async fn leave_group(&self) -> Result<(), ClientError> {
         self.leave(false).await
     }
@@ -47,9 +48,14 @@ impl Client {
         self.leave(true).await
     }
 
-    /// Waits until this device is synced, and `successor` has acknowledged every blob that it holds,
-    /// whoever sent it. With `None`, any other member may have acknowledged each. It serves those
-    /// members meanwhile, through any refusals, and connects if the client is offline.
+    /// Waits until this device is synced, `successor` has received every blob that it holds, whoever
+    /// sent it, and a member keeps those that another lacks. With `None`, any other member may hold
+    /// each, unless all have pruned it.
+    ///
+    /// Only answers that members give during the call count, so one must sync before it returns. It
+    /// serves them meanwhile, through any refusals, and connects if the client is offline. During the
+    /// call, and after a success until the directory is opened again, they do not count this device as
+    /// a holder.
     pub async fn wait_until_safe_to_wipe(
         &self,
         successor: Option<DeviceId>,
@@ -57,26 +63,10 @@ impl Client {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
             self.drain_mailbox().await?;
-            self.call_device(SqliteDevice::request_acknowledgments)
-                .await?;
-            self.check_after_each_commit(move |device, _| {
-                if device.get_sync_state() == SyncState::NotInGroup {
-                    return Err(DeviceError::NotInGroup.into());
-                }
-                let status = device.get_status()?;
-                let blob_count = match successor {
-                    None => status.exclusive_count,
-                    Some(device_id) => {
-                        let mut members = status.members.iter();
-                        let member = members.find(|member| member.device_id == device_id);
-                        let member = member.filter(|_| device_id != status.device_id);
-                        (member.ok_or(DeviceError::UnknownDevice { device_id })?)
-                            .unacknowledged_count
-                    }
-                };
-                Ok(blob_count == 0 && matches!(device.get_sync_state(), SyncState::Synced { .. }))
-            })
-            .await
+            let start = self.call_device(|device| Ok(device.start_handover()));
+            let _handover = start.await?;
+            self.check_after_each_commit(move |device, _| Ok(device.check_handover(successor)?))
+                .await
         })
         .await
     }

@@ -100,6 +100,7 @@ impl Simulation {
             connect_event: None,
             timer_event: None,
             is_just_opened: true,
+            handover: None,
             reported_seqs: BTreeMap::new(),
         };
         self.hosts[device.0].processes.insert(index, process);

@@ -21,7 +21,7 @@ use super::network::{ConnectionId, LinkProperties};
 use super::oracle::{DeviceHandle, EpochView, Oracle, Violation};
 use super::relay::{ModelRelay, RelayAction, RelayLimits, RelayTask};
 use super::relay_tier::RelayTier;
-use super::script::{ProcessKind, PushHost};
+use super::script::{ProcessKind, PushHost, RunningHandover};
 use crate::engine::time::{DAY, EventKey, EventQueue};
 use crate::engine::trace::{Trace, VirtualTime};
 use crate::relay;
@@ -114,6 +114,7 @@ pub(super) struct Host {
     /// Owners of the mailboxes to which every write request of this host is lost.
     pub blocked_recipients: Vec<DeviceHandle>,
     pub clock_offset_ms: i64,
+    pub is_wiped_after_departure: bool,
     pub events: Vec<Event>,
     pub connection_attempt_count: u64,
     /// Bytes sent on connections that have closed.
@@ -144,6 +145,7 @@ pub(super) struct Process {
     pub timer_event: Option<EventKey>,
     /// The app has not yet compared its own state with that of the device.
     pub is_just_opened: bool,
+    pub handover: Option<RunningHandover>,
     /// Per sender ID and state, the sequence number of the last `Sent` or `Delivered` event.
     pub reported_seqs: BTreeMap<(DeviceId, BlobState), u64>,
 }
@@ -229,6 +231,7 @@ impl Simulation {
                 (cluster.run_step()).unwrap_or_else(|violation| self.fail(violation));
             }
         }
+        self.wipe_departed_devices();
         self.drain_relay_actions();
         let (write_requests, _) = self.relay.count_requests();
         if write_requests > self.config.max_write_requests {

@@ -9,7 +9,7 @@ use sorrel_simulator::device::{
 use sorrel_sync::{BlobState, Event, SyncState};
 
 use crate::{
-    SMALL_BLOB_BYTES, assert_losses, has_synced, list_sorted_inbox, send_until_sent,
+    SMALL_BLOB_BYTES, assert_losses, evict_copies, has_synced, list_sorted_inbox, send_until_sent,
     wait_until_synced, wake_and_converge,
 };
 
@@ -337,18 +337,29 @@ fn a_copy_drains_the_mailbox_of_its_previous_id() {
 }
 
 #[test]
-fn counts_a_copy_and_its_original_as_one_holder() {
+fn counts_a_copy_and_its_original_as_two_holders_only_while_both_answer() {
     let mut simulation = Simulation::from_seed(12);
     let [original, dormant_device] = simulation.create_group();
     let clone = create_detected_clone(&mut simulation, original, dormant_device);
     simulation.set_presence(dormant_device, Presence::Asleep);
-    let initial_count = simulation.count_stored_cells(dormant_device).data_cells;
     send_until_sent(&mut simulation, original, 5);
     send_until_sent(&mut simulation, clone, 5);
+    evict_copies(&mut simulation, dormant_device);
+    assert_eq!(simulation.get_status(original).exclusive_count, 0);
+
+    // A restore replaces the clone, whose acknowledgments then count for nothing.
+    let backup = simulation.take_backup(clone);
+    send_until_sent(&mut simulation, original, 5);
+    simulation.run_for(MINUTE);
+    simulation.destroy(clone);
+    simulation.set_presence(original, Presence::Asleep);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(restored, Presence::Asleep);
+    simulation.set_presence(original, Presence::Online);
     simulation.run_sessions(60 * DAY, 30);
-    let stored_count = simulation.count_stored_cells(dormant_device).data_cells;
-    assert_eq!(stored_count, initial_count + 10);
-    assert_eq!(simulation.get_status(original).exclusive_count, 10);
+    assert!(simulation.count_stored_cells(dormant_device).data_cells >= 5);
+    assert_eq!(simulation.get_status(original).exclusive_count, 5);
 }
 
 #[test]

@@ -34,9 +34,9 @@ fn reports_history_undelivered_and_refused_until_the_new_device_has_it() {
     assert!(events.any(|e| matches!(e, Event::Refused { recipient, .. } if *recipient == new_id)));
 
     simulation.set_presence(new_phone, Presence::Online);
-    simulation.request_acknowledgments(old_phone).unwrap();
-    simulation.run_until(|simulation| get_counts(simulation) == (10, 0, 0));
-    simulation.destroy(old_phone);
+    simulation.start_handover(old_phone, Some(new_id));
+    simulation.run_until(|simulation| simulation.is_destroyed(old_phone));
+    assert_eq!(get_counts(&mut simulation), (10, 0, 0));
     assert_eq!(simulation.list_inbox(new_phone), blobs);
 }
 

@@ -12,6 +12,7 @@ mod device_faults;
 mod epochs;
 mod fragments;
 mod history;
+mod holders;
 mod losses;
 mod removals;
 mod repair;

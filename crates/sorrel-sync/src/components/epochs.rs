@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::custody::Copies;
 use crate::group::Group;
 use crate::history::Watermarks;
+use crate::holders::Holders;
 use crate::identity::{DeviceId, Secret};
 use crate::import::{ImportInputs, ImportOutcome};
 use crate::roster::{Change, Welcome};
@@ -37,6 +38,8 @@ impl Components {
     /// The membership component adds it to the roster. It keeps its records, and asks the members for
     /// those that the other copy has taken.
     pub(super) fn continue_as_copy(&mut self, context: &mut Context) -> StorageResult {
+        self.history
+            .record_pruned_by_original(self.identities.get_current_id());
         self.identities
             .push_seed(Secret(context.rng.random()), &mut context.database)?;
         self.outbox
@@ -145,8 +148,10 @@ impl Components {
             .retain_peers(|peer_id| group.peers.contains_key(&peer_id));
         self.liveness
             .enter_epoch(group, &self.roster, context.timers.get_now());
+        let sources = (&self.roster, &self.holdings);
+        let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
         self.outbox
-            .enter_epoch(group, &self.roster, &mut self.history);
+            .enter_epoch((group, &self.roster), &holders, &mut self.history);
         self.releases
             .push_statuses(self.exchange.enter_epoch(group, &mut context.timers));
         self.repair.enter_epoch();
@@ -203,6 +208,7 @@ impl Components {
             self.releases.push_answer(peer_id, epoch, messages);
         }
         self.history.forget_watermarks(peer_id);
+        self.holdings.remove_peer(peer_id);
         self.links.require_rekeys();
         self.registration.record_removal();
     }

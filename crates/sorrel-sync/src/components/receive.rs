@@ -62,14 +62,17 @@ impl Components {
             }
         }
         if !self.is_drained(context) {
-            self.acknowledge_changes(context);
+            self.acknowledge_changes(context)?;
         }
         Ok(())
     }
 
     /// Schedules the acknowledgment of each stream that has gained records, for its author and that
     /// one's copies. Returns those authors.
-    pub(super) fn acknowledge_changes(&mut self, context: &mut Context) -> BTreeSet<DeviceId> {
+    pub(super) fn acknowledge_changes(
+        &mut self,
+        context: &mut Context,
+    ) -> StorageResult<BTreeSet<DeviceId>> {
         let authors = self.history.take_changed_authors();
         if !authors.is_empty() {
             let holder_ids =
@@ -80,10 +83,12 @@ impl Components {
             {
                 schedule_acknowledgment(peer_id, context);
             }
+            self.holdings
+                .locate_branches(&authors, &self.history, &mut context.database)?;
             self.repair.record_new_gaps(context);
             Self::schedule_plan(context);
         }
-        authors
+        Ok(authors)
     }
 
     /// Deletes superseded fragments, and asks about those of unknown messages. All mailboxes are drained.

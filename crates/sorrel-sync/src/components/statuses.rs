@@ -9,6 +9,7 @@ use crate::database::Database;
 use crate::exchange::{Exchange, StatusPlan};
 use crate::group::Group;
 use crate::history::{BranchId, History, Watermarks};
+use crate::holders::build_sender_lag;
 use crate::identity::DeviceId;
 use crate::links::LinkSummary;
 use crate::message::{BranchSummary, Inventory, Lag, Report, Status};
@@ -149,6 +150,12 @@ impl Components {
         self.apply_report(sender, &status.report, source, context)?;
         if self.is_peer(sender, source) {
             self.wake_ups.apply_status(sender, &status);
+            if status.inventory.is_some() && status.report.epoch == source.epoch {
+                let sources = (&self.roster, &self.history);
+                self.holdings
+                    .apply_status(sender, &status, sources, &mut context.database)?;
+                self.repair.record_new_holdings();
+            }
         }
         // Each member starts an epoch with a new status, so only those of the current one ask for
         // anything.
@@ -345,8 +352,15 @@ impl Components {
         }
         let members = self.roster.iterate_members().enumerate();
         let lags = members.filter_map(|(member_index, (member_id, _))| {
+            if member_id == group.own_id {
+                let (lost_seq, is_handing_over) = (
+                    stream.find_lost_seq(id.index),
+                    self.holdings.is_handing_over(),
+                );
+                return build_sender_lag(member_index, seq, lost_seq, is_handing_over);
+            }
             let watermarks = branch.get_watermarks(member_id);
-            (member_id != group.own_id && watermarks.acknowledged < seq).then(|| Lag {
+            (watermarks.acknowledged < seq).then(|| Lag {
                 member_index,
                 unacknowledged_count: seq - watermarks.acknowledged,
                 unreleased_count: seq.saturating_sub(watermarks.released),

@@ -6,13 +6,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{
-    Copies, Custody, Releases, ShareExchange, Takeover, compute_releasable_seq,
-    find_least_watermarks, start_release_timer,
+    Copies, Custody, Releases, ShareExchange, Takeover, find_least_watermarks, start_release_timer,
 };
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{Branch, BranchId, History};
+use crate::holders::{Holders, Seqs, find_run_start};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::liveness::Liveness;
@@ -28,6 +28,7 @@ pub(crate) struct PlannerInputs<'a> {
     pub identities: &'a Identities,
     pub group: &'a Group,
     pub history: &'a History,
+    pub holders: &'a Holders<'a>,
     pub outbox: &'a Outbox,
     pub liveness: &'a Liveness,
     pub exchange: &'a mut Exchange,
@@ -103,6 +104,9 @@ impl Custody {
                 }
             }
             planner.plan_holder_checks(id, branch, takeover);
+            if planner.context.handover.is_active() {
+                planner.deposit_lost_blobs(id, branch);
+            }
         }
         planner.release_redeposits();
         planner.release_unread_answers()
@@ -125,31 +129,35 @@ impl Planner<'_> {
             .is_under_pressure(self.inputs.group.get_address(peer_id))
     }
 
-    /// A holder that has been silent for long counts only where the alternative is a refusal. One that
-    /// has not heard of `owner_id` may still prune what it has acknowledged.
+    /// Returns whether `holder_id` is neither silent for long nor about to be wiped.
+    fn is_reliable(&self, holder_id: DeviceId) -> bool {
+        self.responsive_ids.contains(&holder_id) && !self.inputs.holders.is_handing_over(holder_id)
+    }
+
+    /// A holder that is not reliable counts only where the alternative is a refusal.
     fn is_holder_counted(&self, holder_id: DeviceId, owner_id: DeviceId) -> bool {
-        let first_epoch = self.inputs.group.peers[&owner_id].first_epoch;
-        (self.is_under_pressure(owner_id) || self.responsive_ids.contains(&holder_id))
-            && self.inputs.liveness.get_inventory_epoch(holder_id) >= Some(first_epoch)
+        self.is_under_pressure(owner_id) || self.is_reliable(holder_id)
     }
 
+    /// Lists the blobs of the branch `id` that a second holder keeps for `owner_id`.
+    fn list_kept(&self, id: BranchId, owner_id: DeviceId) -> Seqs {
+        let is_counted = |holder_id| self.is_holder_counted(holder_id, owner_id);
+        (self.inputs.holders).list_kept(self.inputs.history, id, owner_id, is_counted)
+    }
+
+    /// Returns the record at which a release of the copies of `owner_id` may end. It spares those
+    /// through [`Self::find_unheld_seq`].
     fn find_releasable_seq(&self, branch: &Branch, owner_id: DeviceId) -> u64 {
-        compute_releasable_seq(branch, owner_id, self.inputs.group, |holder_id| {
-            self.is_holder_counted(holder_id, owner_id)
-        })
+        let keeper_ids = self.inputs.holders.iterate_keeper_ids(owner_id);
+        let keeper_ids = keeper_ids.filter(|&id| self.is_holder_counted(id, owner_id));
+        let seqs = keeper_ids.map(|id| branch.get_watermarks(id).acknowledged);
+        seqs.max().unwrap_or(0)
     }
 
-    /// Returns the record through which the copies of `owner_id` stay in its mailbox, because the
-    /// holders of the record `seq` have pruned or lost those blobs before it joined.
+    /// Returns the record through which the copies of `owner_id` stay in its mailbox in a release that
+    /// ends at `seq`, because the second holders have pruned or lost those blobs.
     fn find_unheld_seq(&self, id: BranchId, seq: u64, owner_id: DeviceId) -> u64 {
-        let history = self.inputs.history;
-        let holder_ids = self.inputs.group.iterate_holder_ids().filter(|&holder_id| {
-            holder_id != owner_id
-                && history.get_watermarks(id, holder_id).acknowledged >= seq
-                && self.is_holder_counted(holder_id, owner_id)
-        });
-        let seqs = holder_ids.map(|holder_id| history.get_pruned_seq(id.author, holder_id));
-        seqs.min().unwrap_or(0).min(seq)
+        find_run_start(&self.list_kept(id, owner_id), seq)
     }
 
     /// `own_stream` is that of `branch`, if this device releases as its uploader.
@@ -197,6 +205,9 @@ impl Planner<'_> {
             redeposit,
             status_counter: inputs.exchange.announce(owner_id, &mut self.context.timers),
         };
+        if redeposit.is_none() {
+            (inputs.releases).record_spared(owner_id, copies, peer.after_seq..unheld_seq);
+        }
         let epochs = inputs.liveness.get_undrained_epoch(owner_id)..=inputs.group.epoch;
         inputs.releases.push_copies(owner_id, epochs, copies);
         true
@@ -254,12 +265,12 @@ impl Planner<'_> {
     /// the usual delay. The next plan tries another.
     fn poll_next_holder(&mut self, owner_id: DeviceId) {
         let PlannerInputs {
-            group,
+            holders,
             liveness,
             exchange,
             ..
         } = &mut self.inputs;
-        let candidates = group
+        let candidates = holders
             .iterate_holder_ids()
             .filter(|&id| id != owner_id && !exchange.is_polled(id));
         if let Some(holder_id) = candidates.max_by_key(|&id| liveness.get_heard_at(id)) {
@@ -383,8 +394,8 @@ impl Planner<'_> {
         peer: LaggingPeer,
         timeout: Duration,
     ) -> StorageResult {
-        let (group, liveness) = (self.inputs.group, self.inputs.liveness);
-        let holder_ids = group.iterate_holder_ids().filter(|&holder_id| {
+        let (holders, liveness) = (self.inputs.holders, self.inputs.liveness);
+        let holder_ids = holders.iterate_holder_ids().filter(|&holder_id| {
             holder_id != peer.device_id
                 && branch.get_watermarks(holder_id).acknowledged > peer.after_seq
         });

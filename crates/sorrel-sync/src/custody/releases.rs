@@ -1,17 +1,17 @@
 //! Removes cells from peers' mailboxes: released copies, and statuses that are obsolete.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::compute_releasable_seq;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::exchange::{Exchange, ObsoleteStatus};
 use crate::group::Group;
 use crate::history::{BranchId, History, Origin, StoredRecord, Watermarks};
+use crate::holders::{Holders, Seqs, build_seqs, find_run_end, subtract};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::outbox::derive_original_keys;
@@ -34,8 +34,12 @@ const MAX_ACTIVE_COUNT: usize = 16;
 pub(crate) struct Releases {
     /// By mailbox owner, in order.
     tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
+    spared: Cached<SparedCopies>,
     active: BTreeMap<DeviceId, Step>,
 }
+
+/// By mailbox owner and branch: the original copies that a release has passed and left in the mailbox.
+pub(crate) type SparedCopies = BTreeMap<(DeviceId, BranchId), Vec<(u64, u64)>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -81,12 +85,15 @@ pub(crate) struct ReleaseInputs<'a> {
     pub identities: &'a Identities,
     pub roster: &'a Roster,
     pub group: &'a Group,
+    pub holders: &'a Holders<'a>,
     pub exchange: &'a Exchange,
     pub history: &'a mut History,
 }
 
 impl Releases {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.spared
+            .transfer(database, Singleton::SparedCopies, direction)?;
         self.tasks
             .transfer(database, Singleton::Releases, direction)
     }
@@ -102,6 +109,30 @@ impl Releases {
             tasks.retain(|task| matches!(task.cells, Cells::Status(_)));
         }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
+        self.spared.retain(|&(owner_id, _), _| is_member(owner_id));
+    }
+
+    /// Lists the copies for `owner_id` that need no redeposit, although they count as released.
+    pub fn list_spared(&self, owner_id: DeviceId, id: BranchId) -> Seqs {
+        let ranges = self.spared.get(&(owner_id, id)).into_iter().flatten();
+        Seqs::from_iter(
+            ranges.flat_map(|&(after_seq, through_seq)| build_seqs(after_seq..through_seq)),
+        )
+    }
+
+    /// Records that the release of `copies` spares the records `spared_range`.
+    pub fn record_spared(&mut self, owner_id: DeviceId, copies: Copies, spared_range: Range<u64>) {
+        let key = (owner_id, copies.branch_id);
+        let mut spared = self.list_spared(owner_id, copies.branch_id);
+        spared.extend(build_seqs(spared_range));
+        subtract(
+            &mut spared,
+            build_seqs(copies.after_seq..copies.through_seq),
+        );
+        if !spared.is_empty() || self.spared.contains_key(&key) {
+            let ranges = spared.into_iter().map(|range| (range.start, range.end));
+            self.spared.insert(key, ranges.collect());
+        }
     }
 
     pub fn discard_steps(&mut self) {
@@ -149,8 +180,12 @@ impl Releases {
                     }) else {
                         break;
                     };
+                    if !task.has_second_holder(owner_id, &inputs) {
+                        self.cancel_task(owner_id, context);
+                        continue;
+                    }
                     self.active
-                        .insert(owner_id, task.build_step(owner_id, &inputs, context)?);
+                        .insert(owner_id, task.build_step(&inputs, context)?);
                 }
                 let step = self.active.get_mut(&owner_id).expect("it was inserted");
                 if !step.poll(owner_id, inputs.roster, context)? {
@@ -167,6 +202,15 @@ impl Releases {
     fn push_task(&mut self, owner_id: DeviceId, epochs: RangeInclusive<u64>, cells: Cells) {
         let tasks = self.tasks.entry(owner_id).or_default();
         tasks.push(Task { epochs, cells });
+    }
+
+    /// Drops the first task for `owner_id`. The next plan decides again.
+    fn cancel_task(&mut self, owner_id: DeviceId, context: &mut Context) {
+        self.tasks.entry(owner_id).or_default().remove(0);
+        self.tasks.retain(|_, tasks| !tasks.is_empty());
+        context
+            .timers
+            .start(Timer::CustodyPlan, context.timing.get_plan_delay());
     }
 
     /// After a crash before this commits, the step is repeated.
@@ -218,18 +262,24 @@ impl Task {
         }
     }
 
-    fn build_step(
-        &self,
-        owner_id: DeviceId,
-        inputs: &ReleaseInputs,
-        context: &mut Context,
-    ) -> StorageResult<Step> {
+    /// Returns whether the holder rule still allows the release. A removed device is owed nothing.
+    fn has_second_holder(&self, owner_id: DeviceId, inputs: &ReleaseInputs) -> bool {
+        match self.cells {
+            Cells::Copies(copies) if inputs.group.peers.contains_key(&owner_id) => {
+                let kept =
+                    (inputs.holders)
+                        .list_kept(inputs.history, copies.branch_id, owner_id, |_| true);
+                copies.through_seq <= find_run_end(&kept, copies.after_seq)
+            }
+            _ => true,
+        }
+    }
+
+    fn build_step(&self, inputs: &ReleaseInputs, context: &mut Context) -> StorageResult<Step> {
         let (messages, last_seq) = match &self.cells {
             Cells::Status(keys) => (vec![(0, keys.clone())], 0),
             Cells::Answer(messages) => (messages.iter().map(|keys| (0, keys.clone())).collect(), 0),
-            Cells::Copies(copies) => {
-                copies.list_messages(owner_id, inputs, &mut context.database)?
-            }
+            Cells::Copies(copies) => copies.list_messages(inputs, &mut context.database)?,
         };
         Ok(Step {
             task: self.clone(),
@@ -283,16 +333,10 @@ impl Copies {
     /// Returns them and the step's last record.
     fn list_messages(
         &self,
-        owner_id: DeviceId,
         inputs: &ReleaseInputs,
         database: &mut Database,
     ) -> StorageResult<(Vec<(u64, MessageKeys)>, u64)> {
         let stream = inputs.history.get_stream_of(self.branch_id);
-        let branch = &stream.branches[self.branch_id.index];
-        assert!(
-            self.through_seq <= compute_releasable_seq(branch, owner_id, inputs.group, |_| true),
-            "a release needs two holders"
-        );
         let (mut messages, mut cell_count) = (Vec::new(), 0);
         let mut reader = stream.read_branch(self.branch_id.index, self.after_seq, self.through_seq);
         while let Some(record) = reader.read_next(stream, database)? {

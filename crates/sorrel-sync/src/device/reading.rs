@@ -8,7 +8,8 @@ use super::Device;
 use crate::components::Components;
 use crate::database::Database;
 use crate::error::DeviceError;
-use crate::history::{Branch, Cursor, InboxEntry};
+use crate::history::{Cursor, InboxEntry};
+use crate::holders::Holders;
 use crate::identity::DeviceId;
 use crate::roster::Member;
 use crate::storage::Storage;
@@ -30,8 +31,8 @@ pub struct Status {
     pub missing_count: u64,
     /// The members that may have them, or that could say which blobs exist, and have not answered.
     pub silent_members: Vec<DeviceId>,
-    /// Stored blobs of any sender that no other member has acknowledged. Wiping this device could lose
-    /// them.
+    /// Stored blobs of any sender that no other member has received, or that a member lacks and no
+    /// other is known to keep for it. Wiping this device could lose them.
     pub exclusive_count: u64,
     /// Entries in the inbox.
     pub inbox_count: u64,
@@ -58,7 +59,7 @@ pub struct MemberStatus {
     pub sent_count: u64,
     /// Own blobs that it has acknowledged.
     pub delivered_count: u64,
-    /// Stored blobs of any sender that it has not acknowledged.
+    /// Stored blobs of any sender that it has not acknowledged, or has reported as lost.
     pub unacknowledged_count: u64,
     /// Why the relay refuses its queued copies, the history that it has asked for, or a status.
     pub refusal: Option<RefusalReason>,
@@ -82,14 +83,18 @@ impl<S: Storage> Device<S> {
     }
 
     /// Deletes the inbox entries up to `through`, and the blobs that are out of the inbox and that
-    /// every member has acknowledged, own ones included. Returns the number of blobs deleted.
+    /// every member has received, own ones included. Returns the number of blobs deleted.
     ///
-    /// A blob that a member lacks is kept for repair, and a later call deletes it. A later member gets
-    /// a loss report for the blobs that every member has pruned. The only member of a group keeps its
-    /// own blobs, which no other device has ever had.
+    /// A blob that a member lacks, or has reported as lost, is kept for repair, and a later call deletes
+    /// it. A later member gets a loss report for the blobs that every member has pruned. The only member
+    /// of a group keeps its own blobs, which no other device has ever had.
     pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
         self.transact(|components, context| {
             let through = validate_cursor(through, components, &mut context.database)?;
+            let (holders, history) = (components.build_holders(), &components.history);
+            let ids = history.iterate_branches().map(|(id, _)| id);
+            let received_seqs =
+                BTreeMap::from_iter(ids.map(|id| (id, holders.find_prunable_seq(history, id))));
             let Components {
                 identities,
                 roster,
@@ -101,22 +106,17 @@ impl<S: Storage> Device<S> {
             } = components;
             reassembly.delete_applied(repair, &mut context.database)?;
             let own_id = identities.get_current_id();
-            let member_ids = roster.iterate_members().map(|(id, _)| id);
-            let peer_ids = Vec::from_iter(member_ids.filter(|&id| id != own_id));
+            let is_alone = roster.iterate_members().all(|(id, _)| id == own_id);
             // The outbox uploads a blob that is not `sent` for each new member.
             let streams = outbox.get_streams().iter();
             let queued = streams.filter(|stream| stream.sent_seq < stream.get_head_seq(history));
             let sent_seqs =
                 BTreeMap::from_iter(queued.map(|stream| (stream.get_branch_id(), stream.sent_seq)));
-            let get_prunable_seq = |id, branch: &Branch| {
-                if peer_ids.is_empty() && outbox.find_stream(id).is_some() {
+            let get_prunable_seq = |id| {
+                if is_alone && outbox.find_stream(id).is_some() {
                     return 0;
                 }
-                let acknowledged_seq = branch
-                    .find_least_watermark(peer_ids.iter().copied(), |watermarks| {
-                        watermarks.acknowledged
-                    });
-                acknowledged_seq.min(sent_seqs.get(&id).copied().unwrap_or(u64::MAX))
+                received_seqs[&id].min(sent_seqs.get(&id).copied().unwrap_or(u64::MAX))
             };
             Ok(history.prune(through, get_prunable_seq, &mut context.database)?)
         })
@@ -143,11 +143,14 @@ impl<S: Storage> Device<S> {
                     stream.find_acknowledged_seq(history).min(stream.sent_seq),
                 ]
             });
-            let members = components.roster.iterate_members();
+            let (members, holders) = (
+                components.roster.iterate_members(),
+                components.build_holders(),
+            );
             Ok(Status {
                 device_id: components.identities.get_current_id(),
                 members: members
-                    .map(|(id, member)| build_member_status(id, member, components))
+                    .map(|(id, member)| build_member_status(id, member, components, &holders))
                     .collect(),
                 queued_count: head_count - sent_count,
                 sent_count: sent_count - delivered_count,
@@ -156,7 +159,7 @@ impl<S: Storage> Device<S> {
                     .count_missing_records()
                     .max(components.reassembly.count_unassembled()),
                 silent_members,
-                exclusive_count: components.count_exclusive_blobs(),
+                exclusive_count: holders.count_exclusive(history),
                 inbox_count: history.get_inbox().count_stored(),
                 own_blob_count: head_count,
                 pending_change_count: components.changes.count_pending(),
@@ -195,6 +198,7 @@ fn build_member_status(
     device_id: DeviceId,
     member: &Member,
     components: &Components,
+    holders: &Holders,
 ) -> MemberStatus {
     let (history, is_own) = (
         &components.history,
@@ -228,7 +232,7 @@ fn build_member_status(
         unacknowledged_count: if is_own {
             0
         } else {
-            history.count_unacknowledged(device_id)
+            holders.count_unreceived(history, device_id)
         },
         refusal: copy_refusal
             .or(components.transfers.get_refusal(device_id))

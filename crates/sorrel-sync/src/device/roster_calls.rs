@@ -2,8 +2,9 @@
 
 use super::Device;
 use crate::changes::ChangeState;
-use crate::components::Components;
+use crate::components::{Components, SyncState};
 use crate::error::DeviceError;
+use crate::holders::Handover;
 use crate::identity::{DeviceId, LinkCode};
 use crate::roster::{Change, ChangeId, MAX_GROUP_DEVICES, Member};
 use crate::storage::Storage;
@@ -41,7 +42,8 @@ impl<S: Storage> Device<S> {
     }
 
     /// Removes a member. Unless `is_forced`, the change is rejected while this device lacks blobs,
-    /// because that member may be their only holder.
+    /// because that member may be their only holder, and while only that member keeps blobs that
+    /// another lacks.
     pub fn remove_device(
         &mut self,
         device_id: DeviceId,
@@ -59,8 +61,8 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    /// Removes this device. Unless `is_forced`, the change is rejected while it has blobs that no other
-    /// member has acknowledged.
+    /// Removes this device. Unless `is_forced`, the change is rejected while it has
+    /// [exclusive](super::Status::exclusive_count) blobs.
     pub fn leave_group(&mut self, is_forced: bool) -> Result<ChangeId, DeviceError> {
         self.queue_change(Change::Leave, is_forced, |components| {
             require_membership(components).map(drop)
@@ -72,22 +74,40 @@ impl<S: Storage> Device<S> {
         self.transact(|components, _| Ok(components.changes.get_state(id)))
     }
 
-    /// Asks each member that is not known to have all blobs of this device what it has.
-    pub fn request_acknowledgments(&mut self) -> Result<(), DeviceError> {
-        self.committed.is_idle = false;
+    /// Prepares to wipe this device: after a new drain, it asks each member what it holds. The members
+    /// stop counting this device as a holder, until the result is dropped without a success or the
+    /// storage is opened again.
+    pub fn start_handover(&mut self) -> Handover {
+        self.request_sync();
+        self.components.handover.restart_polls();
+        self.context.handover.start_handover()
+    }
+
+    /// Returns whether the running handover has succeeded, so that this device may be wiped. Only answers
+    /// that members gave after [`Self::start_handover`] count.
+    ///
+    /// This device must be synced, with no pending roster change. `successor` must have received each
+    /// stored blob, or with `None` any member must hold it unless all have pruned it. And a member must
+    /// keep it for those that lack it.
+    pub fn check_handover(&mut self, successor: Option<DeviceId>) -> Result<bool, DeviceError> {
+        let sync_state = self.get_sync_state();
         self.transact(|components, context| {
-            let peer_ids = Vec::from_iter(
-                components
-                    .get_group()
-                    .iter()
-                    .flat_map(|group| group.iterate_peer_ids()),
-            );
-            for peer_id in peer_ids {
-                if components.history.count_unacknowledged(peer_id) > 0 {
-                    components.exchange.poll_fully(peer_id, &mut context.timers);
-                }
+            if sync_state == SyncState::NotInGroup {
+                return Err(DeviceError::NotInGroup);
             }
-            Ok(())
+            let own_id = components.identities.get_current_id();
+            if let Some(device_id) =
+                successor.filter(|&id| id == own_id || !components.roster.is_member(id))
+            {
+                return Err(DeviceError::UnknownDevice { device_id });
+            }
+            let is_safe = matches!(sync_state, SyncState::Synced { .. })
+                && components.history.count_missing_records() == 0
+                && components.has_handed_over(successor);
+            if is_safe {
+                context.handover.record_success();
+            }
+            Ok(is_safe)
         })
     }
 

@@ -132,17 +132,6 @@ impl Branch {
         let watermarks = device_ids.map(|device_id| select(self.get_watermarks(device_id)));
         watermarks.fold(self.head.seq, u64::min)
     }
-
-    /// Returns the highest record that one of `device_ids` has acknowledged.
-    pub fn find_held_seq(&self, device_ids: impl Iterator<Item = DeviceId>) -> u64 {
-        let seqs = device_ids.map(|device_id| self.get_watermarks(device_id).acknowledged);
-        seqs.max().unwrap_or(0)
-    }
-
-    /// Counts the unpruned records of this branch itself above `seq`.
-    pub fn count_blobs_after(&self, seq: u64) -> u64 {
-        self.head.seq.saturating_sub(seq.max(self.pruned_seq))
-    }
 }
 
 impl Stream {
@@ -247,6 +236,11 @@ impl Stream {
         self.find_owner(index, 0) == 0
     }
 
+    /// Returns the lost record after which the path of branch `index` starts, or 0.
+    pub fn find_lost_seq(&self, index: usize) -> u64 {
+        self.branches[self.find_owner(index, 0)].base.seq
+    }
+
     pub fn is_reported_lost(&self, seq: u64) -> bool {
         let mut ranges = self.lost_ranges.iter();
         ranges.any(|&(first_seq, last_seq)| (first_seq..=last_seq).contains(&seq))
@@ -297,7 +291,7 @@ impl Stream {
     }
 
     /// Returns the last record that two branches are known to have in common.
-    fn find_shared_seq(&self, mut first: usize, mut second: usize) -> u64 {
+    pub fn find_shared_seq(&self, mut first: usize, mut second: usize) -> u64 {
         let mut seq = self.branches[first]
             .head
             .seq

@@ -29,9 +29,15 @@ pub async fn hand_over_blobs(arguments: HandoverArguments) -> anyhow::Result<()>
 async fn list_causes(client: &Client, successor: Option<DeviceId>) -> anyhow::Result<Vec<String>> {
     let status = client.get_status().await?;
     let mut causes = Vec::new();
+    if status.pending_change_count > 0 {
+        let change_count = status.pending_change_count;
+        causes.push(format!("{change_count} roster changes are pending"));
+    }
     if status.exclusive_count > 0 {
         let blob_count = status.exclusive_count;
-        causes.push(format!("only this device has {blob_count} blobs"));
+        causes.push(format!(
+            "only this device has {blob_count} blobs, or will keep them for a member that lacks them"
+        ));
     }
     for member in &status.members {
         let is_relevant = successor.map_or(status.exclusive_count > 0, |id| id == member.device_id);
@@ -49,8 +55,16 @@ async fn list_causes(client: &Client, successor: Option<DeviceId>) -> anyhow::Re
     let progress = client.watch_progress().borrow().clone();
     if let SyncPhase::Waiting { missing_count } = progress.phase {
         causes.push(explain_missing_blobs(client, missing_count, &progress.silent_members).await);
-    } else if causes.is_empty() {
+    } else if !matches!(progress.phase, SyncPhase::Synced { .. }) {
         causes.push("this device is not synced".into());
+    } else {
+        let subject = match successor {
+            Some(device_id) => describe_device(client, device_id).await,
+            None => "a member that has the blobs".into(),
+        };
+        causes.push(format!(
+            "{subject} must sync while this command runs, and must not be handing over itself"
+        ));
     }
     Ok(causes)
 }

@@ -129,7 +129,7 @@ async fn change_roster<T>(
             explain_missing_blobs(client, *missing_count, silent_members).await
         ),
         Some(ClientError::Rejected(Rejection::ExclusiveBlobs { .. })) => {
-            anyhow!("{error}; run `sorrel device handover` first, or pass --force")
+            anyhow!("{error}; run `sorrel device handover` on that device first, or pass --force")
         }
         Some(ClientError::Rejected(_) | ClientError::Device(_)) => error,
         _ => {

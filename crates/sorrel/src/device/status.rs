@@ -84,7 +84,7 @@ fn write_table(output: &mut impl Write, status: &Status, push_state: PushState) 
     if status.exclusive_count > 0 {
         writeln!(
             output,
-            "         only this device has {} blobs",
+            "         only this device is known to keep {} blobs",
             status.exclusive_count
         )?;
     }

@@ -3,13 +3,33 @@
 from collections.abc import Awaitable, Callable
 
 from ..group import Group
-from . import copies, custody, delivery, directory, families, new_devices, removals, roster
+from . import (
+    copies,
+    custody,
+    delivery,
+    departures,
+    directory,
+    families,
+    new_devices,
+    removals,
+    roster,
+)
 
 Scenario = Callable[[Group], Awaitable[None]]
 
 ALL_SCENARIOS: dict[str, Scenario] = {
     name.removeprefix("run_"): function
-    for module in (delivery, directory, custody, roster, removals, new_devices, copies, families)
+    for module in (
+        delivery,
+        directory,
+        custody,
+        roster,
+        removals,
+        new_devices,
+        departures,
+        copies,
+        families,
+    )
     for name, function in vars(module).items()
     if name.startswith("run_")
 }

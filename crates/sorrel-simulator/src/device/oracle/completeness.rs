@@ -95,13 +95,10 @@ impl Oracle {
                 self.check_delivered_to(device, blob, peer.device_id)?;
             }
         }
-        let origin_id = self.identities[&own_id].origin_id;
-        let other_ids: Vec<DeviceId> = (peers.map(|peer| peer.device_id))
-            .filter(|id| self.identities[id].origin_id != origin_id)
-            .collect();
+        let other_ids: Vec<DeviceId> = peers.map(|peer| peer.device_id).collect();
         let is_safe_to_wipe = status.exclusive_count == 0 && self.is_member(device);
         for &blob in retained_blobs.iter().filter(|_| is_safe_to_wipe) {
-            if !other_ids.iter().any(|id| self.can_acknowledge(*id, blob)) {
+            if !other_ids.iter().any(|id| self.has_received(*id, blob)) {
                 return Err(Violation::HiddenExclusiveBlob { device, blob });
             }
         }

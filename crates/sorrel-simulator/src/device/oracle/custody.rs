@@ -1,7 +1,5 @@
 //! Checks of deletions: releases on the relay and pruning on devices.
 
-use std::collections::BTreeMap;
-
 use sorrel_sync::DeviceId;
 use sorrel_wire::{CellId, MailboxId};
 
@@ -46,8 +44,8 @@ impl Oracle {
         Ok(())
     }
 
-    /// Every blob that `device` has seen and no longer holds has reached each member of its roster,
-    /// unless that member has reported it lost.
+    /// Every blob that `device` has seen and no longer holds has reached each member of its roster.
+    /// A loss report is not enough.
     pub fn check_pruning(&mut self, device: DeviceHandle) -> Result<(), Violation> {
         let mut member_ids = self.list_roster(device);
         member_ids.retain(|_| !self.log.is_forked);
@@ -56,7 +54,7 @@ impl Oracle {
                 continue;
             }
             let mut member_ids = member_ids.iter().copied();
-            if let Some(member_id) = member_ids.find(|id| !self.can_acknowledge(*id, blob)) {
+            if let Some(member_id) = member_ids.find(|id| !self.has_received(*id, blob)) {
                 return Err(Violation::EarlyPrune {
                     device,
                     blob,
@@ -68,19 +66,34 @@ impl Oracle {
         Ok(())
     }
 
-    /// Returns up to two members of `epoch` that hold `blob`. A copy and its original count as one.
-    /// A destroyed holder counts, because it held the blob when it confirmed.
+    /// Returns up to two members of `epoch` that hold `blob`, on two disks. A destroyed holder counts,
+    /// because it held the blob when it confirmed, unless a copy of it has joined since it was last seen.
     fn find_two_holders(&mut self, blob: BlobId, epoch: u64) -> Vec<DeviceId> {
-        let mut holders_by_origin = BTreeMap::new();
+        let (mut holder_ids, mut disks) = (Vec::new(), Vec::new());
         for member_id in self.log.list_members(epoch) {
-            let mut devices = self.list_installations_of(member_id).into_iter();
-            if devices.any(|device| self.holds_blob(device, blob)) {
-                holders_by_origin.insert(self.identities[&member_id].origin_id, member_id);
+            let installations = self.identities[&member_id].installations.clone();
+            let copy_epoch = self.find_last_copy_epoch(member_id, epoch);
+            let mut candidates = installations.into_iter().filter(|&(device, last_epoch)| {
+                last_epoch >= copy_epoch && self.holds_blob(device, blob)
+            });
+            if let Some((device, _)) = candidates.find(|(device, _)| !disks.contains(device)) {
+                holder_ids.push(member_id);
+                disks.push(device);
             }
-            if holders_by_origin.len() == 2 {
+            if holder_ids.len() == 2 {
                 break;
             }
         }
-        holders_by_origin.into_values().collect()
+        holder_ids
+    }
+
+    /// Returns the last epoch through `epoch` in which another copy of the directory of `device_id` joined.
+    fn find_last_copy_epoch(&self, device_id: DeviceId, epoch: u64) -> Option<u64> {
+        let origin_id = self.identities[&device_id].origin_id;
+        let copies = self.identities.iter().filter(|&(&id, identity)| {
+            identity.origin_id == origin_id && id != origin_id && id != device_id
+        });
+        let epochs = copies.filter_map(|(&id, _)| self.log.find_first_epoch(id));
+        epochs.filter(|&first_epoch| first_epoch <= epoch).max()
     }
 }

@@ -136,6 +136,7 @@ impl Oracle {
         }
         let reason =
             (self.find_loss_reason(blob)).ok_or(Violation::ForbiddenLoss { device, blob })?;
+        self.check_departures(device, blob)?;
         *self.loss_counts.0.entry(reason).or_default() += 1;
         self.installations[device.0].app.lost_blobs.insert(blob);
         Ok(())

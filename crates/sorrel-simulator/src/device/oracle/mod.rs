@@ -6,6 +6,7 @@
 mod cells;
 mod completeness;
 mod custody;
+mod departures;
 mod inbox;
 mod losses;
 mod reports;
@@ -24,6 +25,7 @@ use sorrel_sync::{
 
 pub use self::cells::CellCounts;
 use self::cells::Cells;
+use self::departures::Departure;
 use self::losses::LossReport;
 pub use self::losses::{LossCounts, LossReason};
 use self::roster::RosterLog;
@@ -106,6 +108,7 @@ struct Installation {
     /// It had reported `synced` in its epoch at each recent wipe of the relay, so it must notice them.
     must_notice_wipe: bool,
     is_destroyed: bool,
+    departure: Option<Departure>,
 }
 
 /// One device ID.
@@ -113,7 +116,7 @@ struct Identity {
     /// The installations that have had it, each with its last epoch under this ID. The first is the
     /// original.
     installations: BTreeMap<DeviceHandle, Option<u64>>,
-    /// The first ID of the directory that it descends from. Equal values count as one holder.
+    /// The first ID of the directory that it descends from.
     origin_id: DeviceId,
     /// The blobs that an app has seen under this ID.
     seen_blobs: BTreeSet<BlobId>,
@@ -178,6 +181,7 @@ impl Oracle {
             synced_epoch: None,
             must_notice_wipe: false,
             is_destroyed: false,
+            departure: None,
         });
         self.record_device_id(device, device_id);
         device

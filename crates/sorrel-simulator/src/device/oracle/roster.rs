@@ -77,7 +77,7 @@ impl RosterLog {
         requests.next().is_some()
     }
 
-    fn find_first_epoch(&self, device_id: DeviceId) -> Option<u64> {
+    pub fn find_first_epoch(&self, device_id: DeviceId) -> Option<u64> {
         let mut rosters = self.rosters.iter();
         let (epoch, _) = rosters.find(|(_, roster)| roster.contains_key(&device_id))?;
         Some(*epoch)
@@ -380,6 +380,12 @@ impl Oracle {
         let is_forced = (self.log.iterate_requests(device_id, false)).any(|request| {
             !self.is_rejected(request) && request.kind == RosterRequest::Remove { is_forced: true }
         });
+        if !is_forced && self.log.get_removal(device_id).is_none() {
+            let mut rosters = self.log.rosters.values();
+            let roster = rosters.rfind(|roster| roster.contains_key(&device_id));
+            let member_ids = Vec::from_iter(roster.into_iter().flat_map(Roster::keys).copied());
+            self.record_unforced_removal(device_id, &member_ids);
+        }
         let new_removal = Removal {
             is_forced,
             was_abandoned: self.is_abandoned(device_id),

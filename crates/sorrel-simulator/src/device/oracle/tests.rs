@@ -254,7 +254,7 @@ fn rejects_a_release_with_one_holder_or_with_a_removed_second_one() {
 }
 
 #[test]
-fn rejects_a_release_whose_holders_are_a_copy_and_its_original() {
+fn rejects_a_release_whose_holders_are_a_copy_and_the_original_that_it_has_replaced() {
     let mut simulation = Simulation::from_seed(1);
     let [author, dormant_device] = simulation.create_group();
     simulation.set_presence(dormant_device, Presence::Asleep);
@@ -263,14 +263,54 @@ fn rejects_a_release_whose_holders_are_a_copy_and_its_original() {
     simulation.run_for(MINUTE);
     let clone = simulation.restore_backup(&backup);
     simulation.run_for(MINUTE);
-    assert_eq!(
-        simulation.list_roster(author),
-        [author, dormant_device, clone]
-    );
     assert!(simulation.holds_blob(clone, blob));
+    check_release(&mut simulation, author, dormant_device).unwrap();
+
+    let backup = simulation.take_closed_backup(clone);
+    simulation.send_blob(author, b"second");
+    simulation.run_for(MINUTE);
+    simulation.destroy(author);
+    simulation.destroy(clone);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_roster(restored).len(), 4);
+    assert!(simulation.holds_blob(restored, blob));
     assert_violation!(
-        check_release(&mut simulation, author, dormant_device),
+        check_release(&mut simulation, restored, dormant_device),
         UnsafeRelease
+    );
+}
+
+#[test]
+fn rejects_a_wipe_of_the_last_holder_and_a_loss_after_its_departure() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, peer] = simulation.create_group();
+    let blob = simulation.send_blob(author, b"first");
+    simulation.run_until_converged();
+    assert_violation!(
+        simulation.oracle.check_safe_to_wipe(author, None, &[peer]),
+        UnsafeWipe
+    );
+    simulation.prune(peer);
+    let new_device = simulation.add_dormant_device(author);
+    assert_violation!(
+        simulation.oracle.check_safe_to_wipe(author, None, &[]),
+        UnsafeWipe
+    );
+
+    simulation
+        .oracle
+        .check_departures(new_device, blob)
+        .unwrap();
+    let (author_id, member_ids) = (
+        simulation.get_device_id(author),
+        simulation.oracle.list_roster(author),
+    );
+    (simulation.oracle).record_unforced_removal(author_id, &member_ids);
+    simulation.destroy(author);
+    assert_violation!(
+        check_loss(&mut simulation, [author, new_device], 1),
+        LossAfterDeparture
     );
 }
 

@@ -91,6 +91,17 @@ pub enum Violation {
     PrematureSynced { device: DeviceHandle, blob: BlobId },
     #[error("hidden exclusive blob: {device:?} has exclusive_count=0, and alone holds {blob:?}")]
     HiddenExclusiveBlob { device: DeviceHandle, blob: BlobId },
+    #[error("unsafe wipe: {device:?} is safe to wipe, and no other member keeps {blob:?}")]
+    UnsafeWipe { device: DeviceHandle, blob: BlobId },
+    #[error(
+        "loss after departure: {device:?} has lost {blob:?}, which {departed_device:?} held when \
+         it was safe to wipe or was removed without force"
+    )]
+    LossAfterDeparture {
+        device: DeviceHandle,
+        blob: BlobId,
+        departed_device: DeviceHandle,
+    },
     #[error("sent after removal: {device:?} began to upload {blob:?} after its removal returned")]
     SentAfterRemoval { device: DeviceHandle, blob: BlobId },
     #[error("synced after removal: {device:?} began its drain after its removal returned")]

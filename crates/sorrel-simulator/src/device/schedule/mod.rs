@@ -6,6 +6,7 @@
 
 mod backlogs;
 mod cluster_rounds;
+mod departures;
 mod idle_clone;
 mod operations;
 mod wake_ups;
@@ -173,6 +174,7 @@ impl Schedule {
         }
         self.simulation.stop_faults();
         self.stop_cluster_faults();
+        self.end_handovers();
         let has_converged = self.simulation.run_until_converged_with_removals();
         // A device that waits to be added reads its welcome slot on each connection.
         for device in self.simulation.list_live_devices() {

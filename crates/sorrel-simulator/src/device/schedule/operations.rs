@@ -49,6 +49,10 @@ pub enum Operation {
     Remove,
     ForceRemoval,
     Leave,
+    /// Destroys a device as soon as it is safe to wipe.
+    HandOver,
+    /// Adds a device, lets the others prune, and wipes the adder as soon as it may.
+    Replace,
     InjectSeal,
     TakeBackup,
     /// Replaces a device with one of its backups.
@@ -92,6 +96,8 @@ const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::Remove, 6),
     (Operation::ForceRemoval, 3),
     (Operation::Leave, 2),
+    (Operation::HandOver, 2),
+    (Operation::Replace, 2),
     (Operation::InjectSeal, 1),
     (Operation::TakeBackup, 8),
     (Operation::Restore, 5),
@@ -160,7 +166,10 @@ impl Schedule {
             Operation::Prune => drop(simulation.try_prune(device)?),
             Operation::Restart => simulation.restart(device),
             Operation::RequestSync if rng.random() => simulation.request_sync(device),
-            Operation::RequestSync => simulation.request_acknowledgments(device)?,
+            Operation::RequestSync => {
+                // A handover to itself polls every member, and never succeeds.
+                simulation.start_handover(device, Some(simulation.get_device_id(device)));
+            }
             Operation::ReadStatus => drop(simulation.get_status(device)),
             Operation::SetLink => simulation.set_link(device, sample_link(rng)),
             Operation::SetClock => {
@@ -216,6 +225,8 @@ impl Schedule {
                     (self.simulation).request_departure(device, self.rng.random_ratio(1, 3))?;
                 }
             }
+            Operation::HandOver => self.hand_over(device),
+            Operation::Replace => self.replace_device(device)?,
             Operation::TakeBackup => self.backups.push(match rng.random() {
                 true => simulation.take_backup(device),
                 false => simulation.take_closed_backup(device),
@@ -258,12 +269,12 @@ impl Schedule {
         self.simulation.set_presence(survivor, Presence::Online);
     }
 
-    fn has_other_member(&self, device: DeviceHandle) -> bool {
+    pub(super) fn has_other_member(&self, device: DeviceHandle) -> bool {
         let mut devices = self.simulation.list_live_devices().into_iter();
         devices.any(|other| other != device && self.simulation.oracle.is_member(other))
     }
 
-    fn can_install_device(&self) -> bool {
+    pub(super) fn can_install_device(&self) -> bool {
         self.simulation.hosts.len() < MAX_INSTALLATIONS
             && self.simulation.list_live_devices().len() < MAX_LIVE_DEVICES
     }

@@ -70,12 +70,6 @@ impl Simulation {
         }
     }
 
-    /// Lets `device` ask the other members what they have.
-    pub fn request_acknowledgments(&mut self, device: DeviceHandle) -> Result<(), DeviceError> {
-        self.log("op", format_args!("{device:?} requests acknowledgments"));
-        self.call_device(device, SimulatedDevice::request_acknowledgments, |_, ()| ())
-    }
-
     /// Lets the app of `device` prune all that it has read. Returns the number of deleted records.
     pub fn prune(&mut self, device: DeviceHandle) -> u64 {
         let result = self.try_prune(device);

@@ -218,6 +218,7 @@ impl Simulation {
             push: Default::default(),
             blocked_recipients: Vec::new(),
             clock_offset_ms: 0,
+            is_wiped_after_departure: false,
             events: Vec::new(),
             connection_attempt_count: 0,
             uploaded_bytes: 0,

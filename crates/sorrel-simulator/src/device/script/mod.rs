@@ -2,9 +2,11 @@
 
 mod app;
 mod devices;
+mod handover;
 mod push;
 mod relay;
 mod roster;
 
 pub use devices::{Backup, LOW_MEMORY_BLOB_BYTES, ProcessKind};
+pub(super) use handover::RunningHandover;
 pub(super) use push::PushHost;

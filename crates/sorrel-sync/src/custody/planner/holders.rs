@@ -1,8 +1,11 @@
 //! Keeps a second holder for released records, and releases what holders have uploaded.
 
+use std::ops::Range;
+
 use super::{LaggingPeer, Planner};
-use crate::custody::{Takeover, compute_releasable_seq};
+use crate::custody::Takeover;
 use crate::history::{Branch, BranchId};
+use crate::holders::{Seqs, build_seqs, find_run_end};
 use crate::identity::DeviceId;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
@@ -21,7 +24,11 @@ impl Planner<'_> {
         let taken_over_at = takeover.and_then(|takeover| takeover.taken_over_at);
         let is_author_gone = !self.responsive_ids.contains(&id.author)
             && taken_over_at.is_some_and(|time| self.schedule_unless_due(time + poll_timeout));
-        for (&owner_id, _) in group.peers.iter().filter(|(_, peer)| !peer.has_copy) {
+        let (holders, history) = (self.inputs.holders, self.inputs.history);
+        for owner_id in group
+            .iterate_peer_ids()
+            .filter(|&id| !holders.is_replaced(id))
+        {
             let watermarks = branch.get_watermarks(owner_id);
             let released_seq = if is_author_gone {
                 branch.head.seq
@@ -32,14 +39,24 @@ impl Planner<'_> {
             if released_seq <= after_seq {
                 continue;
             }
-            let holder_ids = Vec::from_iter(group.iterate_holder_ids().filter(|holder_id| {
-                self.responsive_ids.contains(holder_id)
-                    && branch.get_watermarks(*holder_id).acknowledged >= released_seq
-            }));
-            if !holder_ids.is_empty() {
-                self.check_holders(owner_id, &holder_ids);
-                continue;
+            let mut kept = holders.list_kept(history, id, owner_id, |id| self.is_reliable(id));
+            kept.extend(self.inputs.releases.list_spared(owner_id, id));
+            // The uploader's next release decides on these copies.
+            if let Some(stream) = self.inputs.outbox.find_stream(id) {
+                let releasable_seq = self
+                    .find_releasable_seq(branch, owner_id)
+                    .min(stream.get_head_seq(history));
+                kept.extend(build_seqs(watermarks.released_here..releasable_seq));
             }
+            let holder_ids =
+                Vec::from_iter(holders.iterate_keeper_ids(owner_id).filter(|&holder_id| {
+                    self.is_reliable(holder_id)
+                        && holders.holds_blob(history, id, released_seq, holder_id)
+                }));
+            self.check_holders(owner_id, &holder_ids);
+            let Some(unkept) = find_uncovered_span(&kept, after_seq..released_seq) else {
+                continue;
+            };
             // An owner that answers fetches the records by itself.
             let silent_since = self.inputs.liveness.get_silent_since(owner_id);
             if self.schedule_unless_due(
@@ -47,7 +64,7 @@ impl Planner<'_> {
             ) {
                 self.inputs
                     .transfers
-                    .start_redeposit(owner_id, id, after_seq, released_seq);
+                    .start_redeposit(owner_id, id, unkept.start, unkept.end);
             } else if silent_since.is_none()
                 && !self.inputs.exchange.is_polled(owner_id)
                 && self
@@ -56,6 +73,21 @@ impl Planner<'_> {
                 self.inputs
                     .exchange
                     .poll_fully(owner_id, &mut self.context.timers);
+            }
+        }
+    }
+
+    /// Deposits the blobs that only this device keeps, and that a member may have acknowledged with a
+    /// loss report. That member does not wait for them, and this device is about to be wiped.
+    pub(super) fn deposit_lost_blobs(&mut self, id: BranchId, branch: &Branch) {
+        let (holders, history) = (self.inputs.holders, self.inputs.history);
+        let owner_ids = self.inputs.group.iterate_peer_ids();
+        for owner_id in owner_ids.filter(|&id| !holders.is_replaced(id)) {
+            let acknowledged = branch.pruned_seq..branch.get_watermarks(owner_id).acknowledged;
+            let mut safe = holders.list_surely_received(history, id, owner_id);
+            safe.extend(holders.list_kept(history, id, owner_id, |id| self.is_reliable(id)));
+            if let Some(lost) = find_uncovered_span(&safe, acknowledged) {
+                (self.inputs.transfers).start_redeposit(owner_id, id, lost.start, lost.end);
             }
         }
     }
@@ -127,24 +159,28 @@ impl Planner<'_> {
 
     /// Ends the redeposits that their owner has read, and releases those that have a second holder.
     pub(super) fn release_redeposits(&mut self) {
-        let (group, history) = (self.inputs.group, self.inputs.history);
-        let get_branch = |id| history.find_branch(id).expect("branches are never deleted");
+        let (holders, history) = (self.inputs.holders, self.inputs.history);
+        // Returns the record through which the owner has received a redeposit that follows `after_seq`.
+        let find_received_seq = |owner_id, id, after_seq| {
+            find_run_end(
+                &holders.list_surely_received(history, id, owner_id),
+                after_seq,
+            )
+        };
         let (responsive_ids, busy_ids) = (&self.responsive_ids, &self.busy_ids);
         let redeposits = self
             .inputs
             .transfers
             .take_redeposits(|owner_id, id, redeposit| {
-                let held_seq = compute_releasable_seq(get_branch(id), owner_id, group, |id| {
-                    responsive_ids.contains(&id)
-                });
-                let acknowledged_seq = get_branch(id).get_watermarks(owner_id).acknowledged;
-                redeposit.through_seq <= held_seq.max(acknowledged_seq)
+                let is_reliable = |id| responsive_ids.contains(&id) && !holders.is_handing_over(id);
+                let kept = holders.list_kept(history, id, owner_id, is_reliable);
+                let received_seq = find_received_seq(owner_id, id, redeposit.after_seq);
+                (redeposit.through_seq <= received_seq
+                    || kept.contains(&(redeposit.through_seq - 1)))
                     && !busy_ids.contains(&owner_id)
             });
         for ((device_id, id), redeposit) in redeposits {
-            let after_seq = redeposit
-                .after_seq
-                .max(get_branch(id).get_watermarks(device_id).acknowledged);
+            let after_seq = find_received_seq(device_id, id, redeposit.after_seq);
             let peer = LaggingPeer {
                 device_id,
                 after_seq,
@@ -152,4 +188,10 @@ impl Planner<'_> {
             self.start_release(peer, id, redeposit.through_seq, Some(redeposit.number));
         }
     }
+}
+
+/// Returns the shortest range with every record of `range` that `seqs` lacks.
+fn find_uncovered_span(seqs: &Seqs, range: Range<u64>) -> Option<Range<u64>> {
+    let gaps = (!range.is_empty()).then(|| seqs.gaps(&range))?;
+    gaps.reduce(|first, last| first.start..last.end)
 }

@@ -1,0 +1,329 @@
+//! An acknowledgment is no possession: handovers, departures, pruning and releases need a holder.
+
+use sorrel_simulator::device::{
+    Backup, BlobId, DAY, DeviceHandle, MINUTE, Presence, SECOND, Simulation,
+};
+use sorrel_sync::Rejection;
+
+use crate::{
+    build_simulation_with_quota, evict_copies, list_sorted_inbox, send_until_sent,
+    wake_and_converge,
+};
+
+const BLOB_COUNT: usize = 10;
+const EXCLUSIVE_BLOBS: Result<(), Rejection> = Err(Rejection::ExclusiveBlobs {
+    blob_count: BLOB_COUNT as u64,
+});
+
+/// Returns a group in which every member has the blobs of the first.
+fn create_group_with_blobs<const SIZE: usize>() -> (Simulation, [DeviceHandle; SIZE], Vec<BlobId>) {
+    let mut simulation = Simulation::from_seed(1);
+    let devices = simulation.create_group();
+    let blobs = deliver_blobs(&mut simulation, devices[0]);
+    (simulation, devices, blobs)
+}
+
+fn deliver_blobs(simulation: &mut Simulation, sender: DeviceHandle) -> Vec<BlobId> {
+    let blobs = send_until_sent(simulation, sender, BLOB_COUNT);
+    simulation.run_until_converged();
+    blobs
+}
+
+/// Returns whether `device` is safe to wipe, and so destroyed, within a minute.
+fn try_handover(
+    simulation: &mut Simulation,
+    device: DeviceHandle,
+    successor: Option<DeviceHandle>,
+) -> bool {
+    let successor_id = successor.map(|successor| simulation.get_device_id(successor));
+    simulation.start_handover(device, successor_id);
+    simulation.run_for(MINUTE);
+    simulation.cancel_handover(device);
+    simulation.is_destroyed(device)
+}
+
+fn try_leave(simulation: &mut Simulation, device: DeviceHandle) -> Result<(), Rejection> {
+    let change_id = simulation.request_departure(device, false).unwrap();
+    simulation.wait_for_change(device, change_id)
+}
+
+/// Destroys `device`, and runs until its `backup` has joined. That is asleep then, and has fetched nothing.
+fn restore_briefly(
+    simulation: &mut Simulation,
+    device: DeviceHandle,
+    backup: &Backup,
+    peer: DeviceHandle,
+) -> DeviceHandle {
+    simulation.destroy(device);
+    simulation.set_presence(peer, Presence::Asleep);
+    let restored = simulation.restore_backup(backup);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(restored, Presence::Asleep);
+    simulation.set_presence(peer, Presence::Online);
+    simulation.run_for(MINUTE);
+    restored
+}
+
+/// Returns a phone, a laptop that is asleep and has a loss report for the blobs, and a restored tablet
+/// that alone has them.
+fn restore_only_holder() -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
+    let (mut simulation, [phone, tablet], blobs) = create_group_with_blobs();
+    let backup = simulation.take_backup(tablet);
+    for device in [phone, tablet] {
+        assert_eq!(simulation.prune(device), BLOB_COUNT as u64);
+    }
+    let laptop = simulation.add_device(phone);
+    simulation.run_until_converged();
+    assert_eq!(simulation.list_lost_blobs(laptop), blobs);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.destroy(tablet);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    (simulation, [phone, laptop, restored], blobs)
+}
+
+#[test]
+fn keeps_the_last_holder_until_the_new_member_has_what_the_others_have_pruned() {
+    let (mut simulation, [old_phone, laptop], blobs) = create_group_with_blobs();
+    simulation.prune(laptop);
+    let new_phone = simulation.add_dormant_device(old_phone);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.get_status(old_phone).exclusive_count, 10);
+    assert!(!try_handover(&mut simulation, old_phone, None));
+    assert!(!try_handover(&mut simulation, old_phone, Some(laptop)));
+    assert_eq!(try_leave(&mut simulation, old_phone), EXCLUSIVE_BLOBS);
+    assert_eq!(simulation.remove_device(laptop, old_phone), EXCLUSIVE_BLOBS);
+
+    simulation.set_presence(new_phone, Presence::Online);
+    assert!(try_handover(&mut simulation, old_phone, None));
+    assert_eq!(simulation.list_inbox(new_phone), blobs);
+    assert_eq!(simulation.remove_device(laptop, old_phone), Ok(()));
+}
+
+#[test]
+fn uploads_the_history_that_the_other_members_have_pruned() {
+    let (mut simulation, [phone, laptop], mut blobs) = create_group_with_blobs();
+    simulation.prune(laptop);
+    blobs.extend(deliver_blobs(&mut simulation, phone));
+    simulation.set_presence(laptop, Presence::Asleep);
+    let tablet = simulation.add_dormant_device(phone);
+    simulation.run_for(MINUTE);
+    simulation.destroy(phone);
+
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(tablet), blobs);
+}
+
+#[test]
+fn deposits_the_history_that_a_holder_has_pruned_before_it_heard_of_the_new_member() {
+    let (mut simulation, [phone, laptop], blobs) = create_group_with_blobs();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let tablet = simulation.add_dormant_device(phone);
+    assert_eq!(simulation.prune(laptop), 10);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_sessions(21 * DAY, 21);
+    simulation.destroy(phone);
+
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(tablet), blobs);
+}
+
+#[test]
+fn hands_over_blobs_that_every_member_has_received_and_pruned() {
+    let (mut simulation, [phone, laptop], _) = create_group_with_blobs();
+    simulation.prune(laptop);
+    assert!(try_handover(&mut simulation, phone, None));
+}
+
+#[test]
+fn counts_no_holder_before_it_has_heard_of_the_new_member() {
+    let (mut simulation, [old_phone, tablet], blobs) = create_group_with_blobs();
+    simulation.set_presence(tablet, Presence::Asleep);
+    let new_phone = simulation.add_dormant_device(old_phone);
+    assert_eq!(try_leave(&mut simulation, old_phone), EXCLUSIVE_BLOBS);
+
+    // The two are never online together.
+    for (awake, asleep) in [(tablet, old_phone), (old_phone, tablet)] {
+        simulation.set_presence(asleep, Presence::Asleep);
+        simulation.set_presence(awake, Presence::Online);
+        simulation.run_for(MINUTE);
+    }
+    assert_eq!(try_leave(&mut simulation, old_phone), Ok(()));
+
+    assert_eq!(simulation.prune(tablet), 0);
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(new_phone), blobs);
+}
+
+#[test]
+fn hands_over_to_a_member_with_a_loss_report_only_once_it_has_recovered_the_blobs() {
+    let (mut simulation, [_, laptop, tablet], blobs) = restore_only_holder();
+    assert_eq!(simulation.get_status(tablet).exclusive_count, 10);
+    assert!(!try_handover(&mut simulation, tablet, Some(laptop)));
+
+    simulation.set_presence(laptop, Presence::Online);
+
+    assert!(try_handover(&mut simulation, tablet, Some(laptop)));
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+#[test]
+fn deposits_blobs_that_a_member_has_reported_lost_during_a_handover() {
+    let (mut simulation, [_, laptop, tablet], blobs) = restore_only_holder();
+    assert!(!try_handover(&mut simulation, tablet, None));
+    simulation.set_presence(tablet, Presence::Asleep);
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+#[test]
+fn prunes_blobs_that_a_member_has_reported_lost_only_once_it_has_recovered_them() {
+    let (mut simulation, [_, laptop, tablet], blobs) = restore_only_holder();
+    assert_eq!(simulation.prune(tablet), 0);
+
+    wake_and_converge(&mut simulation);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+#[test]
+fn recovers_lost_blobs_from_a_member_that_has_recovered_them() {
+    let (mut simulation, [phone, laptop, tablet], blobs) = restore_only_holder();
+    let desktop = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(desktop), blobs);
+    assert_eq!(try_leave(&mut simulation, tablet), Ok(()));
+    assert_eq!(simulation.prune(desktop), 0);
+
+    wake_and_converge(&mut simulation);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+#[test]
+fn counts_no_storage_that_a_restore_has_replaced() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, laptop] = simulation.create_group();
+    let backup = simulation.take_backup(laptop);
+    let mut blobs = deliver_blobs(&mut simulation, phone);
+    let restored = restore_briefly(&mut simulation, laptop, &backup, phone);
+    assert!(!try_handover(&mut simulation, phone, Some(laptop)));
+
+    wake_and_converge(&mut simulation);
+    blobs.extend(deliver_blobs(&mut simulation, phone));
+    let restored = restore_briefly(&mut simulation, restored, &backup, phone);
+    assert_eq!(simulation.get_status(phone).exclusive_count, 20);
+    assert!(try_leave(&mut simulation, phone).is_err());
+
+    simulation.set_presence(restored, Presence::Online);
+    assert!(try_handover(&mut simulation, phone, None));
+    assert_eq!(list_sorted_inbox(&simulation, restored), blobs);
+}
+
+#[test]
+fn hands_over_only_on_an_answer_that_follows_the_call() {
+    let (mut simulation, [phone, laptop], _) = create_group_with_blobs();
+    simulation.set_presence(laptop, Presence::Asleep);
+    assert!(!try_handover(&mut simulation, phone, None));
+    // This answer is to the first call.
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.set_presence(phone, Presence::Online);
+    simulation.start_handover(phone, None);
+    simulation.run_for(MINUTE);
+
+    // The two are never online together, and the call stays open.
+    for (awake, asleep) in [(laptop, phone), (phone, laptop)] {
+        assert!(!simulation.is_destroyed(phone));
+        simulation.set_presence(asleep, Presence::Asleep);
+        simulation.set_presence(awake, Presence::Online);
+        simulation.run_for(MINUTE);
+    }
+    assert!(simulation.is_destroyed(phone));
+}
+
+#[test]
+fn counts_no_member_whose_removal_is_pending() {
+    let (mut simulation, [tablet, old_phone], blobs) = create_group_with_blobs();
+    let new_phone = simulation.add_dormant_device(old_phone);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_status(old_phone).exclusive_count, 0);
+    simulation.set_presence(old_phone, Presence::Offline);
+    let tablet_id = simulation.get_device_id(tablet);
+    (simulation.request_removal(old_phone, tablet_id, false)).unwrap();
+    assert_eq!(simulation.get_status(old_phone).exclusive_count, 10);
+
+    simulation.set_presence(old_phone, Presence::Online);
+    assert!(!try_handover(&mut simulation, old_phone, None));
+
+    simulation.set_presence(new_phone, Presence::Online);
+    assert!(try_handover(&mut simulation, old_phone, None));
+    assert_eq!(simulation.list_inbox(new_phone), blobs);
+}
+
+#[test]
+fn wipes_only_one_of_two_holders_that_hand_over_to_each_other() {
+    let (mut simulation, holders @ [phone, tablet], blobs) = create_group_with_blobs();
+    let new_phone = simulation.add_dormant_device(phone);
+    simulation.run_for(MINUTE);
+    for device in holders {
+        simulation.start_handover(device, None);
+    }
+    simulation.run_for(MINUTE);
+    assert!(
+        !holders
+            .iter()
+            .any(|&device| simulation.is_destroyed(device))
+    );
+
+    simulation.cancel_handover(tablet);
+    simulation.run_for(MINUTE);
+    assert!(simulation.is_destroyed(phone));
+    assert_eq!(try_leave(&mut simulation, tablet), EXCLUSIVE_BLOBS);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(new_phone), blobs);
+}
+
+#[test]
+fn counts_a_device_again_whose_handover_has_ended_with_its_process() {
+    let (mut simulation, [phone, tablet], _) = create_group_with_blobs();
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.start_handover(phone, None);
+    simulation.run_for(10 * SECOND);
+    simulation.restart(phone);
+
+    wake_and_converge(&mut simulation);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(try_leave(&mut simulation, tablet), Ok(()));
+}
+
+#[test]
+fn counts_a_device_that_has_answered_since_its_clone_joined() {
+    let mut simulation = build_simulation_with_quota(1, 100);
+    let [phone, tablet, laptop] = simulation.create_group();
+    let backup = simulation.take_backup(tablet);
+    deliver_blobs(&mut simulation, phone);
+    let clone = simulation.restore_backup(&backup);
+    simulation.run_until_converged();
+    simulation.remove_device(tablet, clone).unwrap();
+    simulation.set_presence(laptop, Presence::Asleep);
+
+    send_until_sent(&mut simulation, phone, 300);
+
+    evict_copies(&mut simulation, laptop);
+    assert_eq!(simulation.get_status(phone).exclusive_count, 0);
+}

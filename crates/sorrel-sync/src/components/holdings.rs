@@ -1,0 +1,54 @@
+//! Keeps the members informed of what this device holds, and guards the departure of a device.
+
+use super::Components;
+use crate::context::Context;
+use crate::database::Database;
+use crate::group::Group;
+use crate::holders::Holders;
+use crate::identity::DeviceId;
+use crate::storage::StorageResult;
+
+impl Components {
+    /// Makes the statuses due that the holder rule depends on. All mailboxes are drained.
+    pub(super) fn exchange_holdings(&mut self, group: &Group, context: &mut Context) {
+        let (history, exchange) = (&self.history, &mut self.exchange);
+        self.holdings
+            .announce_losses((group, history), exchange, &mut context.timers);
+        self.handover
+            .drive((group, history), &mut self.holdings, exchange, context);
+        let sources = (&self.roster, &self.holdings);
+        let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
+        self.handover
+            .repeat_polls((&holders, history), exchange, context);
+        for peer_id in holders.iterate_unrecorded_ids() {
+            if !exchange.is_polled(peer_id) {
+                exchange.poll_fully(peer_id, &mut context.timers);
+            }
+        }
+    }
+
+    /// Counts the blobs that the group could lose through the first queued change.
+    pub(super) fn count_departing_blobs(
+        &self,
+        group: &Group,
+        database: &mut Database,
+    ) -> StorageResult<u64> {
+        let holders = self.build_holders();
+        match self.changes.get_removal_target() {
+            None => Ok(holders.count_exclusive(&self.history)),
+            Some(target_id) if group.peers.contains_key(&target_id) => {
+                holders.count_exclusive_of(target_id, &self.history, database)
+            }
+            Some(_) => Ok(0),
+        }
+    }
+
+    /// Returns whether the answers to this process's handover cover every stored blob.
+    pub fn has_handed_over(&self, successor_id: Option<DeviceId>) -> bool {
+        let has_answered = |peer_id| self.handover.has_answer(peer_id, &self.holdings);
+        self.get_group()
+            .is_some_and(|group| self.handover.are_uploaded(group, &self.exchange))
+            && self.changes.count_pending() == 0
+            && (self.build_holders()).count_unsafe(&self.history, successor_id, has_answered) == 0
+    }
+}

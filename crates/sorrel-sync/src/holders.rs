@@ -1,0 +1,369 @@
+//! The holder rule: which members have a blob, and will keep it for a member that lacks it.
+//!
+//! An acknowledgment only says that a member needs no further copy. It may have reported the blob as
+//! lost, have pruned it, be about to, or be gone. So whatever deletes a copy, or lets a device go, asks
+//! [`Holders`].
+
+mod handover;
+mod holdings;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+pub use self::handover::Handover;
+pub(crate) use self::handover::{HandoverPolls, HandoverSlot};
+use self::holdings::PeerHoldings;
+#[cfg(test)]
+pub(crate) use self::holdings::StoredHoldings;
+pub(crate) use self::holdings::{Holdings, build_sender_lag};
+use crate::changes::Changes;
+use crate::database::Database;
+use crate::history::{BranchId, History};
+use crate::identity::DeviceId;
+use crate::liveness::Liveness;
+use crate::roster::Roster;
+use crate::storage::StorageResult;
+
+/// Records on the path of one branch. The range `a..b` has those with `a < seq <= b`.
+pub(crate) type Seqs = RangeSet<u64>;
+
+/// The other members, as of one moment in a transaction.
+pub(crate) struct Holders<'a> {
+    roster: &'a Roster,
+    members: BTreeMap<DeviceId, Member<'a>>,
+}
+
+struct Member<'a> {
+    holdings: Option<&'a PeerHoldings>,
+    first_epoch: u64,
+    /// The epoch of its last full status. It prunes nothing that a member of that epoch lacks.
+    reported_epoch: Option<u64>,
+    /// It has not reported since the last copy of its directory joined, so its storage may be gone.
+    is_replaced: bool,
+    is_removal_pending: bool,
+    /// It has not reported since this device joined, and a copy may have brought back what it has lost.
+    has_unknown_losses: bool,
+}
+
+impl<'a> Holders<'a> {
+    pub fn new(
+        own_id: DeviceId,
+        (roster, holdings): (&'a Roster, &'a Holdings),
+        liveness: &Liveness,
+        changes: &Changes,
+    ) -> Self {
+        let mut copy_epochs = BTreeMap::<DeviceId, u64>::new();
+        for (_, listing) in roster.iterate_listings() {
+            if listing.member.previous_id.is_some() {
+                let epoch = copy_epochs.entry(listing.member.holder_id).or_default();
+                *epoch = listing.first_epoch.max(*epoch);
+            }
+        }
+        let own_epoch = roster.get_listing(own_id).map(|own| own.first_epoch);
+        let listings = roster.iterate_listings();
+        let listings =
+            listings.filter(|(id, listing)| *id != own_id && listing.end_epoch.is_none());
+        let members = listings.map(|(id, listing)| {
+            let holdings = holdings.get_peer(id);
+            let holdings_epoch = holdings.map(|holdings| holdings.epoch);
+            let reported_epoch = holdings_epoch.max(liveness.get_inventory_epoch(id));
+            let member = Member {
+                holdings,
+                first_epoch: listing.first_epoch,
+                reported_epoch,
+                is_replaced: reported_epoch < copy_epochs.get(&listing.member.holder_id).copied(),
+                is_removal_pending: changes.has_queued_removal(id),
+                has_unknown_losses: own_epoch.is_none()
+                    || !copy_epochs.is_empty() && holdings_epoch < own_epoch,
+            };
+            (id, member)
+        });
+        Self {
+            roster,
+            members: members.collect(),
+        }
+    }
+
+    /// Iterates over the members whose storage this device may rely on.
+    pub fn iterate_holder_ids(&self) -> impl Iterator<Item = DeviceId> + Clone {
+        let members = self.members.iter();
+        members
+            .filter(|(_, member)| !member.is_replaced && !member.is_removal_pending)
+            .map(|(&id, _)| id)
+    }
+
+    /// Iterates over the holders that know of the member `owner_id`, and so keep what it lacks.
+    pub fn iterate_keeper_ids(&self, owner_id: DeviceId) -> impl Iterator<Item = DeviceId> + Clone {
+        let first_epoch = Some(self.members[&owner_id].first_epoch);
+        self.iterate_holder_ids()
+            .filter(move |&id| id != owner_id && self.members[&id].reported_epoch >= first_epoch)
+    }
+
+    /// Iterates over the members whose losses matter, and whose last full status was read before this
+    /// storage recorded them.
+    pub fn iterate_unrecorded_ids(&self) -> impl Iterator<Item = DeviceId> {
+        let members = self.members.iter().filter(|(_, member)| {
+            member.has_unknown_losses
+                && member.holdings.is_none()
+                && member.reported_epoch.is_some()
+        });
+        members.map(|(&id, _)| id)
+    }
+
+    /// Returns whether a copy of the member `device_id` may have replaced its storage.
+    pub fn is_replaced(&self, device_id: DeviceId) -> bool {
+        self.members[&device_id].is_replaced
+    }
+
+    /// Returns whether the member `device_id` has said that it is about to be wiped.
+    pub fn is_handing_over(&self, device_id: DeviceId) -> bool {
+        let holdings = self.members[&device_id].holdings;
+        holdings.is_some_and(|holdings| holdings.is_handing_over)
+    }
+
+    /// The rule. Lists the blobs of the branch `id` that a member which satisfies `is_counted` holds,
+    /// and will keep until the member `owner_id` has received them.
+    pub fn list_kept(
+        &self,
+        history: &History,
+        id: BranchId,
+        owner_id: DeviceId,
+        is_counted: impl Fn(DeviceId) -> bool,
+    ) -> Seqs {
+        let keeper_ids = self.iterate_keeper_ids(owner_id);
+        let keeper_ids = keeper_ids.filter(|&keeper_id| is_counted(keeper_id));
+        Seqs::from_iter(keeper_ids.flat_map(|keeper_id| self.list_held(history, id, keeper_id)))
+    }
+
+    /// Lists the blobs of the branch `id` that the member `device_id` has neither lost nor pruned.
+    pub fn list_held(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
+        let pruned_seq = history.get_pruned_seq(id.author, device_id);
+        self.list_acknowledged(history, (id, device_id), pruned_seq, |branch| {
+            branch.pruned_seq
+        })
+    }
+
+    /// Returns the record through which this device may prune the branch `id`: every member has
+    /// received those blobs.
+    pub fn find_prunable_seq(&self, history: &History, id: BranchId) -> u64 {
+        let stored = get_stored_range(history, id);
+        let member_ids = self.members.keys();
+        let seqs = member_ids.map(|&member_id| {
+            find_run_end(
+                &self.list_surely_received(history, id, member_id),
+                stored.start,
+            )
+        });
+        seqs.fold(stored.end, u64::min)
+    }
+
+    /// Counts the stored blobs that the member `device_id` has not received.
+    pub fn count_unreceived(&self, history: &History, device_id: DeviceId) -> u64 {
+        count_stored_outside(history, |id| self.list_received(history, id, device_id))
+    }
+
+    /// Counts the stored blobs that the group could lose with this device.
+    pub fn count_exclusive(&self, history: &History) -> u64 {
+        self.count_unsafe(history, None, |_| true)
+    }
+
+    /// Counts the stored blobs that are not safe without this device, going by the holders that satisfy
+    /// `has_answered`.
+    ///
+    /// A blob is safe if it is kept for each member that lacks it, and if `successor_id` has received
+    /// it. Without a successor, a holder must still have it, unless all have pruned it.
+    pub fn count_unsafe(
+        &self,
+        history: &History,
+        successor_id: Option<DeviceId>,
+        has_answered: impl Fn(DeviceId) -> bool,
+    ) -> u64 {
+        let holder_ids = self.iterate_holder_ids();
+        let holder_ids = Vec::from_iter(holder_ids.filter(|&id| !self.is_handing_over(id)));
+        let is_counted = |id| holder_ids.contains(&id) && has_answered(id);
+        count_stored_outside(history, |id| {
+            let (mut safe, mut unconfirmed) = (Seqs::new(), Seqs::new());
+            for &holder_id in &holder_ids {
+                if !is_counted(holder_id) {
+                    unconfirmed.extend(self.list_held(history, id, holder_id));
+                } else if successor_id.is_none_or(|successor_id| successor_id == holder_id) {
+                    safe.extend(self.list_surely_received(history, id, holder_id));
+                }
+            }
+            if successor_id.is_none() && !unconfirmed.is_empty() {
+                for &holder_id in holder_ids.iter().filter(|&&id| is_counted(id)) {
+                    subtract(&mut unconfirmed, self.list_held(history, id, holder_id));
+                }
+                subtract(&mut safe, unconfirmed);
+            }
+            for &member_id in self.members.keys() {
+                let mut lacked = safe.clone();
+                subtract(
+                    &mut lacked,
+                    self.list_surely_received(history, id, member_id),
+                );
+                if !lacked.is_empty() {
+                    subtract(
+                        &mut lacked,
+                        self.list_kept(history, id, member_id, is_counted),
+                    );
+                    subtract(&mut safe, lacked);
+                }
+            }
+            safe
+        })
+    }
+
+    /// Counts the blobs that the group could lose with the member `target_id`, whose removal is
+    /// pending: this device has pruned or lost them, and a member lacks them.
+    pub fn count_exclusive_of(
+        &self,
+        target_id: DeviceId,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult<u64> {
+        let is_counted = |id| !self.is_handing_over(id);
+        let mut blob_count = 0;
+        for (id, branch) in history.iterate_branches() {
+            let mut possessed = self.list_held(history, id, target_id);
+            // It may have fetched blobs since its last report.
+            if self.members[&target_id].reported_epoch.is_some() {
+                let pruned_seq = history.get_pruned_seq(id.author, target_id);
+                possessed.extend(build_seqs(pruned_seq..branch.head.seq));
+            }
+            let pruned = &possessed & &build_seqs(branch.base.seq..branch.pruned_seq);
+            let mut exclusive = Seqs::new();
+            for &member_id in self.members.keys().filter(|&&id| id != target_id) {
+                let mut lacked = pruned.clone();
+                subtract(&mut lacked, self.list_received(history, id, member_id));
+                if !lacked.is_empty() {
+                    subtract(
+                        &mut lacked,
+                        self.list_kept(history, id, member_id, is_counted),
+                    );
+                    exclusive.extend(lacked);
+                }
+            }
+            blob_count += count_seqs(&exclusive);
+        }
+        for range in history.list_lost_ranges(database)? {
+            let Some(id) = history.locate_record(range.get_last_id(), database)? else {
+                continue;
+            };
+            let holds_last = |member_id| self.holds_blob(history, id, range.last.seq, member_id);
+            if holds_last(target_id)
+                && !self
+                    .iterate_holder_ids()
+                    .any(|id| is_counted(id) && holds_last(id))
+            {
+                let lost = build_seqs(range.after_seq..range.last.seq);
+                blob_count += count_seqs(&(&lost & &self.list_held(history, id, target_id)));
+            }
+        }
+        Ok(blob_count)
+    }
+
+    /// Returns whether the member `device_id` has the blob `seq` on the path of the branch `id`.
+    pub fn holds_blob(
+        &self,
+        history: &History,
+        id: BranchId,
+        seq: u64,
+        device_id: DeviceId,
+    ) -> bool {
+        self.list_held(history, id, device_id).contains(&(seq - 1))
+    }
+
+    /// Lists the blobs that the member `device_id` holds or has pruned, as far as its losses are known.
+    fn list_received(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
+        let holdings = self.members[&device_id].holdings;
+        let lost_seq = holdings.map_or(0, |holdings| holdings.get_lost_seq(id.author));
+        self.list_acknowledged(history, (id, device_id), lost_seq, |branch| branch.lost_seq)
+    }
+
+    /// Lists the blobs that the member `device_id` holds or has pruned: none while its losses are unknown.
+    pub fn list_surely_received(
+        &self,
+        history: &History,
+        id: BranchId,
+        device_id: DeviceId,
+    ) -> Seqs {
+        match self.members[&device_id].has_unknown_losses {
+            true => Seqs::new(),
+            false => self.list_received(history, id, device_id),
+        }
+    }
+
+    /// Lists the acknowledged records above `after_seq`, which holds for all branches of the author, and
+    /// those above `get_start` of each branch that the member has reported.
+    fn list_acknowledged(
+        &self,
+        history: &History,
+        (id, device_id): (BranchId, DeviceId),
+        after_seq: u64,
+        get_start: impl Fn(&holdings::ReportedBranch) -> u64,
+    ) -> Seqs {
+        let acknowledged_seq = history.get_watermarks(id, device_id).acknowledged;
+        let mut seqs = build_seqs(after_seq..acknowledged_seq);
+        let holdings = self.members[&device_id].holdings;
+        for branch in holdings
+            .iter()
+            .flat_map(|holdings| holdings.get_branches(id.author))
+        {
+            let shared_seq = match branch.index {
+                None => 0,
+                Some(index) if history.has_copy(id.author, self.roster) => {
+                    history.get_stream_of(id).find_shared_seq(index, id.index)
+                }
+                // Without a fork, a sequence number names one record on both sides of a loss.
+                Some(_) => u64::MAX,
+            };
+            let through_seq = shared_seq.min(branch.head.seq).min(acknowledged_seq);
+            seqs.extend(build_seqs(get_start(branch)..through_seq));
+        }
+        seqs
+    }
+}
+
+/// Returns the last record of the unbroken run in `seqs` that follows `after_seq`, or `after_seq`.
+pub(crate) fn find_run_end(seqs: &Seqs, after_seq: u64) -> u64 {
+    seqs.get(&after_seq).map_or(after_seq, |run| run.end)
+}
+
+/// Returns the record before the unbroken run in `seqs` that has `seq`, or `seq`.
+pub(crate) fn find_run_start(seqs: &Seqs, seq: u64) -> u64 {
+    let run = seq.checked_sub(1).and_then(|index| seqs.get(&index));
+    run.map_or(seq, |run| run.start)
+}
+
+/// Returns the records of the branch `id` itself whose blobs this device has.
+fn get_stored_range(history: &History, id: BranchId) -> Range<u64> {
+    let branch = &history.get_stream_of(id).branches[id.index];
+    branch.pruned_seq..branch.head.seq
+}
+
+/// Counts the stored blobs that `list_seqs` omits for their branch, and all behind a gap.
+fn count_stored_outside(history: &History, list_seqs: impl Fn(BranchId) -> Seqs) -> u64 {
+    let counts = history.iterate_branches().map(|(id, _)| {
+        let mut stored = build_seqs(get_stored_range(history, id));
+        if !stored.is_empty() {
+            subtract(&mut stored, list_seqs(id));
+        }
+        count_seqs(&stored)
+    });
+    counts.sum::<u64>() + history.count_orphans()
+}
+
+pub(crate) fn build_seqs(range: Range<u64>) -> Seqs {
+    Seqs::from_iter((!range.is_empty()).then_some(range))
+}
+
+fn count_seqs(seqs: &Seqs) -> u64 {
+    seqs.iter().map(|range| range.end - range.start).sum()
+}
+
+pub(crate) fn subtract(seqs: &mut Seqs, removed: Seqs) {
+    removed.into_iter().for_each(|range| seqs.remove(range));
+}

@@ -1,0 +1,147 @@
+//! Asks the members what they hold, for a device that is about to be wiped.
+//!
+//! The polls also tell them not to count this device as a holder. Otherwise two devices could each be
+//! wiped on the strength of the other.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use super::{Holders, Holdings};
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::group::Group;
+use crate::history::History;
+use crate::identity::DeviceId;
+use crate::timers::Timer;
+
+/// A running [handover](crate::Device::start_handover). Dropping it cancels one that has not succeeded.
+#[must_use]
+pub struct Handover(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
+
+/// Whether this process hands over. Unlike a component, it outlives a rollback.
+#[derive(Default)]
+pub(crate) struct HandoverSlot {
+    running: Weak<()>,
+    has_succeeded: bool,
+}
+
+/// The polls of this process's handover.
+#[derive(Default)]
+pub(crate) struct HandoverPolls {
+    /// The epoch and the own ID that `polls` belong to.
+    subject: Option<(u64, DeviceId)>,
+    polls: BTreeMap<DeviceId, Poll>,
+    /// This process has ended the handover of an earlier one, or its own.
+    has_retracted: bool,
+}
+
+struct Poll {
+    /// The first status that was built after the handover began.
+    first_counter: u64,
+    /// The number of inbox entries at the last poll.
+    entry_count: u64,
+}
+
+impl HandoverSlot {
+    pub fn start_handover(&mut self) -> Handover {
+        let token = self.running.upgrade().unwrap_or_default();
+        self.running = Arc::downgrade(&token);
+        Handover(token)
+    }
+
+    /// The app may wipe the device at any time from now on.
+    pub fn record_success(&mut self) {
+        self.has_succeeded = true;
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.has_succeeded || self.running.strong_count() > 0
+    }
+}
+
+impl HandoverPolls {
+    /// Discards the answers so far.
+    pub fn restart_polls(&mut self) {
+        self.subject = None;
+    }
+
+    /// Polls every peer once per epoch, or tells them that the handover is over. All mailboxes are
+    /// drained, so the status counters are past those of any other copy of this storage.
+    pub fn drive(
+        &mut self,
+        (group, history): (&Group, &History),
+        holdings: &mut Holdings,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) {
+        let timers = &mut context.timers;
+        if !context.handover.is_active() {
+            self.subject = None;
+            if !std::mem::replace(&mut self.has_retracted, true) && holdings.is_handing_over() {
+                holdings.set_handing_over(false);
+                for peer_id in group.iterate_peer_ids() {
+                    exchange.announce(peer_id, timers);
+                }
+            }
+            return;
+        }
+        let subject = Some((group.epoch, group.own_id));
+        if self.subject != subject || !holdings.is_handing_over() {
+            holdings.set_handing_over(true);
+            (self.subject, self.has_retracted) = (subject, false);
+            let entry_count = history.get_inbox().count_appended();
+            let polls = group.iterate_peer_ids().map(|peer_id| {
+                let first_counter = exchange.announce(peer_id, timers);
+                exchange.poll(peer_id, timers);
+                (
+                    peer_id,
+                    Poll {
+                        first_counter,
+                        entry_count,
+                    },
+                )
+            });
+            self.polls = polls.collect();
+            timers.start(Timer::CustodyPlan, Duration::ZERO);
+        }
+    }
+
+    /// Polls the peers again that lack blobs which have arrived since. They acknowledge those to their
+    /// author only.
+    pub fn repeat_polls(
+        &mut self,
+        (holders, history): (&Holders, &History),
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) {
+        let entry_count = history.get_inbox().count_appended();
+        for (&peer_id, poll) in self.polls.iter_mut().filter(|_| self.subject.is_some()) {
+            if poll.entry_count != entry_count && !exchange.is_polled(peer_id) {
+                poll.entry_count = entry_count;
+                if holders.count_unreceived(history, peer_id) > 0 {
+                    exchange.poll_fully(peer_id, &mut context.timers);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the relay has confirmed or refused the poll of each peer in `group`.
+    pub fn are_uploaded(&self, group: &Group, exchange: &Exchange) -> bool {
+        self.subject == Some((group.epoch, group.own_id))
+            && self.polls.iter().all(|(&peer_id, poll)| {
+                exchange.is_confirmed(peer_id, poll.first_counter)
+                    || exchange.get_refusal(peer_id).is_some()
+            })
+    }
+
+    /// Returns whether `peer_id` has sent a full status after it had read its poll.
+    pub fn has_answer(&self, peer_id: DeviceId, holdings: &Holdings) -> bool {
+        let answer = holdings.get_peer(peer_id).zip(self.polls.get(&peer_id));
+        answer
+            .zip(self.subject)
+            .is_some_and(|((peer, poll), (epoch, _))| {
+                peer.epoch == epoch && peer.seen_counter >= poll.first_counter
+            })
+    }
+}

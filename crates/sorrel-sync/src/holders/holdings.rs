@@ -1,0 +1,224 @@
+//! What each peer's last full status says about its storage, beyond its acknowledgments.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::database::{Cached, Database, Direction, Singleton};
+use crate::exchange::Exchange;
+use crate::group::Group;
+use crate::history::History;
+use crate::identity::DeviceId;
+use crate::message::{Lag, Status};
+use crate::record::{Position, RecordId};
+use crate::roster::Roster;
+use crate::storage::StorageResult;
+use crate::timers::Timers;
+
+#[derive(Default)]
+pub(crate) struct Holdings(Cached<StoredHoldings>);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredHoldings {
+    peers: BTreeMap<DeviceId, PeerHoldings>,
+    /// The own losses and recovered records that every peer has been told of.
+    announced_losses: LossSummary,
+    /// Full statuses say that this device is about to be wiped.
+    is_handing_over: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PeerHoldings {
+    /// With `counter`, it orders the statuses.
+    pub epoch: u64,
+    counter: u64,
+    /// The last status of this device that the peer had seen.
+    pub seen_counter: u64,
+    pub is_handing_over: bool,
+    /// Has the authors of which it has reported a loss or several branches.
+    streams: BTreeMap<DeviceId, ReportedStream>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReportedStream {
+    /// The end of its highest loss report.
+    lost_seq: u64,
+    /// Empty if there is one, which the watermarks describe.
+    branches: Vec<ReportedBranch>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportedBranch {
+    pub head: Position,
+    /// The local branch that `head` is on, once that record is applied.
+    pub index: Option<usize>,
+    /// The path of the branch begins after this record.
+    pub lost_seq: u64,
+    pub pruned_seq: u64,
+}
+
+/// Changes with each loss report and each recovered record.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct LossSummary {
+    loss_count: usize,
+    head_seq_sum: u64,
+}
+
+impl Holdings {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.0.transfer(database, Singleton::Holdings, direction)
+    }
+
+    pub fn get_peer(&self, peer_id: DeviceId) -> Option<&PeerHoldings> {
+        self.0.peers.get(&peer_id)
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.0.is_handing_over
+    }
+
+    pub fn set_handing_over(&mut self, is_handing_over: bool) {
+        self.0.is_handing_over = is_handing_over;
+    }
+
+    pub fn remove_peer(&mut self, peer_id: DeviceId) {
+        self.0.peers.remove(&peer_id);
+    }
+
+    /// Applies a full `status` of the member `sender`, unless a later one is known.
+    pub fn apply_status(
+        &mut self,
+        sender: DeviceId,
+        status: &Status,
+        (roster, history): (&Roster, &History),
+        database: &mut Database,
+    ) -> StorageResult {
+        let (epoch, counter) = (status.report.epoch, status.counter);
+        let known = self.get_peer(sender);
+        if known.is_some_and(|known| (known.epoch, known.counter) > (epoch, counter)) {
+            return Ok(());
+        }
+        let mut members = roster.iterate_members_of(epoch);
+        let sender_index = members.position(|(id, _)| id == sender);
+        let (mut branches, mut is_handing_over) = (BTreeMap::<_, Vec<_>>::new(), false);
+        for summary in &status.report.summaries {
+            // An echo has no lags, and does not describe a branch of the sender.
+            let Some(lags) = &summary.lags else {
+                continue;
+            };
+            let head = summary.head.position;
+            let lag = lags
+                .iter()
+                .find(|lag| Some(lag.member_index) == sender_index);
+            is_handing_over |= lag.is_some_and(|lag| lag.unreleased_count == 0);
+            branches
+                .entry(summary.head.author)
+                .or_default()
+                .push(ReportedBranch {
+                    head,
+                    index: None,
+                    lost_seq: lag
+                        .map_or(0, |lag| head.seq.saturating_sub(lag.unacknowledged_count)),
+                    pruned_seq: summary.pruned_seq,
+                });
+        }
+        let streams = branches.into_iter().filter_map(|(author, mut branches)| {
+            let lost_seq = branches.iter().map(|branch| branch.lost_seq).max()?;
+            if branches.len() == 1 {
+                branches.clear();
+            }
+            (lost_seq > 0 || !branches.is_empty())
+                .then_some((author, ReportedStream { lost_seq, branches }))
+        });
+        let holdings = PeerHoldings {
+            epoch,
+            counter,
+            seen_counter: status.report.seen_counter,
+            is_handing_over,
+            streams: streams.collect(),
+        };
+        let authors = holdings.streams.keys().copied().collect();
+        self.0.peers.insert(sender, holdings);
+        self.locate_branches(&authors, history, database)
+    }
+
+    /// Finds the reported heads that the streams of `authors` have reached.
+    pub fn locate_branches(
+        &mut self,
+        authors: &BTreeSet<DeviceId>,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult {
+        let mut located = Vec::new();
+        for (&peer_id, peer) in &self.0.peers {
+            for &author in authors {
+                let branches = peer.get_branches(author).iter().enumerate();
+                for (index, branch) in branches.filter(|(_, branch)| branch.index.is_none()) {
+                    let position = branch.head;
+                    let id = history.locate_record(RecordId { author, position }, database)?;
+                    located.extend(id.map(|id| (peer_id, index, id)));
+                }
+            }
+        }
+        for (peer_id, index, id) in located {
+            let peer = self.0.peers.get_mut(&peer_id).expect("it was listed");
+            let stream = peer.streams.get_mut(&id.author).expect("it was listed");
+            stream.branches[index].index = Some(id.index);
+        }
+        Ok(())
+    }
+
+    /// Tells every peer of a new loss at once, and of recovered records when nothing more is missing.
+    pub fn announce_losses(
+        &mut self,
+        (group, history): (&Group, &History),
+        exchange: &mut Exchange,
+        timers: &mut Timers,
+    ) {
+        let mut losses = LossSummary::default();
+        for (id, branch) in history.iterate_branches() {
+            losses.loss_count += usize::from(id.index > 0 && branch.parent_index.is_none());
+            if history.get_stream_of(id).is_reported_lost(branch.head.seq) {
+                losses.head_seq_sum = losses.head_seq_sum.wrapping_add(branch.head.seq);
+            }
+        }
+        let announced = self.0.announced_losses;
+        if losses.loss_count != announced.loss_count
+            || losses != announced && history.count_missing_records() == 0
+        {
+            self.0.announced_losses = losses;
+            for peer_id in group.iterate_peer_ids() {
+                exchange.announce(peer_id, timers);
+            }
+        }
+    }
+}
+
+impl PeerHoldings {
+    pub fn get_lost_seq(&self, author: DeviceId) -> u64 {
+        self.streams
+            .get(&author)
+            .map_or(0, |stream| stream.lost_seq)
+    }
+
+    pub fn get_branches(&self, author: DeviceId) -> &[ReportedBranch] {
+        self.streams
+            .get(&author)
+            .map_or(&[], |stream| &stream.branches)
+    }
+}
+
+/// Returns the entry for the sender itself in the summary of a branch with the head `seq`, if it needs
+/// one. `lost_seq` is the record after which the path of the branch begins.
+pub(crate) fn build_sender_lag(
+    member_index: usize,
+    seq: u64,
+    lost_seq: u64,
+    is_handing_over: bool,
+) -> Option<Lag> {
+    (lost_seq > 0 || is_handing_over).then(|| Lag {
+        member_index,
+        unacknowledged_count: seq - lost_seq,
+        unreleased_count: if is_handing_over { 0 } else { seq },
+    })
+}
