@@ -176,3 +176,42 @@ tests:
         exp_samples:
           - {labels: '{alertname="SorrelNotifierUnavailable", instance="a"}', value: 1}
           - {labels: '{alertname="SorrelPushesFail", instance="n"}', value: 1}
+  - name: no shard has a majority, and connected devices write nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sorrel-gateway", instance="gateway"}', values: 1x70}
+      - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
+      - {series: 'sorrel_node_serving_shards{instance="a"}', values: 0x70}
+      - {series: 'sorrel_node_serving_shards{instance="b"}', values: 0x70}
+      - {series: 'sorrel_node_disk_stalled{instance="a"}', values: 1x70}
+      - {series: 'sorrel_node_rejoins_total{instance="b"}', values: 1x70}
+      - {series: 'sorrel_gateway_writes_total{instance="gateway"}', values: 50x70}
+      - {series: 'sorrel_gateway_failed_writes_total{instance="gateway"}', values: 0x70}
+      - {series: 'sorrel_gateway_answered_subscribes_total{instance="gateway"}', values: 8x70}
+      - {series: 'sorrel_gateway_failed_subscribes_total{instance="gateway"}', values: 0+16x70}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SorrelNoShardServed"}', value: 1}
+          - {labels: '{alertname="SorrelSubscriptionsFail", instance="gateway"}', value: 1}
+          - {labels: '{alertname="SorrelDiskStalled", instance="a"}', value: 1}
+          - {labels: '{alertname="SorrelNodeRejoined", instance="b"}', value: 1}
+      - expr: ALERTS{alertname="SorrelNodeRejoined"}
+        eval_time: 65m
+        exp_samples: []
+  - name: the relay keys of a gateway, the nodes and the devices differ
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sorrel-gateway", instance="gateway"}', values: 1x70}
+      - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
+      - {series: 'sorrel_gateway_node_links{instance="gateway"}', values: 3x70}
+      - {series: 'sorrel_gateway_unusable_relay_key{instance="gateway"}', values: 1x70}
+      - {series: 'sorrel_node_later_key_requests_total{instance="a"}', values: 0+4x70}
+      - {series: 'sorrel_node_confirmed_updates_total{instance="a"}', values: 0+1x70}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SorrelGatewayKeyRejected", instance="gateway"}', value: 1}
+          - {labels: '{alertname="SorrelNodeKeyOutdated"}', value: 1}

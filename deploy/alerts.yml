@@ -19,6 +19,35 @@ groups:
           severity: page
         annotations:
           summary: "Over 1% of writes fail at this gateway. sorrel_gateway_failures_total has the reason."
+      - alert: SorrelSubscriptionsFail
+        # A device without a subscription writes nothing, so the two rules above miss its outage.
+        expr: rate(sorrel_gateway_failed_subscribes_total[2m]) > 0.1 > 0.01 * rate(sorrel_gateway_answered_subscribes_total[2m])
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "Over 1% of new subscriptions fail at this gateway, so those devices neither send nor receive."
+      - alert: SorrelNoShardServed
+        expr: sum(sorrel_node_serving_shards) == 0
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "No shard has a majority. `sorrel cluster status` names the nodes."
+      - alert: SorrelGatewayKeyRejected
+        expr: sorrel_gateway_unusable_relay_key == 1 and sorrel_gateway_node_links > 0
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: "The nodes reject this gateway's relay key. Copy its config.toml out again, and reload it."
+      - alert: SorrelNodeKeyOutdated
+        expr: sum(rate(sorrel_node_later_key_requests_total[5m])) > sum(rate(sorrel_node_confirmed_updates_total[5m]))
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "Devices use a later relay key than the nodes have. Run all steps of `sorrel cluster rotate-key`."
       - alert: SorrelNoGateway
         expr: absent(up{job="sorrel-gateway"} == 1)
         for: 1m
@@ -138,6 +167,21 @@ groups:
           severity: ticket
         annotations:
           summary: "A rejoin is slow or stuck."
+      - alert: SorrelDiskStalled
+        expr: sorrel_node_disk_stalled == 1
+        for: 1m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "No fsync completes in time, so the node confirms nothing. Restart no other node until it is fixed."
+      - alert: SorrelNodeRejoined
+        # `increase` misses what a process has counted before its first scrape.
+        expr: increase(sorrel_node_rejoins_total[1h]) > 0 or sorrel_node_rejoins_total > 0 unless sorrel_node_rejoins_total offset 1h
+        for: 0m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "The node's disk was empty or had lost data. Unless you replaced it, find the cause."
       - alert: SorrelMapBehind
         # The offset allows for the lag of every node while shards move.
         expr: sorrel_node_map_version < scalar(max(sorrel_node_map_version offset 2m))

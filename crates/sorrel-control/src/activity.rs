@@ -7,7 +7,7 @@ use sorrel_wire::discovery::GatewayReport;
 use tokio::time::Instant;
 
 use super::gateway_loads::GatewayLoads;
-use super::protocol::WriteTotals;
+use super::protocol::{KeyUse, WriteTotals};
 use sorrel_relay::Counters;
 
 /// A gateway reports to some node each second, and needs up to 7 s to get past two silent ones.
@@ -19,12 +19,16 @@ const MAX_GATEWAY_COUNT: usize = 4096;
 /// The samples are a second apart.
 const WRITE_SAMPLE_COUNT: usize = 5;
 
+/// Covers the backoff of a device whose requests fail.
+const KEY_SAMPLE_COUNT: usize = 60;
+
 #[derive(Default)]
 pub struct Activity {
     /// By gateway ID and process nonce.
     gateways: BTreeMap<(u32, u32), (GatewayReport, Instant)>,
     pub gateway_loads: GatewayLoads,
     write_samples: VecDeque<WriteTotals>,
+    key_samples: VecDeque<KeyUse>,
 }
 
 impl Activity {
@@ -42,6 +46,25 @@ impl Activity {
             self.write_samples.pop_front();
         }
         self.write_samples.push_back(get_totals(counters));
+        if self.key_samples.len() == KEY_SAMPLE_COUNT {
+            self.key_samples.pop_front();
+        }
+        self.key_samples.push_back(KeyUse {
+            answered_count: get_totals(counters).answered_count,
+            later_key_count: counters.later_key_requests,
+        });
+    }
+
+    /// Returns the requests between the oldest sample and the newest.
+    pub fn count_key_use(&self) -> KeyUse {
+        let is_complete = self.key_samples.len() == KEY_SAMPLE_COUNT;
+        let oldest = self.key_samples.front().filter(|_| is_complete);
+        let [oldest, newest] =
+            [oldest, self.key_samples.back()].map(|sample| sample.copied().unwrap_or_default());
+        KeyUse {
+            answered_count: newest.answered_count - oldest.answered_count,
+            later_key_count: newest.later_key_count - oldest.later_key_count,
+        }
     }
 
     pub fn list_gateways(&self) -> Vec<(GatewayReport, Duration)> {

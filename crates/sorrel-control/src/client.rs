@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, stream};
+use rand::seq::IteratorRandom;
 use sorrel_net::link::{LinkConnector, LinkError, LinkReader, LinkSender};
 use sorrel_wire::codec::{self, DecodeError};
 use sorrel_wire::frame::NodeId;
 use tokio::time::{Instant, timeout};
 
-use super::protocol::{Refusal, Report, Request, Response};
+use super::protocol::{KeyUse, Refusal, Report, Request, Response};
 use sorrel_relay::MemberConfig;
 use sorrel_relay::map::{ClusterMap, MapVersion};
 
@@ -27,6 +29,8 @@ pub const SEND_QUEUE_BYTES: usize = 1 << 20;
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 const MAX_CONCURRENT_QUERIES: usize = 256;
+
+const KEY_USE_NODE_COUNT: usize = 8;
 
 /// The nodes that answered.
 pub type Reports = BTreeMap<NodeId, Report>;
@@ -171,6 +175,22 @@ impl Client {
             targets.retain(|(node_id, _)| !asked.contains_key(node_id));
         }
         (reports, map)
+    }
+
+    /// Asks a few of `targets`, which get similar shares of the devices' requests.
+    pub async fn sample_key_use(&self, targets: Vec<Target>) -> Vec<KeyUse> {
+        let targets = targets
+            .into_iter()
+            .sample(&mut rand::rng(), KEY_USE_NODE_COUNT);
+        let queries = targets.iter().map(|(node_id, address)| {
+            self.call_node((*node_id, address), &Request::GetKeyUse, QUERY_TIMEOUT)
+        });
+        let responses = join_all(queries).await.into_iter();
+        let samples = responses.filter_map(|response| match response {
+            Ok(Response::KeyUse(sample)) => Some(sample),
+            _ => None,
+        });
+        samples.collect()
     }
 
     pub fn close_idle_links(&self) {

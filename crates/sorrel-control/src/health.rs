@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::client::{Reports, list_unknown_peers};
-use super::protocol::Report;
+use super::protocol::{KeyUse, Report};
 use super::voters::get_voter_count;
 use super::{ControlRole, GatewayStatus};
 use sorrel_relay::map::ClusterMap;
@@ -85,6 +85,18 @@ fn find_unknown_peer_problem(map: &ClusterMap, reports: &Reports) -> Option<Stri
             "node_ids={node_ids:?} were added to the cluster and do not answer; start them, or run \
              `sorrel cluster recover` and name those that are lost"
         )
+    })
+}
+
+/// Returns a problem if most requests have a later relay key than the nodes. Any client can claim
+/// one, so a few show nothing.
+pub fn find_key_problem(samples: &[KeyUse]) -> Option<String> {
+    let later_count: u64 = samples.iter().map(|sample| sample.later_key_count).sum();
+    let answered_count: u64 = samples.iter().map(|sample| sample.answered_count).sum();
+    (later_count > answered_count).then(|| {
+        "devices use a later relay key than the nodes have, as after a rebuild from an old backup; \
+         run all steps of `sorrel cluster rotate-key`"
+            .to_owned()
     })
 }
 

@@ -9,9 +9,10 @@ use sorrel_wire::frame::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::client::{
-    CallError, Client, get_survey_interval, list_member_targets, list_unknown_peers,
+    CallError, Client, get_survey_interval, list_member_targets, list_targets, list_unknown_peers,
 };
 use super::formation::declare_lost;
+use super::health::find_key_problem;
 use super::protocol::{Outcomes, Recovery, Request, Response};
 use super::{ClusterStatus, Refusal};
 use sorrel_relay::MemberConfig;
@@ -90,7 +91,14 @@ impl Operator {
     pub async fn query_status(&self) -> ClusterStatus {
         let seeds = list_member_targets(&self.seeds);
         let (reports, map) = self.client.survey_cluster(seeds).await;
-        ClusterStatus::from_reports(&self.seeds, &reports, map)
+        let mut status = ClusterStatus::from_reports(&self.seeds, &reports, map);
+        if let Some(map) = &status.map {
+            let targets = list_targets(map, reports.keys().copied());
+            let samples = self.client.sample_key_use(targets).await;
+            status.problems.extend(find_key_problem(&samples));
+            status.healthy = status.problems.is_empty();
+        }
+        status
     }
 
     /// Adds `members` in one step, so that no shard moves twice. They need not be running yet.

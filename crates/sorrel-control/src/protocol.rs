@@ -34,6 +34,8 @@ pub enum Request {
     },
     /// To the leader: this node is so full that shards should leave it.
     ReportFullness,
+    /// Answered by `KeyUse`. A node of release 0.2.0 closes the link instead.
+    GetKeyUse,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +44,7 @@ pub enum Response {
     Report(Box<Report>),
     Outcomes(Outcomes),
     Raft(WriteCounts, Box<RaftResponse>),
+    KeyUse(KeyUse),
 }
 
 /// The result of each proposed change, in order.
@@ -100,7 +103,8 @@ pub struct Report {
     pub map: Option<Arc<ClusterMap>>,
     /// The release that it runs.
     pub version: String,
-    /// False from a failed write of the control group's state until its disk accepts writes again.
+    /// False while its fsync stalls, and from a failed write of the control group's state until its
+    /// disk accepts writes again.
     pub is_writable: bool,
     pub recent_writes: WriteTotals,
     /// The last report of each gateway process that has asked it recently, and the age of that.
@@ -113,6 +117,15 @@ pub struct WriteTotals {
     pub answered_count: u64,
     /// Timed out or shed.
     pub failed_count: u64,
+}
+
+/// The requests that a node has received in the last minute.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUse {
+    /// Updates that it has opened and answered.
+    pub answered_count: u64,
+    /// Requests under a later relay key than it has.
+    pub later_key_count: u64,
 }
 
 /// The state of a node's member of the control group.

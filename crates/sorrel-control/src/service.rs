@@ -77,6 +77,9 @@ impl ControlPlane {
     async fn handle_request(&self, request: Request) -> Result<Response, Refusal> {
         match request {
             Request::GetReport { known_version } => return self.build_report(known_version).await,
+            Request::GetKeyUse => {
+                return Ok(Response::KeyUse(self.lock_activity().count_key_use()));
+            }
             Request::Propose(changes) => {
                 let leader = self.find_leader().ok_or(Refusal::NotLeader)?;
                 let hints = &self.hints;
@@ -116,7 +119,7 @@ impl ControlPlane {
         let activity = self.lock_activity();
         Ok(Response::Report(Box::new(Report {
             version: RELEASE_VERSION.to_owned(),
-            is_writable: self.is_writable(),
+            is_writable: self.is_writable() && !status.is_disk_stalled,
             recent_writes: activity.count_recent_writes(&status.counters),
             gateways: activity.list_gateways(),
             status,
@@ -162,7 +165,10 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         (Role::Node(_), request) => !matches!(request, Request::Recover(_)),
         (Role::Operator, request) => matches!(
             request,
-            Request::GetReport { .. } | Request::Propose(_) | Request::Recover(_)
+            Request::GetReport { .. }
+                | Request::GetKeyUse
+                | Request::Propose(_)
+                | Request::Recover(_)
         ),
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_net::AccessToken;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::relay_key::SignedRelayKey;
+use sorrel_wire::signature::VerifyingKey;
 
 use crate::credit_policy::CreditPolicy;
 
@@ -34,8 +35,15 @@ pub struct GatewayConfig {
     /// A device needs one of them. List two during a rotation.
     pub access_tokens: Vec<AccessToken>,
     /// Sent to every device.
-    #[serde(with = "relay_key_text")]
+    #[serde(with = "key_text")]
     pub relay_key: SignedRelayKey,
+    /// The key in the relay URL, with which devices verify `relay_key`. Release 0.2.0 did not write it.
+    #[serde(
+        default,
+        with = "optional_key_text",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub verifying_key: Option<VerifyingKey>,
     /// `HOST:PORT` of the notifier. Without one, devices cannot register push endpoints.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub notifier_address: Option<String>,
@@ -247,23 +255,46 @@ pub fn list_loopback_networks() -> Vec<IpNet> {
     networks.map(|network| network.expect("it is valid")).into()
 }
 
-/// A signed relay key as the base64url form of its wire encoding.
-mod relay_key_text {
+/// A key as the base64url form of its wire encoding.
+mod key_text {
     use data_encoding::BASE64URL_NOPAD;
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
+    use serde::de::{DeserializeOwned, Error};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
     use sorrel_wire::codec;
-    use sorrel_wire::relay_key::SignedRelayKey;
 
-    pub fn serialize<S: Serializer>(key: &SignedRelayKey, output: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<T: Serialize, S: Serializer>(key: &T, output: S) -> Result<S::Ok, S::Error> {
         output.serialize_str(&BASE64URL_NOPAD.encode(&codec::encode(key)))
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<SignedRelayKey, D::Error> {
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<T, D::Error> {
         let text = String::deserialize(input)?;
         let bytes = BASE64URL_NOPAD
             .decode(text.as_bytes())
             .map_err(Error::custom)?;
         codec::decode(&bytes).map_err(Error::custom)
+    }
+}
+
+mod optional_key_text {
+    use serde::{Deserializer, Serializer};
+
+    use super::{VerifyingKey, key_text};
+
+    pub fn serialize<S: Serializer>(
+        key: &Option<VerifyingKey>,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
+        match key {
+            Some(key) => key_text::serialize(key, output),
+            None => output.serialize_none(),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<Option<VerifyingKey>, D::Error> {
+        key_text::deserialize(input).map(Some)
     }
 }

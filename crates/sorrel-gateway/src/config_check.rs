@@ -28,6 +28,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// Holds the largest message, 128 KiB, in the three quarters that large writes may use.
 const MIN_QUEUE_SIZE: ByteSize = ByteSize::kib(256);
 
+const INVALID_SIGNATURE: &str = "has an invalid signature, so devices would reject it";
+
 /// Reads a configuration file, and rejects the values that do not work with real devices. A relative
 /// `credentials_file` or `credits_file` is relative to the file.
 pub fn load_gateway_config(config_file: &Path) -> Result<GatewayConfig, GatewayError> {
@@ -59,6 +61,8 @@ pub(crate) fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError
     let node_ids: BTreeSet<_> = config.nodes.iter().map(|node| node.id).collect();
     let (key, cause) = if config.access_tokens.is_empty() {
         ("access_tokens", "is empty")
+    } else if (config.verifying_key).is_some_and(|key| config.relay_key.verify(&key).is_none()) {
+        ("relay_key", INVALID_SIGNATURE)
     } else if config.nodes.is_empty() {
         ("nodes", "is empty")
     } else if node_ids.len() < config.nodes.len() {
@@ -81,6 +85,22 @@ pub(crate) fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError
         return Ok(());
     };
     Err(GatewayError::InvalidValue { key, cause })
+}
+
+/// Checks a reloaded `relay_key` that has no `verifying_key` beside it against the `current` one.
+pub(crate) fn validate_key_change(
+    current: &GatewayConfig,
+    config: &GatewayConfig,
+) -> Result<(), GatewayError> {
+    let (current_key, key) = (current.relay_key, config.relay_key);
+    let is_valid = match config.verifying_key.or(current.verifying_key) {
+        Some(verifying_key) => key.verify(&verifying_key).is_some(),
+        None => key == current_key || key.get_key_epoch() != current_key.get_key_epoch(),
+    };
+    is_valid.then_some(()).ok_or(GatewayError::InvalidValue {
+        key: "relay_key",
+        cause: INVALID_SIGNATURE,
+    })
 }
 
 fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {

@@ -16,6 +16,7 @@ mod discovery;
 mod error;
 mod failure_detector;
 mod fair_queue;
+mod key_probe;
 mod listener;
 mod metrics;
 mod placement;

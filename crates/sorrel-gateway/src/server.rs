@@ -20,9 +20,12 @@ use tokio::task::JoinSet;
 
 use crate::admission::Admission;
 use crate::config::{GatewayConfig, NodeAddress};
-use crate::config_check::{check_gateway_config, load_gateway_config, validate_config};
+use crate::config_check::{
+    check_gateway_config, load_gateway_config, validate_config, validate_key_change,
+};
 use crate::discovery::Discovery;
 use crate::error::GatewayError;
+use crate::key_probe::watch_relay_key;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
 use crate::placement::WorkerLoads;
@@ -76,8 +79,14 @@ pub async fn run_gateway(
         gateway.config.subscribe(),
         shedder,
     );
+    let mut key_probe = pin!(watch_relay_key(
+        gateway.connector.clone(),
+        gateway.config.subscribe(),
+        Arc::clone(&gateway.metrics),
+    ));
     loop {
         tokio::select! {
+            never = &mut key_probe => match never {},
             () = &mut shutdown => return gateway.shut_down().await,
             error = gateway.wait_for_failure() => return Err(error),
             nodes = discovery.wait_for_change() => {
@@ -163,6 +172,7 @@ impl Gateway {
         let is_healthy = move || {
             let link_count = worker_count * current_config.borrow().nodes.len();
             2 * metrics.node_links.get() > link_count as i64
+                && metrics.unusable_relay_key.get() == 0
         };
         gateway
             .services
@@ -183,10 +193,12 @@ impl Gateway {
     /// Applies `access_tokens`, `credits_file`, `relay_key`, `notifier_address` and `nodes`. The other keys need a restart.
     pub fn reload(&self, config: GatewayConfig) -> Result<(), GatewayError> {
         validate_config(&config)?;
+        validate_key_change(&self.config.borrow(), &config)?;
         self.config.send_modify(|current| {
             let current = Arc::make_mut(current);
             current.access_tokens = config.access_tokens;
             current.relay_key = config.relay_key;
+            current.verifying_key = config.verifying_key.or(current.verifying_key);
             current.notifier_address = config.notifier_address;
             current.credit_policy = config.credit_policy;
             current.nodes = config.nodes;

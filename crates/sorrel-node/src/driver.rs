@@ -13,6 +13,7 @@ use sorrel_wire::frame::{NodeId, take_shared_frames};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
+use super::disk_monitor::DiskMonitor;
 use super::inbox::{Event, Inbox, InboxSender};
 use super::link_threads::LinkScheduler;
 use super::peer_links::PeerLinks;
@@ -21,7 +22,8 @@ use sorrel_control::{CorePort, CoreRequest};
 use sorrel_relay::WINDOW_SIZE;
 use sorrel_relay::map::NodeState;
 use sorrel_relay::{
-    Action, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeConfig, NodeStatus,
+    Action, ChannelCache, GatewayEvent, GatewayId, GatewayRequest, Input, Node, NodeConfig,
+    NodeStatus,
 };
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,11 +76,18 @@ pub struct Driver<S> {
     scheduler: LinkScheduler,
     schedule: TickSchedule,
     control: CorePort,
+    observers: Observers,
     status: watch::Sender<Option<NodeStatus>>,
     next_status_at: Duration,
     stop_at: Option<Duration>,
     /// The inputs that the node gets next.
     window: Vec<Input>,
+}
+
+/// What the status has besides the node's own state.
+pub struct Observers {
+    pub disk_monitor: DiskMonitor,
+    pub cache: Arc<ChannelCache>,
 }
 
 struct GatewayQueue {
@@ -94,6 +103,7 @@ impl<S: Store + 'static> Driver<S> {
         store_signal: Arc<StoreSignal>,
         control: CorePort,
         scheduler: LinkScheduler,
+        observers: Observers,
     ) -> (Self, Handle) {
         let (inbox, inbox_sender) = Inbox::new();
         let (status, status_receiver) = watch::channel(Some(node.get_status()));
@@ -114,6 +124,7 @@ impl<S: Store + 'static> Driver<S> {
             scheduler: handle.scheduler.clone(),
             schedule: TickSchedule::new(config),
             control,
+            observers,
             status,
             next_status_at: Duration::ZERO,
             stop_at: None,
@@ -232,7 +243,7 @@ impl<S: Store + 'static> Driver<S> {
             }
             Event::Control(CoreRequest::QueryStatus(reply)) => {
                 // The caller may have given up.
-                let _ = reply.send((self.node.get_status(), Arc::clone(self.node.get_map())));
+                let _ = reply.send((self.get_status(now), Arc::clone(self.node.get_map())));
             }
         }
         Ok(())
@@ -296,12 +307,25 @@ impl<S: Store + 'static> Driver<S> {
     fn publish_status(&mut self, now: Duration) {
         if now >= self.next_status_at && self.stop_at.is_none() {
             self.next_status_at = now + STATUS_INTERVAL;
-            let status = self.node.get_status();
+            let (requested, durable) = self.node.get_commit_positions();
+            self.observers
+                .disk_monitor
+                .record_positions(now, requested, durable);
+            let status = self.get_status(now);
             if let Some(previous) = self.status.send_replace(Some(status.clone())) {
                 log_changes(&previous, &status);
             }
             self.log_removal();
         }
+    }
+
+    fn get_status(&self, now: Duration) -> NodeStatus {
+        let mut status = self.node.get_status();
+        status.counters.later_key_requests = self.observers.cache.count_later_key_requests();
+        if self.observers.disk_monitor.is_stalled(now) {
+            status.mark_disk_stalled();
+        }
+        status
     }
 
     fn log_removal(&mut self) {
@@ -325,6 +349,13 @@ fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
         tracing::error!(
             "the disk has damaged or unreadable data; keeping what is intact, and fetching the rest from other replicas"
         );
+    }
+    match (previous.is_disk_stalled, status.is_disk_stalled) {
+        (false, true) => {
+            tracing::error!("no fsync completes in time, so this node confirms no write")
+        }
+        (true, false) => tracing::info!("fsync completes in time again"),
+        _ => {}
     }
     if status.space_level != previous.space_level {
         tracing::warn!(space_level = ?status.space_level, "space level changed");

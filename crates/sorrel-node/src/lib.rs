@@ -4,6 +4,7 @@
 //! cryptography, and hands over everything that it has read as one batch.
 
 mod directory_watch;
+mod disk_monitor;
 mod driver;
 mod error;
 mod gateway_link;
@@ -33,7 +34,8 @@ pub use error::NodeError;
 pub use startup::check_node_config;
 
 use self::directory_watch::DirectoryWatch;
-use self::driver::{Driver, Handle, StoreSignal};
+use self::disk_monitor::DiskMonitor;
+use self::driver::{Driver, Handle, Observers, StoreSignal};
 use self::link_threads::LinkThreads;
 use self::startup::open_node;
 use sorrel_control::ControlPlane;
@@ -86,8 +88,6 @@ async fn serve_store(
     directory_watch.check_path()?;
     let link_threads = LinkThreads::start(config.worker_threads)?;
     let scheduler = link_threads.create_scheduler();
-    let (driver, handle) = Driver::new(node, config, connector, store_signal, port, scheduler);
-
     let relay_keys = credentials.secrets.relay_keys.iter();
     let relay_keys = relay_keys.map(RelayKeySeed::derive_private_key);
     let shard_key = ShardKey::from_cluster_secret(&credentials.secrets.cluster_secret.0);
@@ -96,6 +96,20 @@ async fn serve_store(
         shard_key,
         CHANNEL_CACHE_CAPACITY,
     ));
+    let observers = Observers {
+        disk_monitor: DiskMonitor::start(&config.data_directory)?,
+        cache: Arc::clone(&cache),
+    };
+    let (driver, handle) = Driver::new(
+        node,
+        config,
+        connector,
+        store_signal,
+        port,
+        scheduler,
+        observers,
+    );
+
     let acceptor = LinkAcceptor::new(&credentials.tls)?;
     let metrics_listener = bind_listener(config.metrics_address)?;
     let mut tasks = JoinSet::new();

@@ -18,14 +18,11 @@ use sorrel_relay::NodeStatus;
 #[derive(Debug)]
 struct StatusCollector(watch::Receiver<Option<NodeStatus>>, Arc<ControlPlane>);
 
-/// The node is healthy while it votes in all its shards, so a rolling restart may then go on.
+/// While `/health` answers 200, a rolling restart may go on.
 pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<ControlPlane>) {
     let mut registry = Registry::with_prefix("sorrel_node");
     registry.register_collector(Box::new(StatusCollector(handle.status.clone(), control)));
-    let is_healthy = move || {
-        let status = handle.status.borrow();
-        (status.as_ref()).is_some_and(|status| status.voting_shard_count == status.shard_count)
-    };
+    let is_healthy = move || (handle.status.borrow().as_ref()).is_some_and(NodeStatus::is_healthy);
     sorrel_net::metrics::serve_metrics(listener, registry, is_healthy).await;
 }
 
@@ -55,11 +52,13 @@ impl Collector for StatusCollector {
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &NodeStatus) -> [Sample; 20] {
+fn list_gauges(status: &NodeStatus) -> [Sample; 22] {
     [
         ("map_version", "Version of the cluster map", status.map_version.0),
         ("shards", "Shards of which this node is a replica", status.shard_count as u64),
         ("voting_shards", "Shards in which it votes", status.voting_shard_count as u64),
+        ("serving_shards", "Shards in which it votes and hears a majority", status.serving_shard_count as u64),
+        ("disk_stalled", "1 while no fsync completes within 2 s", status.is_disk_stalled.into()),
         ("synced_shards", "Shards that are caught up", status.synced_shard_count as u64),
         ("incoming_shards", "Shards being copied or joined", status.incoming_shard_count as u64),
         ("silent_peers", "Neighbors without a heartbeat", status.silent_peers.len() as u64),
@@ -89,7 +88,7 @@ fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &NodeStatus) -> [Sample; 27] {
+fn list_counters(status: &NodeStatus) -> [Sample; 29] {
     let counters = &status.counters;
     [
         ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
@@ -98,6 +97,8 @@ fn list_counters(status: &NodeStatus) -> [Sample; 27] {
         ("sealed_writes", "Writes answered with Sealed as coordinator", counters.sealed_writes),
         ("answered_slot_requests", "Slot claims and reads answered as coordinator", counters.answered_slot_requests),
         ("failed_writes", "Writes that timed out or were shed", counters.failed_writes),
+        ("later_key_requests", "Requests under a later relay key than this node has", counters.later_key_requests),
+        ("rejoins", "Times that the disk was found empty or behind, so that all shards are copied", counters.rejoins),
         ("forwarded_writes", "Writes passed on toward another pod", counters.forwarded_writes),
         ("detoured_writes", "Attempts of those through a third node", counters.detoured_writes),
         ("peer_messages", "Messages sent to other nodes", counters.peer_messages),

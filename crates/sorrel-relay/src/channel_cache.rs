@@ -1,6 +1,7 @@
 //! The secrets of the channels that were opened recently.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
 
 use foldhash::HashMap;
@@ -20,6 +21,7 @@ pub struct ChannelCache {
     pub(crate) shard_key: ShardKey,
     generation_capacity: usize,
     generations: RwLock<Generations>,
+    later_key_count: AtomicU64,
 }
 
 /// A full `current` replaces `previous`, and a channel that is used again moves to `current`. That
@@ -46,7 +48,13 @@ impl ChannelCache {
             shard_key,
             generation_capacity: channel_capacity / 2,
             generations: RwLock::default(),
+            later_key_count: AtomicU64::new(0),
         }
+    }
+
+    /// Returns the number of requests so far whose key is later than all of this node's.
+    pub fn count_later_key_requests(&self) -> u64 {
+        self.later_key_count.load(Ordering::Relaxed)
     }
 
     /// Looks up many headers at once, so that their cache misses overlap. For a header that is not
@@ -70,6 +78,9 @@ impl ChannelCache {
         let secret = match cached_secret {
             Some(secret) => secret,
             None => {
+                if self.relay_keys.range(header.key_epoch..).next().is_none() {
+                    self.later_key_count.fetch_add(1, Ordering::Relaxed);
+                }
                 let relay_key = self.relay_keys.get(&header.key_epoch);
                 let relay_key = relay_key.ok_or(Failure::UnknownKeyEpoch)?;
                 ChannelSecret::derive(header, relay_key).or(Err(Failure::Malformed))?

@@ -184,8 +184,9 @@ pub enum CloseReason {
     #[error("the relay key is not signed by the key in the relay URL")]
     InvalidRelayKey,
 
-    /// The relay has retired the key that the gateway sent.
-    #[error("the relay no longer accepts the key that the gateway sent")]
+    /// The nodes lack the newest key that any gateway has sent: they have retired it, or were rebuilt
+    /// from a backup that precedes it.
+    #[error("the relay does not accept the newest relay key that this device has seen")]
     StaleRelayKey,
 
     /// A frame does not decode or authenticate.

@@ -114,6 +114,9 @@ impl Router {
         if let Some(request) = subscription.request.take() {
             let is_congested = is_congested(&body, now - request.started_at);
             self.metrics.subscribes.record_answer(is_congested);
+            if matches!(body, DownstreamBody::Failure(_)) {
+                self.metrics.failed_subscribes.inc();
+            }
         }
         if let DownstreamBody::Push(sealed) = &body {
             subscription.unacked_bytes += sealed.ciphertext.len();
@@ -203,10 +206,11 @@ impl Router {
         replicas: &[NodeId],
         now: Instant,
     ) {
-        let result = request
-            .ok_or(Failure::Unavailable)
-            .and_then(|request| self.send_subscribe(origin, request, replicas));
-        if let Err(failure) = result {
+        let Some(request) = request else {
+            return self.send_failure(origin, Failure::Unavailable, now);
+        };
+        if let Err(failure) = self.send_subscribe(origin, request, replicas) {
+            self.metrics.failed_subscribes.inc();
             self.send_failure(origin, failure, now);
         }
     }

@@ -73,6 +73,7 @@ impl Harness {
             credentials_file: directory.path().join("tls.pem"),
             access_tokens: vec![AccessToken::generate()],
             relay_key: create_relay_key(1),
+            verifying_key: None,
             notifier_address: None,
             worker_threads: Some(NonZeroUsize::MIN),
             proxy_protocol: false,

@@ -179,6 +179,33 @@ pub struct NodeStatus {
     /// For this node's metrics only.
     #[serde(skip)]
     pub merges: MergeStatus,
+    /// The shards in which it votes and hears a majority of voters. For this process only.
+    #[serde(skip)]
+    pub serving_shard_count: usize,
+    /// Its map lists it, and has been compared with a peer's if it has no shard to vote in. For this
+    /// process only.
+    #[serde(skip)]
+    pub is_confirmed_member: bool,
+    /// Its writes do not become durable in time. The driver sets it, for this process only.
+    #[serde(skip)]
+    pub is_disk_stalled: bool,
+}
+
+impl NodeStatus {
+    /// Returns whether the node does its part in every shard that the cluster has assigned to it.
+    pub fn is_healthy(&self) -> bool {
+        self.is_confirmed_member
+            && !self.is_disk_stalled
+            && self.serving_shard_count == self.shard_count
+    }
+
+    /// Records that no vote of the node arrives in time.
+    pub fn mark_disk_stalled(&mut self) {
+        self.is_disk_stalled = true;
+        self.voting_shard_count = 0;
+        self.serving_shard_count = 0;
+        self.synced_shard_count = 0;
+    }
 }
 
 /// Totals since the process started.
@@ -230,6 +257,12 @@ pub struct Counters {
     pub shed_cold_reads: u64,
     /// Cells that failed their checksum.
     pub corrupt_cells: u64,
+    /// Incarnations drawn because the disk was empty or had lost data. For this node's metrics only.
+    #[serde(skip)]
+    pub rejoins: u64,
+    /// Requests under a later relay key than the node has. The driver sets it, for this process only.
+    #[serde(skip)]
+    pub later_key_requests: u64,
     /// Periods of 100 ms in which this node was far behind its peers. For its metrics only.
     #[serde(skip)]
     pub lagging_ticks: u64,

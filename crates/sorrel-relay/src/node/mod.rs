@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use sorrel_store::{LostData, ReadMode, Store, StoreError};
+use sorrel_store::{LogPosition, LostData, ReadMode, Store, StoreError};
 
 pub use interface::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription,
@@ -153,6 +153,11 @@ impl<S: Store + 'static> Node<S> {
         self.state.durable_position < self.state.requested_position
     }
 
+    /// Returns the log position for which answers last started a commit, and the durable one.
+    pub fn get_commit_positions(&self) -> (LogPosition, LogPosition) {
+        (self.state.requested_position, self.state.durable_position)
+    }
+
     /// Ends a batch of inputs: runs timers, starts the fsync and answers what is durable.
     pub fn flush(&mut self, now: Duration) -> Result<(), StoreError> {
         self.run_step(now, Components::flush)?;
@@ -209,6 +214,11 @@ impl<S: Store + 'static> Node<S> {
                 ..context.counters
             },
             merges: usage.merges,
+            serving_shard_count: (context.list_own_shards())
+                .filter(|(id, _)| context.has_lease(*id))
+                .count(),
+            is_confirmed_member: context.is_confirmed_member(),
+            is_disk_stalled: false,
         }
     }
 

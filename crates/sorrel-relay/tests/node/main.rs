@@ -5,6 +5,7 @@ mod cluster;
 mod cold_reads;
 mod drains;
 mod gossip;
+mod health;
 mod lag;
 mod malformed;
 mod map;

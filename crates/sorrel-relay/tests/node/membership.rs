@@ -9,7 +9,7 @@ use sorrel_wire::mailbox::Push;
 
 use crate::cluster::*;
 
-fn start_move(cluster: &mut Cluster, from: u32, to: u32) {
+pub fn start_move(cluster: &mut Cluster, from: u32, to: u32) {
     cluster.commit_change(&MapChange::StartMove {
         shard: SHARD,
         from: NodeId(from),

@@ -137,6 +137,7 @@ impl ClusterOptions {
             credentials_file: Default::default(),
             access_tokens: vec![sorrel_net::AccessToken::generate()],
             relay_key,
+            verifying_key: None,
             notifier_address: None,
             worker_threads: None,
             proxy_protocol: false,

@@ -13,7 +13,7 @@ use sorrel_relay::map::NodeState;
 
 use super::arguments::*;
 use super::diagnosis::{check_directory, list_warnings};
-use super::endpoint::{Endpoint, Location};
+use super::endpoint::{self, Endpoint, Location};
 use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
 use super::progress::wait_for_status;
 use super::provisioning::{Shape, build_size_settings};
@@ -244,7 +244,14 @@ async fn refresh_directory(directory: DirectoryArgument) -> Result<()> {
     let map = layout.build_operator()?.fetch_map().await;
     layout.refresh_summary(&*map.map_err(membership::explain_error)?)?;
     check_directory(&layout).await?;
-    rotation::copy_credentials(&layout)?;
+    let secrets = layout.load_shared_secrets()?;
+    // Without a running gateway, nothing would show that all their files are outdated.
+    gateways::confirm_tokens(&layout, &secrets.access_tokens).await?;
+    layout.save_shared_secrets(&secrets)?;
+    if let Some(address) = &layout.summary.notifier_address {
+        let address = endpoint::format_address(address);
+        layout.set_config_key(&layout.list_gateway_ids(), "notifier_address", address)?;
+    }
     layout.save_nodes()?;
     print_line(layout.get_url())
 }

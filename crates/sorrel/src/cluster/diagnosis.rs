@@ -9,6 +9,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::ClusterStatus;
 use super::layout::Layout;
+use super::shared_secrets::SharedSecrets;
 use crate::output::print_note;
 
 /// Fails if the cluster has changes that the directory lacks, as a restored backup does. Files that
@@ -32,6 +33,7 @@ pub(super) fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Vec<Stri
     let staleness = find_staleness(layout, status);
     let staleness = staleness.unwrap_or_else(|error| Some(format!("{error:#}")));
     let mut warnings = Vec::from_iter(staleness);
+    warnings.extend(list_key_warnings(layout));
     warnings.extend(describe_absent_nodes(status));
     warnings.extend(find_zone_warning(map, &BTreeSet::new()));
     let summary = &layout.summary;
@@ -58,6 +60,23 @@ pub(super) fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Vec<Stri
         }
     }
     warnings
+}
+
+/// Names the gateways whose files have, or would not reject, a relay key that devices refuse.
+fn list_key_warnings(layout: &Layout) -> Vec<String> {
+    let verifying_key = layout.get_url().verifying_key;
+    let configs = layout.load_gateway_configs().unwrap_or_default();
+    let warnings = configs.into_iter().filter_map(|(id, config)| {
+        let defect = match config.relay_key.verify(&verifying_key) {
+            None => "has a relay_key with an invalid signature",
+            Some(_) if config.verifying_key != Some(verifying_key) => "lacks the verifying_key",
+            Some(_) => return None,
+        };
+        Some(format!(
+            "{id}/config.toml {defect}; run `sorrel cluster refresh`, and copy it out"
+        ))
+    });
+    warnings.collect()
 }
 
 /// Names the active nodes that do not answer and are not declared lost, and how to continue without them.
@@ -109,7 +128,15 @@ pub(super) fn find_zone_warning(
 }
 
 fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
-    let change = find_node_change(layout, status)?.or(find_gateway_change(layout, status)?);
+    let secrets = layout.load_shared_secrets()?;
+    let has_current_url = secrets
+        .access_tokens
+        .contains(&layout.get_url().access_token);
+    let change = find_node_change(layout, &secrets, status)
+        .or_else(|| find_gateway_change(layout, &secrets, status))
+        .or_else(|| {
+            (!has_current_url).then(|| "a gateway-N has revoked the token of its URL".to_owned())
+        });
     Ok(change.map(|change| {
         format!(
             "{:?} is older than the cluster: {change}; use the current copy, or copy each node-N \
@@ -119,33 +146,45 @@ fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<Stri
     }))
 }
 
-fn find_node_change(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+fn find_node_change(
+    layout: &Layout,
+    secrets: &SharedSecrets,
+    status: &ClusterStatus,
+) -> Option<String> {
     let next_id = layout.summary.get_next_node_id();
     if (status.map.as_ref()).is_some_and(|map| map.find_node(next_id).is_some()) {
-        return Ok(Some(format!("it lacks node-{}", next_id.0)));
+        return Some(format!("it lacks node-{}", next_id.0));
     }
-    let keys = layout.load_node_secrets()?.relay_keys;
-    let key_epochs = Vec::from_iter(keys.iter().map(|key| key.key_epoch));
+    let key_epochs = Vec::from_iter(secrets.relay_keys.iter().map(|key| key.key_epoch));
     // A node gains and loses a key only after the directory has.
     let node = status.nodes.iter().find(|node| {
         node.key_epochs.iter().max() > key_epochs.iter().max()
             || node.key_epochs.iter().min() > key_epochs.iter().min()
     });
-    Ok(node.map(|node| {
+    node.map(|node| {
         format!(
             "it has key_epochs={key_epochs:?}, and the running node-{} has {:?}",
             node.member.node_id.0, node.key_epochs
         )
-    }))
+    })
 }
 
-fn find_gateway_change(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
-    let (summary, config) = (&layout.summary, layout.load_gateway_config()?);
-    let digests = Vec::from_iter(config.access_tokens.iter().map(AccessToken::compute_digest));
+fn find_gateway_change(
+    layout: &Layout,
+    secrets: &SharedSecrets,
+    status: &ClusterStatus,
+) -> Option<String> {
+    let summary = &layout.summary;
+    let digests = Vec::from_iter(
+        secrets
+            .access_tokens
+            .iter()
+            .map(AccessToken::compute_digest),
+    );
     let is_known =
         |digest| digests.contains(digest) || summary.revoked_token_digests.contains(digest);
-    let key_epoch = config.relay_key.get_key_epoch();
-    Ok(status.gateways.iter().find_map(|gateway| {
+    let key_epoch = secrets.announced_key_epoch;
+    status.gateways.iter().find_map(|gateway| {
         let report = &gateway.report;
         let is_accepted = |digest: Option<&String>| {
             digest.is_some_and(|digest| report.token_digests.contains(digest))
@@ -165,5 +204,5 @@ fn find_gateway_change(layout: &Layout, status: &ClusterStatus) -> Result<Option
             "the running gateway-{} {change}",
             report.gateway_id
         ))
-    }))
+    })
 }

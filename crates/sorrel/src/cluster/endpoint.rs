@@ -66,11 +66,14 @@ impl Location {
 impl Endpoint {
     /// Returns `HOST:PORT` as name resolution accepts it.
     pub fn format_address(&self) -> String {
-        let HostPort { host, port } = &self.address;
-        match host.contains(':') {
-            true => format!("[{host}]:{port}"),
-            false => format!("{host}:{port}"),
-        }
+        format_address(&self.address)
+    }
+}
+
+pub(super) fn format_address(HostPort { host, port }: &HostPort) -> String {
+    match host.contains(':') {
+        true => format!("[{host}]:{port}"),
+        false => format!("{host}:{port}"),
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sorrel_control::{GATEWAY_REPORT_LIFETIME, GatewayStatus};
+use sorrel_net::AccessToken;
 use sorrel_wire::discovery::GatewayReport;
 use tokio::time::sleep;
 
@@ -40,6 +41,27 @@ pub(super) fn remove_gateways(layout: &mut Layout, gateway_ids: &BTreeSet<u32>) 
     summary.set_gateways(remaining);
     layout.save_summary()?;
     layout.update_gateway_configs()
+}
+
+/// Succeeds once a running gateway reports that it accepts one of `tokens`.
+pub(super) async fn confirm_tokens(layout: &Layout, tokens: &[AccessToken]) -> Result<()> {
+    let digests = Vec::from_iter(tokens.iter().map(AccessToken::compute_digest));
+    let operator = layout.build_operator()?;
+    let started_at = Instant::now();
+    loop {
+        let status = operator.query_status().await;
+        let mut accepted =
+            (status.gateways.iter()).flat_map(|gateway| &gateway.report.token_digests);
+        if accepted.any(|digest| digests.contains(digest)) {
+            return Ok(());
+        }
+        ensure!(
+            started_at.elapsed() < REPORT_TIMEOUT,
+            "no running gateway confirmed the directory's access token within \
+             timeout={REPORT_TIMEOUT:?}; start one, and copy its gateway-N back"
+        );
+        sleep(get_poll_interval(&status)).await;
+    }
 }
 
 /// Succeeds once each listed gateway has reported since this call began, and no running process has

@@ -21,7 +21,6 @@ use sorrel_gateway::GatewayConfig;
 use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
 use sorrel_net::relay_url::HostPort;
-use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
 use sorrel_net::{Credentials, RelayUrl};
 use toml_edit::{DocumentMut, Item};
 
@@ -190,17 +189,11 @@ impl Layout {
         })
     }
 
-    /// Returns the first gateway's configuration, from which the others' are derived.
+    /// Returns the first gateway's configuration, from which a new one takes its settings.
     pub fn load_gateway_config(&self) -> Result<GatewayConfig> {
         Ok(load_toml(
             &self.get_config_file(self.list_gateway_ids()[0]),
         )?)
-    }
-
-    /// Returns the first node's secrets, which all nodes share apart from the storage key.
-    pub fn load_node_secrets(&self) -> Result<NodeSecrets> {
-        let directory = self.get_credentials_directory(self.list_node_ids()[0]);
-        Ok(NodeCredentials::load(&directory)?.secrets)
     }
 
     /// Sets `key` in the configuration of each of `ids`. Other keys and comments stay as written.

@@ -71,13 +71,22 @@ pub(super) async fn remove_nodes(
 ) -> Result<()> {
     let operator = layout.build_operator()?;
     let map = operator.fetch_map().await.map_err(explain_error)?;
-    check_directory(layout).await?;
+    // A restored backup cannot get the directory of a node that was added later and is gone. Such a
+    // node is removed from the map alone, after which `refresh` succeeds.
+    let next_id = layout.summary.get_next_node_id();
+    let is_unlisted = node_ids.iter().all(|id| *id >= next_id);
+    if !is_unlisted {
+        check_directory(layout).await?;
+    }
     let mut member_ids = node_ids.clone();
     member_ids
         .retain(|id| (map.find_node(*id)).is_none_or(|node| node.state != NodeState::Removed));
     drain_nodes(&operator, &member_ids, timeout).await?;
     let result = operator.set_node_states(&member_ids, NodeState::Removed);
     result.await.map_err(explain_error)?;
+    if is_unlisted {
+        return Ok(());
+    }
 
     // A drain can take hours, during which other commands may change the files.
     let (mut layout, _lock) = Layout::load_exclusively(layout.get_directory()).await?;

@@ -20,6 +20,7 @@ mod process;
 mod progress;
 mod provisioning;
 mod rotation;
+mod shared_secrets;
 mod summary;
 
 use std::time::Duration;

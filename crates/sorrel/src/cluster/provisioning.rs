@@ -137,6 +137,7 @@ impl Layout {
             credentials_file: TLS_FILE_NAME.into(),
             access_tokens: vec![layout.get_url().access_token.clone()],
             relay_key: layout.sign_relay_key(&secrets.relay_keys[0])?,
+            verifying_key: Some(layout.get_url().verifying_key),
             notifier_address: None,
             worker_threads: None,
             proxy_protocol: shape.has_proxy_protocol,
@@ -154,7 +155,7 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Writes nodes with the settings and shared secrets of the first node, and returns them.
+    /// Writes nodes with the settings of the first node and the latest relay keys, and returns them.
     pub fn create_nodes(&mut self, endpoints: &[Endpoint]) -> Result<Vec<MemberConfig>> {
         self.check_new_ports(endpoints)?;
         self.check_new_directories(endpoints.len(), 0)?;
@@ -170,7 +171,8 @@ impl Layout {
         self.check_new_ports(endpoints)?;
         self.check_new_directories(0, endpoints.len())?;
         let previous_count = self.get_gateway_count();
-        let config = load_toml(&self.get_config_file(self.list_gateway_ids()[0]))?;
+        let mut config: toml::Table = load_toml(&self.get_config_file(self.list_gateway_ids()[0]))?;
+        config.extend(self.build_gateway_secrets(&self.load_shared_secrets()?)?);
         self.write_gateways(endpoints, config)?;
         self.save_summary()?;
         Ok(self.list_gateway_ids().split_off(previous_count))

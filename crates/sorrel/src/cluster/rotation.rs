@@ -3,11 +3,11 @@
 //! Each step rewrites files, which the operator then deploys. A step that is repeated, after an
 //! interruption too, leads to the same files. A step that would lock devices out is refused.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use sorrel_gateway::GatewayConfig;
 use sorrel_net::AccessToken;
-use sorrel_net::secrets::{NodeCredentials, RelayKeySeed};
 
 use super::gateways::check_gateways;
 use super::layout::Layout;
@@ -43,9 +43,14 @@ pub(super) enum KeyStep {
 
 /// Returns what the operator does next.
 pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result<String> {
-    let mut tokens = layout.load_gateway_config()?.access_tokens;
+    let mut tokens = layout.load_shared_secrets()?.access_tokens;
     let current_token = layout.get_url().access_token.clone();
     let current_digest = current_token.compute_digest();
+    // `start` writes the URL last. Without that, the next steps would keep the old token.
+    ensure!(
+        matches!(step, TokenStep::Start) || tokens.last() == Some(&current_token),
+        "the relay URL lacks the new token; repeat `sorrel cluster rotate-token start`"
+    );
     match step {
         TokenStep::Start => {
             if tokens.len() < 2 {
@@ -66,12 +71,7 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
                     .then(|| format!("does not accept the new token; {RELOAD_GATEWAYS}"))
             })
             .await?;
-            let revoked_digests = &mut layout.summary.revoked_token_digests;
-            for digest in tokens.iter().map(AccessToken::compute_digest) {
-                if digest != current_digest && !revoked_digests.contains(&digest) {
-                    revoked_digests.push(digest);
-                }
-            }
+            layout.record_revoked_tokens(std::slice::from_ref(&current_token))?;
             layout.save_summary()?;
             layout.set_config_key(&layout.list_gateway_ids(), "access_tokens", [current_token])?;
             Ok(format!(
@@ -80,8 +80,9 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
             ))
         }
         TokenStep::Verify => {
+            let configs = layout.load_gateway_configs()?;
             ensure!(
-                tokens.len() == 1,
+                (configs.iter()).all(|(_, config)| config.access_tokens == [current_token.clone()]),
                 "the old token is still valid; run `sorrel cluster rotate-token finish` first"
             );
             check_gateways(layout, |report| {
@@ -96,14 +97,17 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
 
 /// Returns what the operator does next.
 pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String> {
-    let mut keys = layout.load_node_secrets()?.relay_keys;
+    let mut secrets = layout.load_shared_secrets()?;
+    let keys = &mut secrets.relay_keys;
     let newest_key = keys.last().context("relay_keys is empty")?.clone();
     match step {
         KeyStep::Start => {
             if keys.len() < 2 {
-                keys.push(generate_relay_key(newest_key.key_epoch + 1));
+                keys.push(generate_relay_key(get_next_key_epoch(
+                    newest_key.key_epoch,
+                )?));
             }
-            write_relay_keys(layout, &keys)?;
+            layout.save_relay_keys(keys)?;
             Ok(format!(
                 "{RESTART_NODES}, then run `sorrel cluster rotate-key activate`"
             ))
@@ -114,7 +118,8 @@ pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String>
                 "no rotation is in progress; run `sorrel cluster rotate-key start`"
             );
             check_nodes_have_key(layout, newest_key.key_epoch).await?;
-            write_signed_key(layout, &newest_key)?;
+            secrets.announced_key_epoch = newest_key.key_epoch;
+            layout.save_shared_secrets(&secrets)?;
             Ok(format!(
                 "{RELOAD_GATEWAYS}, then run `sorrel cluster rotate-key finish`"
             ))
@@ -130,38 +135,20 @@ pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String>
                 })
             })
             .await?;
-            write_relay_keys(layout, &[newest_key])?;
+            (secrets.relay_keys, secrets.announced_key_epoch) = (vec![newest_key], key_epoch);
+            layout.save_shared_secrets(&secrets)?;
             Ok(RESTART_NODES.to_owned())
         }
     }
 }
 
-/// Gives every process the keys and tokens that the first of its kind has.
-pub(super) fn copy_credentials(layout: &Layout) -> Result<()> {
-    write_relay_keys(layout, &layout.load_node_secrets()?.relay_keys)?;
-    let mut settings = toml::Table::try_from(layout.load_gateway_config()?)?;
-    settings.retain(|key, _| ["access_tokens", "relay_key"].contains(&key));
-    let mut ids = layout.list_gateway_ids().into_iter();
-    ids.try_for_each(|id| layout.set_config_keys(id, &settings))
-}
-
-fn write_relay_keys(layout: &Layout, keys: &[RelayKeySeed]) -> Result<()> {
-    for id in layout.list_node_ids() {
-        let directory = layout.get_credentials_directory(id);
-        let mut credentials = NodeCredentials::load(&directory)?;
-        credentials.secrets.relay_keys = keys.to_vec();
-        credentials.save(&directory)?;
-    }
-    Ok(())
-}
-
-fn write_signed_key(layout: &Layout, key: &RelayKeySeed) -> Result<()> {
-    let config = GatewayConfig {
-        relay_key: layout.sign_relay_key(key)?,
-        ..layout.load_gateway_config()?
-    };
-    let text = &toml::Table::try_from(config)?["relay_key"];
-    layout.set_config_key(&layout.list_gateway_ids(), "relay_key", text)
+/// Devices accept only a key with a higher epoch than any that they have seen. A counter would repeat
+/// an epoch in a relay that is rebuilt from an old backup, and the time does not.
+fn get_next_key_epoch(key_epoch: u32) -> Result<u32> {
+    let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
+    let next_epoch = now_s.max(u64::from(key_epoch) + 1);
+    u32::try_from(next_epoch)
+        .with_context(|| format!("key_epoch={next_epoch} is too large; check the clock"))
 }
 
 /// A node that is down does not hold up the rotation. It needs the new file before it starts.

@@ -82,6 +82,30 @@ impl Summary {
         }
     }
 
+    /// Only an entry of `map` shows that a node was removed. After disks were erased, the map lacks the
+    /// added nodes, and lists the removed founders until it has a control group.
+    fn refresh_nodes(&mut self, map: &ClusterMap) {
+        let members = map.list_nodes().map(|(node_id, node)| MemberConfig {
+            node_id,
+            address: node.address.clone(),
+            zone: node.zone.clone(),
+        });
+        let has_group = map.find_group().is_some();
+        let members =
+            members.filter(|node| has_group || !self.removed_node_ids.contains(&node.node_id));
+        let members = Vec::from_iter(members);
+        let previous_next_id = self.get_next_node_id();
+        self.nodes
+            .retain(|node| map.find_node(node.node_id).is_none());
+        self.nodes.extend(members);
+        self.nodes.sort_by_key(|node| node.node_id);
+        let next_id = self.get_next_node_id().max(previous_next_id);
+        let used_ids = (0..).map(NodeId);
+        let used_ids = used_ids.take_while(|id| *id < next_id || map.find_node(*id).is_some());
+        let is_removed = |id: &NodeId| self.nodes.iter().all(|node| node.node_id != *id);
+        self.removed_node_ids = used_ids.filter(is_removed).collect();
+    }
+
     fn list_gateway_addresses(&self) -> Vec<HostPort> {
         (self.gateways.iter().map(|gateway| gateway.address.clone())).collect()
     }
@@ -115,20 +139,7 @@ impl Layout {
 
     /// Takes the nodes from `map`, and further gateways and the token from the gateways' directories.
     pub fn refresh_summary(&mut self, map: &ClusterMap) -> Result<()> {
-        let nodes = map.list_nodes().map(|(node_id, node)| MemberConfig {
-            node_id,
-            address: node.address.clone(),
-            zone: node.zone.clone(),
-        });
-        let summary = &mut self.summary;
-        let previous_next_id = summary.get_next_node_id();
-        summary.nodes = nodes.collect();
-        let next_id = summary.get_next_node_id().max(previous_next_id);
-        let used_ids = (0..).map(NodeId);
-        let used_ids = used_ids.take_while(|id| *id < next_id || map.find_node(*id).is_some());
-        let is_removed = |id: &NodeId| summary.nodes.iter().all(|node| node.node_id != *id);
-        summary.removed_node_ids = used_ids.filter(is_removed).collect();
-
+        self.summary.refresh_nodes(map);
         let mut gateways = self.summary.gateways.clone();
         for gateway in self.list_stored_gateways()? {
             if gateway.gateway_id >= self.summary.get_next_gateway_id() {
@@ -143,14 +154,21 @@ impl Layout {
             }
         }
         self.summary.set_gateways(gateways);
-        let notifier_address = self.load_gateway_config()?.notifier_address;
+        let mut configs = self.load_gateway_configs()?.into_iter();
+        let notifier_address = configs.find_map(|(_, config)| config.notifier_address);
         self.summary.notifier_address = notifier_address.map(|text| text.parse()).transpose()?;
         for id in self.list_process_ids() {
-            let addresses = self.load_addresses(id);
-            addresses.with_context(|| format!("copy the directory {id} from its machine"))?;
+            self.load_addresses(id).with_context(|| match id {
+                ProcessId::Node(node_id) => format!(
+                    "copy the directory {id} from its machine, or if that is gone, run `sorrel \
+                     cluster remove {node_id}`"
+                ),
+                _ => format!("copy the directory {id} from its machine"),
+            })?;
         }
-        let access_token = self.load_gateway_config()?.access_tokens.pop();
-        self.summary.url.access_token = access_token.context("access_tokens is empty")?;
+        let mut tokens = self.load_shared_secrets()?.access_tokens;
+        self.record_revoked_tokens(&tokens)?;
+        self.summary.url.access_token = tokens.pop().context("access_tokens is empty")?;
         Ok(())
     }
 

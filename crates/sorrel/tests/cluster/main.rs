@@ -16,6 +16,8 @@ mod operator_directory;
 mod overload;
 mod pods;
 mod rejoin;
+mod relay_key;
+mod restore;
 mod rotation;
 mod status;
 

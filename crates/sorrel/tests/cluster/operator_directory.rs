@@ -12,13 +12,14 @@ use sorrel_net::config::{load_toml, save_toml};
 use tempfile::TempDir;
 
 use crate::command_line::{assert_failure, create_command, run_command};
+use crate::rotation::load_key_epoch;
 use crate::{EXECUTABLE, wait_until};
 
 /// Only written to files. No command listens on these addresses or dials them.
 const NEW_ADDRESS: &str = "new.invalid:443";
 const PUBLIC_ADDRESS: &str = "public.invalid:443";
 
-async fn start_cluster(gateway_count: usize) -> (TempDir, LocalCluster) {
+pub async fn start_cluster(gateway_count: usize) -> (TempDir, LocalCluster) {
     let directory = tempfile::tempdir().unwrap();
     let mut options = ClusterOptions::new(EXECUTABLE);
     (options.node_count, options.gateway_count) = (1, gateway_count);
@@ -27,7 +28,7 @@ async fn start_cluster(gateway_count: usize) -> (TempDir, LocalCluster) {
 }
 
 /// Copies the files of `source` that an operator keeps, so no node's data, over those of `target`.
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     for entry in source.read_dir().unwrap().map(Result::unwrap) {
         let (name, is_directory) = (entry.file_name(), entry.file_type().unwrap().is_dir());
@@ -50,13 +51,13 @@ fn bind_node_address() -> (TcpListener, String) {
     (listener, address)
 }
 
-fn create_backup(directory: &Path) -> TempDir {
+pub fn create_backup(directory: &Path) -> TempDir {
     let backup = tempfile::tempdir().unwrap();
     copy_directory(directory, backup.path());
     backup
 }
 
-fn load_gateway_config(directory: &Path, gateway_id: u32) -> GatewayConfig {
+pub fn load_gateway_config(directory: &Path, gateway_id: u32) -> GatewayConfig {
     load_toml(&directory.join(format!("gateway-{gateway_id}/config.toml"))).unwrap()
 }
 
@@ -234,13 +235,13 @@ async fn refuses_a_backup_from_before_any_change_until_it_is_refreshed() {
         (
             "rotate-key",
             "start",
-            "key_epochs=[1], and the running node-0 has [1, 2]",
+            "key_epochs=[1], and the running node-0 has [1, EPOCH]",
         ),
-        ("rotate-key", "activate", "announces key_epoch=2"),
+        ("rotate-key", "activate", "announces key_epoch=EPOCH"),
         (
             "rotate-key",
             "finish",
-            "key_epochs=[1, 2], and the running node-0 has [2]",
+            "key_epochs=[1, EPOCH], and the running node-0 has [EPOCH]",
         ),
     ] {
         let backup = create_backup(directory);
@@ -248,7 +249,8 @@ async fn refuses_a_backup_from_before_any_change_until_it_is_refreshed() {
         cluster.reload_gateway(0).unwrap();
         cluster.restart(ProcessId::Node(0)).await.unwrap();
         cluster.wait_until_healthy().await.unwrap();
-        assert_stale(&backup, expected_change).await;
+        let key_epoch = load_key_epoch(directory).to_string();
+        assert_stale(&backup, &expected_change.replace("EPOCH", &key_epoch)).await;
     }
     let backup = create_backup(directory);
     cluster.add_nodes(1).await.unwrap();

@@ -9,6 +9,7 @@ use sorrel_net::config::{load_toml, save_toml};
 use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector};
 use sorrel_net::metrics::fetch_page;
 use sorrel_net::relay_url::HostPort;
+use sorrel_net::secrets::NodeCredentials;
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -19,10 +20,10 @@ use crate::mailbox_client::connect;
 use crate::{EXECUTABLE, wait_until, with_timeout};
 
 /// Two devices of one group.
-struct Devices(TempDir);
+pub struct Devices(TempDir);
 
 impl Devices {
-    async fn create(url: &RelayUrl) -> Self {
+    pub async fn create(url: &RelayUrl) -> Self {
         let (devices, url) = (Self(tempfile::tempdir().unwrap()), url.to_string());
         devices
             .run_command("sender", "create", &["--relay", &url])
@@ -34,23 +35,28 @@ impl Devices {
         devices
     }
 
-    async fn run_command(&self, name: &str, subcommand: &str, arguments: &[&str]) -> String {
+    pub fn create_command(&self, name: &str, subcommand: &str, arguments: &[&str]) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command
             .args(["device", subcommand, "--dir", name])
             .args(arguments);
-        let output = command.current_dir(&self.0).kill_on_drop(true).output();
+        command.current_dir(&self.0).kill_on_drop(true);
+        command
+    }
+
+    async fn run_command(&self, name: &str, subcommand: &str, arguments: &[&str]) -> String {
+        let output = self.create_command(name, subcommand, arguments).output();
         let output = with_timeout(output).await.unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
     }
 
-    async fn send_blob(&self) {
+    pub async fn send_blob(&self) {
         std::fs::write(self.0.path().join("blob"), "note").unwrap();
         self.run_command("sender", "send", &["blob"]).await;
     }
 
-    async fn count_received_blobs(&self) -> usize {
+    pub async fn count_received_blobs(&self) -> usize {
         let output = self.run_command("recipient", "recv", &["--json"]).await;
         output
             .lines()
@@ -103,6 +109,12 @@ async fn start_load_balancer(config_file: &Path) -> HostPort {
     address.into()
 }
 
+/// Returns the epoch of the newest relay key in `directory`.
+pub fn load_key_epoch(directory: &Path) -> u32 {
+    let credentials = NodeCredentials::load(&directory.join("node-0/credentials")).unwrap();
+    credentials.secrets.relay_keys.last().unwrap().key_epoch
+}
+
 async fn is_unauthorized(url: &RelayUrl) -> bool {
     let connector = GatewayConnector::new(url.clone());
     let result = connector.connect(ConnectOptions::default()).await;
@@ -114,14 +126,15 @@ async fn rotates_the_relay_key_with_rolling_restarts() {
     let (directory, mut cluster, devices) = start_cluster().await;
     let directory = directory.path();
     assert_refused("rotate-key", directory, "activate", "no rotation").await;
-    for _ in 0..2 {
-        run_command("rotate-key", directory, &["start"]).await;
-    }
+    run_command("rotate-key", directory, &["start"]).await;
+    let key_epoch = load_key_epoch(directory);
+    assert!(key_epoch > 1);
+    run_command("rotate-key", directory, &["start"]).await;
     assert_refused(
         "rotate-key",
         directory,
         "activate",
-        "has not loaded key_epoch=2",
+        &format!("has not loaded key_epoch={key_epoch}"),
     )
     .await;
     restart_nodes(&mut cluster, &devices).await;
@@ -131,17 +144,17 @@ async fn rotates_the_relay_key_with_rolling_restarts() {
         "rotate-key",
         directory,
         "finish",
-        "does not announce key_epoch=2",
+        &format!("does not announce key_epoch={key_epoch}"),
     )
     .await;
     cluster.reload_gateway(0).unwrap();
     let connector = GatewayConnector::new(cluster.get_url().clone());
-    wait_until(async || connect(&connector).await.1.key_epoch == 2).await;
+    wait_until(async || connect(&connector).await.1.key_epoch == key_epoch).await;
 
     run_command("rotate-key", directory, &["finish"]).await;
     restart_nodes(&mut cluster, &devices).await;
     for node in cluster.get_status().await.unwrap().nodes {
-        assert_eq!(node.key_epochs, [2]);
+        assert_eq!(node.key_epochs, [key_epoch]);
     }
     assert_eq!(devices.count_received_blobs().await, 7);
 }
@@ -261,6 +274,7 @@ async fn node_stops_if_it_has_missed_the_rotation_of_the_relay_key() {
     let secrets_file = directory.join("node-2/credentials/secrets.toml");
     let old_secrets = std::fs::read(&secrets_file).unwrap();
     run_command("rotate-key", directory, &["start"]).await;
+    let expected_text = format!("has rotated to key_epoch={}", load_key_epoch(directory));
     for id in (0..2).map(ProcessId::Node) {
         cluster.restart(id).await.unwrap();
     }
@@ -271,7 +285,7 @@ async fn node_stops_if_it_has_missed_the_rotation_of_the_relay_key() {
     cluster.resume(id).unwrap();
     wait_until(async || !cluster.reap_exited().unwrap().is_empty()).await;
     let log = std::fs::read_to_string(directory.join("node-2/process.log")).unwrap();
-    assert!(log.contains("has rotated to key_epoch=2"), "{log}");
+    assert!(log.contains(&expected_text), "{log}");
     devices.send_blob().await;
 
     // Without a gateway, only the other nodes' keys show that the old one is retired.
@@ -288,7 +302,7 @@ async fn node_stops_if_it_has_missed_the_rotation_of_the_relay_key() {
         .arg(cluster.get_config_file(id));
     command.kill_on_drop(true);
     let message = get_failure_message(command).await;
-    assert!(message.contains("has rotated to key_epoch=2"), "{message}");
+    assert!(message.contains(&expected_text), "{message}");
 
     std::fs::write(&secrets_file, new_secrets).unwrap();
     cluster.restart(id).await.unwrap();

@@ -211,7 +211,7 @@ async fn gateway_logs_a_missing_proxy_header() {
     wait_for_log(log_file, "without a PROXY header").await;
 }
 
-async fn wait_for_log(path: &Path, expected_text: &str) {
+pub async fn wait_for_log(path: &Path, expected_text: &str) {
     wait_until(async || {
         std::fs::read_to_string(path)
             .unwrap()

@@ -202,6 +202,7 @@ impl Context {
         let incarnation = Incarnation(self.rng.random_range(Incarnation::LOST.0 + 1..u64::MAX));
         self.identity.save_verified(&mut self.store, incarnation)?;
         self.identity.has_drawn_incarnation = true;
+        self.counters.rejoins += 1;
         self.is_source.fill(false);
         self.deferred.clear();
         self.reset_witnesses()
@@ -226,6 +227,18 @@ impl Context {
     pub fn is_registered(&self) -> bool {
         let node = self.map.find_node(self.get_node_id());
         node.is_some_and(|node| node.incarnation == self.identity.get_incarnation())
+    }
+
+    /// Returns whether the map lists this disk. One that assigns it no shard may be the configured or
+    /// a rolled-back map, so it counts only once the live neighbors have shown no newer one.
+    pub fn is_confirmed_member(&self) -> bool {
+        let is_current = || {
+            let mut peer_ids = self.peers.list_neighbors();
+            peer_ids.retain(|id| self.peers.is_live(*id));
+            let is_checked = |id| self.identity.checked_peers.contains(id);
+            !peer_ids.is_empty() && peer_ids.iter().all(is_checked)
+        };
+        self.is_registered() && (self.list_own_shards().next().is_some() || is_current())
     }
 
     /// Returns the incarnation to propose, once it is durable, if the map has another.
