@@ -15,6 +15,9 @@ use crate::relay_url::HostPort;
 /// curl's default is 1080, but that of the scheme is what other HTTP clients use.
 const DEFAULT_PORT: u16 = 80;
 
+/// Replaces a URL that `Matcher` would ignore, so that `NO_PROXY` applies and other routes fail.
+const UNSUPPORTED_URL: &str = "socks5://unsupported.invalid";
+
 /// Selects the HTTP proxy for a gateway. `Debug` omits the password.
 ///
 /// It parses from `http://[USER:PASSWORD@]HOST[:PORT]`, which applies to every gateway.
@@ -46,20 +49,42 @@ impl Proxy {
     /// Reads `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`, also in lower case. A gateway on loopback is
     /// always reached directly.
     pub fn from_environment() -> Self {
+        Self::from_variables(|name| Some(std::env::var_os(name)?.to_string_lossy().into_owned()))
+    }
+
+    /// `Matcher::from_env` would connect directly if it cannot parse a value.
+    fn from_variables(get_variable: impl Fn(&str) -> Option<String>) -> Self {
+        let find_value = |names: &[&str]| {
+            let mut values = names.iter().filter_map(|name| get_variable(name));
+            values.find(|value| !value.trim().is_empty())
+        };
+        let Some(url) = find_value(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"])
+        else {
+            return Self::DIRECT;
+        };
+        let url = match url.parse::<Self>() {
+            Ok(_) => url.trim(),
+            Err(ProxyUrlError) => UNSUPPORTED_URL,
+        };
+        let exceptions = find_value(&["NO_PROXY", "no_proxy"]).unwrap_or_default();
         Self {
-            matcher: Some(Arc::new(Matcher::from_env())),
+            matcher: Some(Arc::new(
+                Matcher::builder().all(url).no(exceptions).build_lossy(),
+            )),
             bypasses_loopback: true,
         }
     }
 
     /// Fails if the proxy is of an unsupported kind: bypassing it would reveal the device's address.
     pub(super) fn find_route(&self, gateway: &HostPort) -> Result<Route, ProxyUrlError> {
-        let intercept = (self.matcher.as_ref())
-            .filter(|_| !(self.bypasses_loopback && is_loopback(&gateway.host)))
-            .and_then(|matcher| {
+        let is_direct = self.bypasses_loopback && is_loopback(&gateway.host);
+        let intercept = match self.matcher.as_ref().filter(|_| !is_direct) {
+            Some(matcher) => {
                 let uri = format!("https://{}", format_authority(gateway)).parse();
-                matcher.intercept(&uri.ok()?)
-            });
+                matcher.intercept(&uri.map_err(|_| ProxyUrlError)?)
+            }
+            None => None,
+        };
         let proxy = match intercept {
             Some(intercept) => Some((find_proxy_address(&intercept)?, intercept)),
             None => None,
@@ -160,10 +185,26 @@ mod tests {
     }
 
     fn create_environment_proxy(url: &str) -> Proxy {
-        let builder = Matcher::builder().https(url).no(".internal,10.0.0.0/8");
-        Proxy {
-            matcher: Some(Arc::new(builder.build_lossy())),
-            ..Proxy::from_environment()
+        Proxy::from_variables(|name| match name {
+            "HTTPS_PROXY" => Some(String::new()),
+            "all_proxy" => Some(url.to_owned()),
+            "NO_PROXY" => Some(".internal,10.0.0.0/8".to_owned()),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn environment_proxy_that_does_not_parse_is_not_bypassed() {
+        for url in ["socks://proxy.example:1080/", "ftp://proxy.example", "a b"] {
+            let proxy = create_environment_proxy(url);
+            assert_eq!(
+                find_first_hop(&proxy, "relay.example:1"),
+                Err(ProxyUrlError)
+            );
+            assert_eq!(
+                find_first_hop(&proxy, "a.internal:1").unwrap(),
+                "a.internal:1"
+            );
         }
     }
 
