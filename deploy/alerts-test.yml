@@ -133,7 +133,7 @@ tests:
       - {series: 'sorrel_node_control_leader{instance="a"}', values: 1x70}
       - {series: 'sorrel_node_space_level{instance="a"}', values: 1x70}
       - {series: 'sorrel_node_used_percent{instance="a"}', values: 85x70}
-      - {series: 'sorrel_node_corrupt_cells_total{instance="a"}', values: 0x30 1x40}
+      - {series: 'sorrel_node_storage_faults_total{instance="a"}', values: 0x30 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 61m
@@ -185,6 +185,7 @@ tests:
       - {series: 'sorrel_node_serving_shards{instance="b"}', values: 0x70}
       - {series: 'sorrel_node_disk_stalled{instance="a"}', values: 1x70}
       - {series: 'sorrel_node_rejoins_total{instance="b"}', values: 1x70}
+      - {series: 'sorrel_node_storage_faults_total{instance="b"}', values: 1x70}
       - {series: 'sorrel_gateway_writes_total{instance="gateway"}', values: 50x70}
       - {series: 'sorrel_gateway_failed_writes_total{instance="gateway"}', values: 0x70}
       - {series: 'sorrel_gateway_answered_subscribes_total{instance="gateway"}', values: 8x70}
@@ -197,6 +198,7 @@ tests:
           - {labels: '{alertname="SorrelSubscriptionsFail", instance="gateway"}', value: 1}
           - {labels: '{alertname="SorrelDiskStalled", instance="a"}', value: 1}
           - {labels: '{alertname="SorrelNodeRejoined", instance="b"}', value: 1}
+          - {labels: '{alertname="SorrelCorruption", instance="b"}', value: 1}
       - expr: ALERTS{alertname="SorrelNodeRejoined"}
         eval_time: 65m
         exp_samples: []

@@ -191,12 +191,12 @@ groups:
         annotations:
           summary: "This node is cut off, or was removed and still runs."
       - alert: SorrelCorruption
-        expr: increase(sorrel_node_corrupt_cells_total[1h]) > 0
+        expr: increase(sorrel_node_storage_faults_total[1h]) > 0 or sorrel_node_storage_faults_total > 0 unless sorrel_node_storage_faults_total offset 1h
         for: 0m
         labels:
           severity: ticket
         annotations:
-          summary: "Cells failed their checksum and were refetched. Replace the disk."
+          summary: "The disk has damaged or unreadable data, which the node fetches again. Replace the disk."
       - alert: SorrelNotifierUnavailable
         expr: rate(sorrel_gateway_failed_notifier_requests_total[2m]) > 0.1 * rate(sorrel_gateway_notifier_requests_total[2m])
         for: 10m
