@@ -10,6 +10,9 @@ from pathlib import Path
 
 from .processes import require_condition
 
+# Each chunk with the time at which it leaves the link.
+Chunks = queue.SimpleQueue[tuple[float, bytes]]
+
 
 class SlowLink:
     """An HTTP proxy for devices, with a rate and a round trip."""
@@ -29,14 +32,13 @@ class SlowLink:
                 client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
                 for source, target in ((client, gateway), (gateway, client)):
                     target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    chunks = queue.SimpleQueue[tuple[float, bytes]]()
-                    for function, stream in ((self._read, source), (self._write, target)):
-                        threading.Thread(
-                            target=function, args=(stream, chunks), daemon=True
-                        ).start()
+                    chunks = Chunks()
+                    threading.Thread(target=self._read, args=(source, chunks), daemon=True).start()
+                    arguments = (source, target, chunks)
+                    threading.Thread(target=self._write, args=arguments, daemon=True).start()
 
-    def _read(self, source: socket.socket, chunks: queue.SimpleQueue[tuple[float, bytes]]) -> None:
-        """Queues each chunk with the time at which it leaves the link, and an empty one last."""
+    def _read(self, source: socket.socket, chunks: Chunks) -> None:
+        """Queues what `source` sends, and an empty chunk last."""
         idle_time = 0.0
         with contextlib.suppress(OSError):
             while chunk := source.recv(int(min(1 << 16, max(256, self._bytes_per_s / 20)))):
@@ -44,12 +46,15 @@ class SlowLink:
                 chunks.put((idle_time + self._round_trip_s / 2, chunk))
         chunks.put((0, b""))
 
-    def _write(self, target: socket.socket, chunks: queue.SimpleQueue[tuple[float, bytes]]) -> None:
+    def _write(self, source: socket.socket, target: socket.socket, chunks: Chunks) -> None:
+        """The end of one direction ends the other, with the bytes that are in transit."""
         with contextlib.suppress(OSError):
             for due_time, chunk in iter(chunks.get, (0, b"")):
                 time.sleep(max(0, due_time - time.monotonic()))
                 target.sendall(chunk)
-            target.shutdown(socket.SHUT_RDWR)
+        for stream in (source, target):
+            with contextlib.suppress(OSError):
+                stream.shutdown(socket.SHUT_RDWR)
 
 
 def inject_fault(process_id: int, system_calls: str, fault: str) -> subprocess.Popen[bytes]:
