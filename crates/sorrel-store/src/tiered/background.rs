@@ -107,7 +107,6 @@ impl TieredStore {
         self.commit_manifest();
         self.start_merge_jobs();
         self.start_filter_job();
-        self.log.seal_idle_tail();
         self.log.request_sync(&*self.executor);
         Ok(())
     }

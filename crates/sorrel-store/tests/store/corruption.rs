@@ -63,6 +63,36 @@ fn tells_a_torn_log_tail_from_corruption() {
     }
 }
 
+/// Damages each block after each step of the log's writer.
+#[test]
+fn no_damaged_log_block_silently_drops_a_durable_mutation() {
+    let mut node = Node::create(create_small_options());
+    let mut corrupt_count = 0;
+    for index in 0..12 {
+        if index % 3 != 2 {
+            node.append_cells(0, 5 * index..5 * index + 5).unwrap();
+        }
+        node.store.request_sync();
+        node.executor.run_task(TaskQueue::Log);
+        let durable_position = node.store.poll_durable_position().unwrap();
+        for (name, contents) in node.disk.read_files() {
+            let offsets = (0..contents.len()).step_by(BLOCK_BYTES);
+            for offset in offsets.filter(|_| name.starts_with("log-")) {
+                let disk = node.disk.recover_after_power_loss(0);
+                disk.flip_bit(&name, offset + 500 * (index as usize % 2));
+                let options = create_small_options();
+                match Node::open(disk, options, 1) {
+                    Ok(node) => assert!(node.store.get_applied_position() >= durable_position),
+                    Err(StoreError::Corrupt { .. }) => corrupt_count += 1,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+        }
+    }
+    assert!(corrupt_count > 0);
+    assert!(node.store.poll_durable_position().unwrap() == node.store.get_applied_position());
+}
+
 #[test]
 fn damaged_header_is_corruption_even_after_the_largest_backlog_of_commits() {
     let mut node = Node::create(StoreOptions::default());

@@ -91,7 +91,7 @@ impl<'a> FrameReader<'a> {
     /// Returns the next frame, or `None` at the end of the log.
     ///
     /// A frame is written only after the one before it is synced. So an invalid frame is a torn
-    /// tail if nothing valid follows it, and corruption of confirmed data otherwise.
+    /// tail, which was never reported as durable, if nothing valid follows it, and corruption otherwise.
     pub fn read_frame(&mut self) -> Result<Option<Frame<'_>>, StoreError> {
         if let Some(header) = self.read_header(self.offset)? {
             let frame_bytes = count_frame_bytes(header.record_bytes);

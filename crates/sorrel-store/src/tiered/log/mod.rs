@@ -3,6 +3,9 @@
 //! Each checkpoint starts a new *epoch*, which has its own key. Epochs alternate between two files
 //! and overwrite them in place, so that a commit allocates no blocks and needs no journal write from
 //! the file system.
+//!
+//! Recovery cannot tell a damaged last frame from a torn one. So a frame's records count as durable
+//! only once a later frame is synced too, which is an empty one if no records are waiting.
 
 pub(super) mod frame;
 pub(super) mod record;
@@ -49,8 +52,6 @@ pub(super) struct Log {
     buffer: Vec<u8>,
     /// Bytes in the queue at the last access.
     queued_bytes: usize,
-    /// Position of the last call of [`Self::seal_idle_tail`], and whether it has been sealed.
-    idle_tail: (LogPosition, bool),
 }
 
 /// Where the log ends after recovery.
@@ -145,7 +146,6 @@ impl Log {
             position: tail.position,
             buffer: Vec::new(),
             queued_bytes: 0,
-            idle_tail: (tail.position, tail.offset == 0),
         })
     }
 
@@ -179,21 +179,6 @@ impl Log {
             last_position: self.position,
             ..Batch::default()
         });
-        self.idle_tail = (self.position, true);
-    }
-
-    /// Once the log has been idle since the previous call, requests an empty frame after the last
-    /// commit, so that recovery cannot mistake damage to that commit for a torn write.
-    pub fn seal_idle_tail(&mut self) {
-        if self.idle_tail == (self.position, false) {
-            let mut queue = lock_mutex(&self.queue);
-            if queue.progress.durable_position == self.position {
-                queue.is_empty_frame_requested = true;
-                self.idle_tail.1 = true;
-            }
-        } else if self.idle_tail.0 != self.position {
-            self.idle_tail = (self.position, false);
-        }
     }
 
     pub fn request_sync(&mut self, executor: &dyn Executor) {

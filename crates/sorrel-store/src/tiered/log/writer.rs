@@ -34,6 +34,8 @@ pub(super) struct LogWriter {
     file_bytes: u64,
     offset: u64,
     position: LogPosition,
+    /// The position before the last frame. It equals `position` if that frame is empty.
+    durable_position: LogPosition,
     frame: AlignedBuffer,
     zeros: AlignedBuffer,
 }
@@ -51,6 +53,7 @@ impl LogWriter {
             file_bytes: files[tail.epoch.file_index].get_length()?,
             offset: tail.offset,
             position: tail.position,
+            durable_position: tail.position,
             files,
             storage_key,
             rng,
@@ -66,13 +69,21 @@ impl LogWriter {
             queue.is_writer_scheduled = false;
             return false;
         }
-        let batch = queue
+        let mut batch = queue
             .batches
             .pop_front()
             .expect("the queue has an open batch");
         if queue.batches.is_empty() {
             queue.batches.push_back(Batch {
                 last_position: batch.last_position,
+                ..Batch::default()
+            });
+        }
+        // The empty frame that ends the epoch is a step of its own, so a retry repeats no records.
+        if !batch.buffers.is_empty() && batch.next_epoch.is_some() {
+            queue.batches.push_front(Batch {
+                last_position: batch.last_position,
+                next_epoch: batch.next_epoch.take(),
                 ..Batch::default()
             });
         }
@@ -86,7 +97,8 @@ impl LogWriter {
         queue.progress.is_disk_full = result.as_ref().is_err_and(is_disk_full);
         match result {
             Ok(used_bytes) => {
-                queue.progress.durable_position = self.position;
+                queue.progress.durable_position = self.durable_position;
+                queue.is_empty_frame_requested = self.durable_position < self.position;
                 queue.progress.used_bytes[written_file_index] = used_bytes;
                 queue.progress.used_bytes[self.file_index] = self.offset;
                 queue.progress.file_index = self.file_index;
@@ -111,8 +123,8 @@ impl LogWriter {
 
     /// Returns the bytes that the batch's epoch has used.
     fn write_batch(&mut self, batch: &Batch) -> io::Result<u64> {
-        // An epoch ends without an empty frame, so that a checkpoint needs no log space.
-        if !batch.buffers.is_empty() || (batch.next_epoch.is_none() && self.offset > 0) {
+        // An idle epoch ends without a frame, so that its checkpoint needs no log space.
+        if !batch.buffers.is_empty() || self.durable_position < self.position {
             self.write_frame(batch)?;
         }
         let used_bytes = self.offset;
@@ -154,7 +166,7 @@ impl LogWriter {
         }
         sync_or_fail(file.sync_data())?;
         self.offset = end;
-        self.position = batch.last_position;
+        self.durable_position = std::mem::replace(&mut self.position, batch.last_position);
         Ok(())
     }
 
