@@ -199,6 +199,32 @@ fn four_nodes_restart_together_without_any_one_of_them() {
 }
 
 #[test]
+fn nodes_that_stopped_one_by_one_restart_without_any_one_of_them() {
+    for (node_count, replica_count) in [(4, 3), (5, 3), (5, 5), (7, 5), (9, 3)] {
+        for down_index in 0..node_count {
+            let mut cluster = Cluster::start(&build_config(node_count, replica_count, 8), |_| {});
+            let mut stores = Vec::new();
+            for index in 0..node_count {
+                cluster.run_for(SECOND / 2);
+                stores.push((index, cluster.kill_node(index)));
+            }
+            stores.remove(down_index as usize);
+            for (index, store) in stores {
+                cluster.start_node(index, store);
+            }
+            cluster.run_for(SECOND);
+            for index in (0..node_count).filter(|index| *index != down_index) {
+                let status = cluster.get_status(index);
+                assert_eq!(
+                    status.voting_shard_count, status.shard_count,
+                    "node_count={node_count} down_index={down_index} index={index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn start_is_confirmed_only_by_durable_records() {
     for slow_indexes in [&[0][..], &[1, 2]] {
         let mut cluster = start_settled(3, 1);

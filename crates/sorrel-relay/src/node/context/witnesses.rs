@@ -2,8 +2,9 @@
 //!
 //! A disk names a set of witnesses. A process votes only after more than half of them have durably
 //! recorded its start, so of two starts from one snapshot, the second meets a witness of the first.
-//! The set follows the live neighbors, so a peer that was already down is not needed. Half of the
-//! old set records each change, so a snapshot from before the change is exposed too.
+//! The set follows the live neighbors, so a peer that was already down is not needed, but it keeps a
+//! minimum size. Half of the old set records each change, so a snapshot from before the change is
+//! exposed too.
 //!
 //! Exactly half are enough if one of them [knows every start](super::contact) of the node.
 
@@ -204,21 +205,26 @@ impl Context {
                 || (self.list_missing_receipts().iter()).all(|id| self.peers.has_refused(*id)))
     }
 
-    /// Starts a change if the live neighbors are not the witnesses.
+    /// Starts a change if the witnesses are not the live neighbors, and as many silent ones as the
+    /// minimum size needs.
     pub fn select_witnesses(&mut self) -> Result<(), StoreError> {
         let neighbors = self.peers.list_neighbors().into_iter();
-        let (live, silent): (BTreeSet<_>, _) = neighbors.partition(|id| self.peers.is_live(*id));
+        let (live, mut silent): (Vec<_>, _) =
+            (neighbors.filter(|id| self.can_return(*id))).partition(|id| self.peers.is_live(*id));
         let is_connecting = self.now < self.identity.get_start_time() + WITNESS_TIMEOUT
             && silent.iter().any(|node_id| !self.peers.is_down(*node_id));
-        let record = &self.witnesses.record;
-        if !self.witnesses.is_start_confirmed()
-            || is_connecting
-            || live.is_empty()
-            || live == *record.next_members.as_ref().unwrap_or(&record.members)
-        {
+        if !self.witnesses.is_start_confirmed() || is_connecting || live.is_empty() {
             return Ok(());
         }
-        self.witnesses.record.next_members = (live != record.members).then_some(live);
+        let record = &self.witnesses.record;
+        let current = record.next_members.as_ref().unwrap_or(&record.members);
+        let size = compute_min_size(live.len() + silent.len()).max(live.len());
+        silent.sort_by_key(|node_id| !current.contains(node_id));
+        let selected: BTreeSet<_> = live.into_iter().chain(silent).take(size).collect();
+        if selected == *current {
+            return Ok(());
+        }
+        self.witnesses.record.next_members = (selected != record.members).then_some(selected);
         self.save_witness_record()
     }
 
@@ -249,16 +255,29 @@ impl Context {
         Vec::from_iter(&self.list_witnesses() - &self.witnesses.receipts)
     }
 
-    /// Leaves out the nodes that an operator has removed or declared lost.
+    /// Leaves out the nodes that cannot return.
     fn resolve_members(&self, members: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let can_return = |node_id: &NodeId| {
-            let node = self.map.find_node(*node_id);
-            node.is_some_and(|node| node.state != NodeState::Removed) && !self.map.is_lost(*node_id)
-        };
+        let can_return = |node_id: &NodeId| self.can_return(*node_id);
         let mut remaining: BTreeSet<_> = members.iter().copied().filter(can_return).collect();
         if remaining.is_empty() {
             remaining.extend(self.peers.list_neighbors().into_iter().filter(can_return));
         }
         remaining
+    }
+
+    /// Returns false for a node that an operator has removed or declared lost.
+    fn can_return(&self, node_id: NodeId) -> bool {
+        let node = self.map.find_node(node_id);
+        node.is_some_and(|node| node.state != NodeState::Removed) && !self.map.is_lost(node_id)
+    }
+}
+
+/// While nodes stop one by one, the set must not shrink to the last few, of which a start could spare
+/// none. An odd size needs no more receipts than the even one below it. Of two neighbors none can be
+/// spared anyway.
+fn compute_min_size(neighbor_count: usize) -> usize {
+    match neighbor_count {
+        ..=2 => 1,
+        _ => (neighbor_count / 2 + 1) | 1,
     }
 }
