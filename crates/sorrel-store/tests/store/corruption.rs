@@ -80,11 +80,10 @@ fn no_damaged_log_block_silently_drops_a_durable_mutation() {
             for offset in offsets.filter(|_| name.starts_with("log-")) {
                 let disk = node.disk.recover_after_power_loss(0);
                 disk.flip_bit(&name, offset + 500 * (index as usize % 2));
-                let options = create_small_options();
-                match Node::open(disk, options, 1) {
-                    Ok(node) => assert!(node.store.get_applied_position() >= durable_position),
-                    Err(StoreError::Corrupt { .. }) => corrupt_count += 1,
-                    Err(error) => panic!("{error}"),
+                let store = Node::open(disk, create_small_options(), 1).unwrap().store;
+                match sorrel_store::LostData::load(&store).unwrap().has_log_gap {
+                    true => corrupt_count += 1,
+                    false => assert!(store.get_applied_position() >= durable_position),
                 }
             }
         }
