@@ -158,6 +158,18 @@ CORRECT_HISTORIES: dict[str, Events] = {
         e.RemovalStarted("a", "B"),
         e.ChangeFailed("a", "remove", "B", "pass --force", is_pending=False),
     ],
+    "the removal of a device that had left before the remover joined": [
+        *form_group("a", "b"),
+        *remove_devices("a", "b", is_forced=True),
+        e.DeviceAdded("c", "C", "code", "a"),
+        *list_members("a", "c"),
+        e.RemovalStarted("c", "B", is_forced=True),
+        e.ChangeFailed("c", "remove", "B", "B is not a member", is_pending=False),
+        *send_blob(1),
+        start_session("c"),
+        receive_blob(1, "c"),
+        e.Synced("c"),
+    ],
     "a recovered blob": [
         *EVICTED,
         *destroy_devices("ab"),
@@ -290,6 +302,14 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ("roster", [*COMPLETE_PAIR, e.MembersListed("a", ["A"]), *list_members("a", "b")]),
     ("acknowledgment", [*PAIR, e.MembersListed("a", ["A", "B"], "A", ["B"]), *WAKE]),
     ("acknowledgment", [*PAIR, e.HandoverFinished("a", "B"), *WAKE]),
+    (
+        "failure",
+        [
+            *COMPLETE_PAIR,
+            e.RemovalStarted("a", "B", is_forced=True),
+            e.ChangeFailed("a", "remove", "B", "B is not a member", is_pending=False),
+        ],
+    ),
     ("failure", [*COMPLETE_PAIR, e.ChangeFailed("a", "add", "C", "error", is_pending=False)]),
     ("removal", [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), receive_blob(2, "c")]),
     ("roster", [*COMPLETE_TRIO, *REMOVE_C, e.MembersListed("b", ["A", "B", "C"])]),

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from .. import events
-from .state import GroupState
+from .state import DeviceState, GroupState
 
 
 def check_device_files(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -35,6 +35,8 @@ def find_failure_cause(
         return None if device.has_joined else "end of input before joining"
     if event.is_pending:
         return "kill or timeout"
+    if "is not a member" in event.message and _may_have_left_unseen(group, device, event.target_id):
+        return "earlier removal of the target"
     is_unforced = any(
         removal.remover is device and removal.target_id == event.target_id and not removal.is_forced
         for removal in group.removals
@@ -43,6 +45,15 @@ def find_failure_cause(
         return None
     # Only an unforced removal has a timeout that an outage can exceed.
     return "custody guard" if "--force" in event.message else "kill or timeout"
+
+
+def _may_have_left_unseen(group: GroupState, device: DeviceState, target_id: str) -> bool:
+    """A device does not know an ID that was removed before it joined."""
+    is_known = target_id in {*(device.listed_ids or []), *device.former_member_ids}
+    return not is_known and (
+        target_id in group.removal_times
+        or any(r.remover is not device and r.target_id == target_id for r in group.removals)
+    )
 
 
 def check_progress(group: GroupState, event: events.Event) -> Iterator[str]:
