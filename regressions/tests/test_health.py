@@ -48,3 +48,15 @@ def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, ti
     cluster.start_all()
 
     assert phone.try_send(b"after", timeout_s)
+
+
+@pytest.mark.known_issue("20.23")
+def test_restored_backup_does_not_print_a_retired_address(root, has_trigger):
+    cluster = Cluster(root, options=["--public-address", "retired.invalid:443"]).start_all()
+    summary_file = cluster.directory / "cluster.toml"
+    old_summary = summary_file.read_bytes()
+    cluster.run_command("set-public-address", "current.invalid:443")
+    if has_trigger:
+        summary_file.write_bytes(old_summary)
+
+    assert "retired.invalid" not in cluster.run_command("refresh", check=False).stdout

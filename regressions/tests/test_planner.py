@@ -251,3 +251,33 @@ def test_move_to_a_node_with_a_hung_disk_is_cancelled(root, has_trigger, timeout
     result = cluster.run_command("remove", removed_id, f"--timeout={2 * timeout_s}s", check=False)
 
     assert result.returncode == 0
+
+
+@pytest.mark.known_issue("20.21")
+def test_dead_node_is_replaced_while_a_link_of_the_leader_is_down(root, has_trigger, timeout_s):
+    cluster = create_cluster(root, "a" * 6).start_all()
+    peer_name, dead_name, _ = cluster.list_control_nodes(None)
+    if has_trigger:
+        cluster.network.partition_hosts(cluster.list_control_nodes("leader"), [peer_name])
+        time.sleep(5)
+
+    cluster.stop_processes(dead_name)
+
+    assert wait_for_all_replicas(cluster, timeout_s)
+
+
+@pytest.mark.known_issue("20.22")
+def test_concurrent_drains_leave_enough_nodes(root, has_trigger):
+    cluster = Cluster(root, "aaaa", ["--shards", 16]).start_all()
+
+    def start_drain(node_id):
+        time.sleep(0 if has_trigger else 5 * node_id)
+        cluster.run_command("drain", node_id, "--timeout=1ms", check=False)
+
+    # The commands must overlap, so the race is repeated.
+    for _ in range(50 if has_trigger else 1):
+        map_in_parallel(start_drain, [0, 1])
+
+        assert [node["state"] for node in cluster.get_status()["nodes"]].count("active") >= 3
+
+        cluster.run_command("drain", "--cancel", 0, 1)

@@ -103,3 +103,21 @@ def test_send_waits_for_a_slow_credit_backend(root, has_trigger):
     result = laptop.run_command("send", "--timeout=60s", option, data=b"note", check=False)
 
     assert result.returncode == 0
+
+
+@pytest.mark.known_issue("20.24")
+def test_leave_wakes_the_offline_members(root, has_trigger, timeout_s):
+    cluster, service = start_cluster_with_notifier(root)
+    laptop, tablet, phone = create_group(cluster, "laptop tablet phone")
+    register_phone(service, tablet, phone)
+    sync_devices([phone, laptop, tablet], 2)
+    # Earlier pushes may be merged for up to 30 s.
+    time.sleep(35)
+    service.paths.clear()
+
+    if has_trigger:
+        tablet.run_command("leave", "--force", "--timeout=120s")
+    else:
+        laptop.remove_device(tablet.get_id())
+
+    assert wait_until(lambda: service.paths, timeout_s)
