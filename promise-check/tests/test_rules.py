@@ -168,7 +168,6 @@ CORRECT_HISTORIES: dict[str, Events] = {
         *send_blob(1),
         start_session("c"),
         receive_blob(1, "c"),
-        e.Synced("c"),
     ],
     "a recovered blob": [
         *EVICTED,
