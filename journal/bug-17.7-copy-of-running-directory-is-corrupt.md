@@ -1,0 +1,13 @@
+# 17.7 A file-by-file copy of a running device's directory can be unusable
+
+Open.
+
+**Found by** a model that tested recorded histories.
+
+**Symptom.** 24 of 72 copies were corrupt. None gave a wrong inbox.
+
+**Cause**, read from the source. The database and its log are copied at different times.
+
+**Attempt.** None yet.
+
+**Test.** `test_copy_of_a_running_directory_is_usable` in `regressions/tests/test_client_limits.py`, an expected failure.
