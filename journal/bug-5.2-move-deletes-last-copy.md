@@ -17,11 +17,12 @@
 
 **Fix.** A node retains a shard while a replica is joining. It then deletes it if the maps prove that the joins had a majority of sources, and otherwise
 offers it until every replica has pulled it. Always offering was rejected: a node that returns after its replacement would bring back every cell that
-was released meanwhile, and fill dormant mailboxes. A join without a majority of sources also pulls from the other joining replicas, and the planner replaces a
+was released meanwhile, and fill dormant mailboxes. A join without a majority of sources also pulls from the other joining replicas, and waits for offers. The planner replaces a
 joining replica only while a majority of sources is reachable, or once it is declared lost. The map's transitions and the messages are unchanged, so versions can be mixed.
 
 **Cost.** Retained shards take space. An offer can bring back removed cells, which devices drop as duplicates. After two lost disks in one shard, a join waits for
-a joining replica that is down until it returns or is declared lost. If an operator declares the only holder lost, readers miss its cells until it has handed them over.
+a joining replica that is down until it returns or is declared lost. Such a join takes at least 3 s. If the only holder of a cell is down when it is replaced, and was declared lost or a source
+loses its disk afterwards, readers miss that cell until the holder returns.
 
 **Test.** `replaced_replica_keeps_the_last_copy_until_the_new_replicas_have_it`, `join_without_a_majority_of_sources_waits_for_the_other_joining_replica`,
 `node_that_returns_after_its_replacement_brings_back_no_removed_cell`, and the simulator's fault `damaged-move`.

@@ -183,10 +183,12 @@ fn can_finish(map: &ClusterMap, planned: &PlannedMove, survey: &Survey) -> bool 
     if entry.joining.contains(&planned.from) {
         // The target of a move finishes it first. Any other joining replica has no vote to lose, but
         // without a majority of sources the join needs what it has kept.
-        let source_count = entry
-            .list_sources()
-            .filter(|id| survey.is_reachable(*id))
-            .count();
+        let is_intact = |node_id: &NodeId| {
+            let registered = map.find_node(*node_id).map(|node| node.incarnation);
+            (survey.statuses.get(node_id))
+                .is_some_and(|status| Some(status.incarnation) == registered)
+        };
+        let source_count = entry.list_sources().filter(is_intact).count();
         return entry
             .shard_move
             .is_none_or(|other| other.to != planned.from)

@@ -243,6 +243,11 @@ impl ShardEntry {
         self.get_quorum_size().min(self.list_sources().count())
     }
 
+    /// Returns whether the sources are enough to intersect every earlier write quorum.
+    pub fn has_source_quorum(&self) -> bool {
+        self.list_sources().count() >= self.get_quorum_size()
+    }
+
     /// Returns the move if it is in `phase`.
     pub fn find_move(&self, phase: MovePhase) -> Option<ShardMove> {
         self.shard_move

@@ -261,6 +261,7 @@ impl Components {
             }
             PeerMessage::SyncRequest(ref request) => {
                 if (self.handoffs).handle_offer(context, &mut self.pulls, node_id, request) {
+                    self.transfers.record_offer(request.shard, context.now);
                     return Ok(());
                 }
                 let result = sync::handle_request(

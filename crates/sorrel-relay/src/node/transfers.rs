@@ -31,6 +31,10 @@ const MAX_COPY_ROUNDS: u32 = 3;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// A join without a majority of sources ends only after this long without an open offer, because a
+/// replaced replica may have the last copy. It repeats its offer every second.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// It never has a value.
 const IMPORT_KEY: &[u8] = b"relay/import";
 
@@ -47,6 +51,8 @@ struct Transfer {
     /// Its import has not ended yet.
     is_importing: bool,
     next_attempt_at: Duration,
+    /// When it started, or when a former holder last offered the shard.
+    offered_at: Duration,
     copy_round_count: u32,
     /// The sources from which a join has pulled completely in `epoch`.
     pulled_sources: BTreeSet<NodeId>,
@@ -90,6 +96,7 @@ impl Transfers {
                 is_pulling: false,
                 is_importing: context.is_importing(shard),
                 next_attempt_at: context.now,
+                offered_at: context.now,
                 copy_round_count: 0,
                 pulled_sources: BTreeSet::new(),
                 pulled_joiners: BTreeSet::new(),
@@ -128,6 +135,12 @@ impl Transfers {
             transfer.copy_round_count += 1;
         } else {
             transfer.copy_round_count = MAX_COPY_ROUNDS;
+        }
+    }
+
+    pub fn record_offer(&mut self, shard: ShardId, now: Duration) {
+        if let Some(transfer) = self.transfers.get_mut(&shard) {
+            transfer.offered_at = now;
         }
     }
 
@@ -221,13 +234,13 @@ impl Transfer {
         pulled.count() >= entry.get_required_source_count()
             && live_sources.all(|node_id| self.attempted_sources.contains(&node_id))
             && self.list_awaited_joiners(context, entry).is_empty()
+            && (entry.has_source_quorum() || context.now >= self.offered_at + OFFER_TIMEOUT)
     }
 
     /// Returns the joining replicas that a join has yet to pull from. With fewer than a majority of
     /// sources, what they have kept may be the only copy of a confirmed cell.
     fn list_awaited_joiners(&self, context: &Context, entry: &ShardEntry) -> Vec<NodeId> {
-        if self.purpose != Purpose::Join || entry.list_sources().count() >= entry.get_quorum_size()
-        {
+        if self.purpose != Purpose::Join || entry.has_source_quorum() {
             return Vec::new();
         }
         let others = (entry.joining.iter().copied()).filter(|id| *id != context.get_node_id());

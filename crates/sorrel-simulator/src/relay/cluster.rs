@@ -264,6 +264,9 @@ impl Cluster {
         if self.world.options.has_position_file {
             self.hosts.values_mut().for_each(Host::write_position_file);
         }
+        if self.has_majority_damage {
+            self.map_service.drop_moves_of_joining_replicas();
+        }
         let survey = self.survey_nodes();
         self.map_service.handle_tick(&mut self.world, &survey);
         self.tick_gateways();

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
+use sorrel_store::fs::FileSystem;
 use sorrel_store::{LostData, Store, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
 use sorrel_wire::MailboxId;
@@ -107,13 +108,17 @@ impl Cluster {
         disk: &SimulatedFileSystem,
         site: DamageSite,
     ) -> Option<(String, usize)> {
-        let rng = &mut self.world.rng;
+        // Opening a copy removes the runs that no manifest names yet, whose damage would show later.
+        let copy = disk.recover_after_power_loss(0);
+        copy.set_capacity(None);
+        open_store(&mut self.world, copy.clone(), ManualExecutor::default()).ok()?;
+        let (committed_names, rng) = (copy.list_files().ok()?, &mut self.world.rng);
         let files = disk
             .read_files()
             .into_iter()
             .filter(|(name, _)| match site {
                 DamageSite::Log => name.starts_with("log-"),
-                _ => name.ends_with(".run"),
+                _ => name.ends_with(".run") && committed_names.contains(name),
             });
         let (name, bytes) = files.filter(|(_, bytes)| !bytes.is_empty()).choose(rng)?;
         let offsets = match site {

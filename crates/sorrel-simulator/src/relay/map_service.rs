@@ -65,6 +65,14 @@ impl MapService {
         }
     }
 
+    /// Leaves such moves to the planner. A replica that is replaced while it is down and has the last
+    /// copy loses nothing, but no join can wait for it, so readers miss its cells until it returns.
+    pub fn drop_moves_of_joining_replicas(&mut self) {
+        self.operator_changes.retain(|change| {
+            !matches!(change, MapChange::StartMove { shard, from, .. } if self.map.get_shard(*shard).joining.contains(from))
+        });
+    }
+
     /// The map rejects the removal of a draining node until it holds no shard.
     fn list_removals(&self) -> Vec<MapChange> {
         let nodes = self.map.list_nodes();

@@ -220,6 +220,26 @@ fn replaced_replica_keeps_the_last_copy_until_the_new_replicas_have_it() -> Test
 }
 
 #[test]
+fn join_without_a_majority_of_sources_waits_for_an_offered_shard() -> TestResult {
+    let (mut cluster, expected) = leave_last_copy_on_joining_replica()?;
+    let (shard, from, to) = (SHARD, A, NodeId(3));
+    cluster.submit_change(MapChange::StartMove { shard, from, to });
+    cluster.set_message_filter(Some(|_, to, message| {
+        to != A || !matches!(message, PeerMessage::SyncRequest(_))
+    }));
+    cluster.run_for(5 * SECOND)?;
+    cluster.start_node(B);
+    cluster.start_node(C);
+    cluster.run_for(30 * SECOND)?;
+    assert_eq!(cluster.get_map().get_shard(SHARD).joining.len(), 2);
+
+    cluster.set_message_filter(None);
+    cluster.wait_until_healthy()?;
+    assert_eq!(cluster.read_mailbox(C, MAILBOX)?, expected);
+    Ok(())
+}
+
+#[test]
 fn reports_a_last_copy_that_is_deleted_after_false_confirmations() {
     let result = replace_last_holder(Some(|from, to, message| {
         if let PeerMessage::SyncResponse(response) = message
