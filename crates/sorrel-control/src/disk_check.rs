@@ -64,7 +64,7 @@ pub(crate) mod tests {
     use sorrel_relay::map::ClusterMap;
     use sorrel_relay::{ClusterConfig, MemberConfig, NodeConfig};
 
-    /// Its only peer is itself, so it dials nothing. `directory` has no data directory yet.
+    /// Its only peer is itself, so it dials nothing. It creates a data directory in `directory`.
     pub async fn open_control_plane(directory: &Path) -> (Arc<ControlPlane>, Admission) {
         let (node_id, address) = (NodeId(0), "127.0.0.1:0".parse().unwrap());
         let cluster = ClusterConfig::new(vec![MemberConfig {
@@ -80,6 +80,7 @@ pub(crate) mod tests {
             map_version: map.get_version(),
         };
         let config = NodeConfig::new(node_id, address, address, directory, cluster);
+        std::fs::create_dir(&config.data_directory).unwrap();
         let secrets = NodeSecrets {
             cluster_secret: Secret::generate(),
             storage_key: Secret::generate(),
@@ -97,6 +98,7 @@ pub(crate) mod tests {
     async fn refuses_admission_from_a_failed_write_until_the_disk_accepts_writes() {
         let directory = tempfile::tempdir().unwrap();
         let (control, mut admission) = open_control_plane(directory.path()).await;
+        std::fs::remove_dir(directory.path().join("data")).unwrap();
         let member = control.admit_member(admission).await.unwrap();
         let store: &GroupStore = member.get_store();
         assert!(store.save_snapshot(Default::default()).await.is_err());

@@ -276,7 +276,6 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn rejoins_a_dissolved_group_once_no_earlier_invitation_is_in_flight() {
         let directory = tempfile::tempdir().unwrap();
-        std::fs::create_dir(directory.path().join("data")).unwrap();
         let (control, admission) = open_control_plane(directory.path()).await;
         let dissolution = control.discard_member(admission.member_id, Some(admission.group_id));
         dissolution.await.unwrap();
