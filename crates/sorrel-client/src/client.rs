@@ -16,7 +16,7 @@ use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_sync::{
     BlobId, BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
-    OwnBlob, SendReceipt, Status,
+    OwnBlob, SendReceipt, Status, validate_send,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -25,7 +25,7 @@ pub(crate) use self::blob_selector::ReceiptSenders;
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
 use crate::events::Subscriber;
-use crate::worker::{Call, Control, Worker, Write};
+use crate::worker::{BatchError, Call, Control, SendReply, Worker, Write};
 use crate::{ClientError, EventStream, Progress, SqliteStorage};
 
 pub(crate) type SqliteDevice = Device<SqliteStorage>;
@@ -86,19 +86,51 @@ impl Client {
 
     /// Like [`Self::send`], but returns before the commit, so that many blobs share one fsync.
     /// Blobs take their sequence numbers in the order of these calls. It waits while 1,024 calls or
-    /// 16 MiB are uncommitted.
+    /// 16 MiB are uncommitted. One may fail while later ones succeed, unlike in [`Self::send_batch`].
     pub async fn start_send(
         &self,
         key: Option<&str>,
         data: impl Into<Bytes>,
     ) -> Result<PendingSend, ClientError> {
-        let data = data.into();
-        let blob_bytes = data.len();
-        if blob_bytes > MAX_BLOB_BYTES {
-            return Err(DeviceError::BlobTooLarge { blob_bytes }.into());
+        self.submit_send(key, data.into(), None).await
+    }
+
+    /// Sends `blobs`, each with its key, in order and with shared commits. It is not atomic, but no
+    /// blob after a failed one is sent. So after an error, repeat it with the same keys.
+    pub async fn send_batch(
+        &self,
+        blobs: Vec<(Option<String>, Bytes)>,
+    ) -> Result<Vec<SendReceipt>, ClientError> {
+        // No repetition can send an invalid blob, so it must not leave half of the batch sent.
+        for (key, data) in &blobs {
+            validate_send(key.as_deref(), data)?;
         }
-        let permits = Arc::clone(&self.queued_bytes).acquire_many_owned(blob_bytes as u32);
-        let (reply, receiver) = oneshot::channel();
+        let (batch_error, mut pending_sends) = (BatchError::default(), Vec::new());
+        for (key, data) in blobs {
+            let batch_error = Some(Arc::clone(&batch_error));
+            pending_sends.push(self.submit_send(key.as_deref(), data, batch_error).await?);
+        }
+        let mut receipts = Vec::with_capacity(pending_sends.len());
+        for pending_send in pending_sends {
+            receipts.push(pending_send.await?);
+        }
+        Ok(receipts)
+    }
+
+    async fn submit_send(
+        &self,
+        key: Option<&str>,
+        data: Bytes,
+        batch_error: Option<BatchError>,
+    ) -> Result<PendingSend, ClientError> {
+        // The worker reports an invalid key, in the order of the calls.
+        validate_send(None, &data)?;
+        let permits = Arc::clone(&self.queued_bytes).acquire_many_owned(data.len() as u32);
+        let (sender, receiver) = oneshot::channel();
+        let reply = SendReply {
+            sender,
+            batch_error,
+        };
         self.submit_call(Call::Write(Write::Send {
             key: key.map(str::to_owned),
             data,

@@ -35,6 +35,11 @@ pub enum ClientError {
         reason: RefusalReason,
     },
 
+    /// An upload needs a blob that is too large for this low-memory client. It stays pending for a
+    /// client without that limit.
+    #[error("a blob exceeds this client's memory limit; sync without the low-memory option")]
+    LowMemory,
+
     /// A roster change was not made.
     #[error(transparent)]
     Rejected(Rejection),
@@ -114,6 +119,7 @@ impl ClientError {
             ),
             Self::ChangeResultExpired
             | Self::Refused { .. }
+            | Self::LowMemory
             | Self::TimedOut { .. }
             | Self::Startup(_) => true,
             Self::Unauthorized

@@ -25,9 +25,11 @@ pub struct Progress {
     pub is_restored: bool,
     /// The ID that this device had before that event.
     pub previous_id: Option<DeviceId>,
-    /// The mailbox is drained and nothing is left to upload, except refused copies and delayed
-    /// acknowledgments.
+    /// The mailbox is drained and nothing is left to upload, except refused copies, delayed
+    /// acknowledgments and deferred uploads.
     pub is_idle: bool,
+    /// Uploads wait for a client without the low-memory limit.
+    pub has_deferred_uploads: bool,
     /// How far the last change of the push endpoint has come.
     pub push_state: PushState,
     /// Traffic since the client was opened.
@@ -95,6 +97,7 @@ impl Progress {
             is_restored: false,
             previous_id: None,
             is_idle: false,
+            has_deferred_uploads: false,
             push_state: PushState::Unset,
             counters: Counters::default(),
             arrival_count: 0,
@@ -171,6 +174,7 @@ impl Progress {
     /// Call it after `connection` is updated.
     pub(crate) fn read_device(&mut self, device: &SqliteDevice) {
         self.counters = device.get_counters();
+        self.has_deferred_uploads = device.has_deferred_uploads();
         self.push_state = device.get_push_state();
         self.silent_members.clear();
         self.phase = match device.get_sync_state() {

@@ -17,8 +17,10 @@ use sorrel_sync::{BlobId, Device, DeviceError, Event, SendReceipt, StorageError,
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 
-pub(crate) use self::calls::{CALL_QUEUE_CAPACITY, Call, Control, Receivers, Write};
-use self::calls::{Completion, Reply};
+use self::calls::Completion;
+pub(crate) use self::calls::{
+    BatchError, CALL_QUEUE_CAPACITY, Call, Control, Receivers, SendReply, Write,
+};
 use crate::client::ReceiptSenders;
 use crate::events::Subscriber;
 use crate::storage::CommitWatcher;
@@ -31,7 +33,7 @@ const WAL_TRUNCATION_DELAY: Duration = Duration::from_secs(2);
 struct UncommittedSend {
     key: Option<String>,
     receipt: SendReceipt,
-    reply: Reply<SendReceipt>,
+    reply: SendReply,
     /// Held until the commit, which bounds the size of a transaction too.
     _queued_bytes: OwnedSemaphorePermit,
 }
@@ -195,9 +197,12 @@ impl Worker {
         &mut self,
         key: Option<String>,
         data: Bytes,
-        reply: Reply<SendReceipt>,
+        reply: SendReply,
         queued_bytes: OwnedSemaphorePermit,
     ) {
+        if let Some(error) = reply.get_batch_error() {
+            return reply.send_result(Err(error));
+        }
         match self.run_on_device(|device| device.send(key.as_deref(), data)) {
             Ok(receipt) => self.uncommitted_sends.push(UncommittedSend {
                 key,
@@ -205,7 +210,7 @@ impl Worker {
                 reply,
                 _queued_bytes: queued_bytes,
             }),
-            Err(error) => drop(reply.send(Err(error))),
+            Err(error) => reply.send_result(Err(error)),
         }
     }
 
@@ -262,7 +267,7 @@ impl Worker {
         self.progress_sender.send_replace(self.progress.clone());
         for send in sends {
             (self.receipt_senders).record_receipt(&send.receipt, self.progress.device_id);
-            let _ = send.reply.send(Ok(send.receipt));
+            send.reply.send_result(Ok(send.receipt));
         }
         for completion in self.uncommitted_operations.drain(..) {
             completion(Ok(()));
@@ -319,7 +324,7 @@ impl Worker {
 
     fn fail_uncommitted_calls(&mut self, error: &ClientError) {
         for send in self.uncommitted_sends.drain(..) {
-            let _ = send.reply.send(Err(error.clone()));
+            send.reply.send_result(Err(error.clone()));
         }
         for completion in self.uncommitted_operations.drain(..) {
             completion(Err(error.clone()));

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sorrel_client::{
-    BlobId, BlobSelector, BlobState, ClientError, Cursor, DeviceError, DeviceId, LinkCode,
-    MAX_BLOB_BYTES, OwnBlob, RelayUrl, SendReceipt,
+    BlobId, BlobSelector, BlobState, Cursor, DeviceId, LinkCode, OwnBlob, RelayUrl, SendReceipt,
 };
 
 use crate::credits::CreditSource;
@@ -105,29 +104,14 @@ impl Client {
         Ok(run_call(self.0.send(key.as_deref(), data)).await?)
     }
 
-    /// Sends `blobs` in order with shared commits, and returns their receipts. It is not atomic:
-    /// after an error, repeat it with the same keys.
+    /// Sends `blobs` in order with shared commits, and returns their receipts. It is not atomic, but no
+    /// blob after a failed one is sent. So after an error, repeat it with the same keys.
     pub async fn send_batch(
         &self,
         blobs: Vec<OutgoingBlob>,
     ) -> Result<Vec<SendReceipt>, SorrelError> {
-        // No repetition can send an oversize blob, so it must not leave half of the batch sent.
-        let mut sizes = blobs.iter().map(|blob| blob.data.len());
-        if let Some(blob_bytes) = sizes.find(|&size| size > MAX_BLOB_BYTES) {
-            return Err(ClientError::from(DeviceError::BlobTooLarge { blob_bytes }).into());
-        }
-        run_call(async {
-            let mut pending_sends = Vec::with_capacity(blobs.len());
-            for blob in blobs {
-                pending_sends.push(self.0.start_send(blob.key.as_deref(), blob.data).await?);
-            }
-            let mut receipts = Vec::with_capacity(pending_sends.len());
-            for pending_send in pending_sends {
-                receipts.push(pending_send.await?);
-            }
-            Ok(receipts)
-        })
-        .await
+        let blobs = Vec::from_iter(blobs.into_iter().map(|blob| (blob.key, blob.data)));
+        Ok(run_call(self.0.send_batch(blobs)).await?)
     }
 
     /// Equals one concurrent `send` per blob. Kotlin and Python make their `send` calls share it.

@@ -47,7 +47,7 @@ pub enum ErrorKind {
     UnknownDevice,
     /// This device has no blob with that sequence number.
     UnknownBlob,
-    /// The cursor is from another device, or newer than the restored backup.
+    /// The cursor is from another device, is newer than the restored backup, or precedes pruned entries.
     UnknownCursor,
     /// The blob exceeds 16 MiB.
     BlobTooLarge,
@@ -79,6 +79,8 @@ pub enum ErrorKind {
     Forked,
     /// The notifier has not accepted the push endpoint, or the relay has none.
     PushRejected,
+    /// An upload needs a blob that is too large for `is_low_memory`. It stays pending for the app.
+    LowMemory,
 }
 
 impl SorrelError {
@@ -125,6 +127,7 @@ pub fn classify_client_error(error: &ClientError) -> ErrorKind {
         ClientError::Rejected(rejection) => classify_rejection(rejection),
         ClientError::Forked => ErrorKind::Forked,
         ClientError::PushRejected(_) => ErrorKind::PushRejected,
+        ClientError::LowMemory => ErrorKind::LowMemory,
         ClientError::Closed => ErrorKind::Closed,
         _ => ErrorKind::Other,
     }

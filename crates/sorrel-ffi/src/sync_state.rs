@@ -34,7 +34,8 @@ impl From<sorrel_client::ConnectionState> for ConnectionState {
 pub enum SyncOutcome {
     /// The inbox is complete, and the outbox is uploaded except for refused copies.
     Synced,
-    /// Blobs must still come from one of `silent_members`. A later call continues.
+    /// Blobs must still come from one of `silent_members`. A later call continues. Without any, a
+    /// client with `is_low_memory` has left a large blob, received or to be uploaded, to the app.
     Waiting {
         missing_count: u64,
         silent_members: Vec<DeviceId>,
@@ -110,7 +111,7 @@ pub struct Progress {
     pub is_added: bool,
     /// The directory was found to be a restored backup or a clone.
     pub is_restored: bool,
-    /// The mailbox is drained and nothing is left to upload, except refused copies.
+    /// The mailbox is drained and nothing is left to upload, except refused copies and deferred uploads.
     pub is_idle: bool,
     pub uploaded_bytes: u64,
     pub downloaded_bytes: u64,
@@ -127,6 +128,8 @@ pub struct Progress {
     /// With `is_restored`, the ID that this device had.
     pub previous_id: Option<DeviceId>,
     pub push_state: PushState,
+    /// Uploads wait for a client without `is_low_memory`.
+    pub has_deferred_uploads: bool,
 }
 
 impl From<sorrel_client::Progress> for Progress {
@@ -139,6 +142,7 @@ impl From<sorrel_client::Progress> for Progress {
             is_restored: progress.is_restored,
             previous_id: progress.previous_id,
             is_idle: progress.is_idle,
+            has_deferred_uploads: progress.has_deferred_uploads,
             push_state: progress.push_state.into(),
             uploaded_bytes: progress.counters.uploaded_bytes,
             downloaded_bytes: progress.counters.downloaded_bytes,

@@ -176,6 +176,8 @@ pub struct Status {
     pub silent_members: Vec<DeviceId>,
     /// Roster changes that are made at the next connection.
     pub pending_change_count: u64,
+    /// The last entry that was pruned, if any. It is the oldest valid cursor.
+    pub pruned_cursor: Option<Cursor>,
 }
 
 impl From<sorrel_client::Status> for Status {
@@ -188,6 +190,7 @@ impl From<sorrel_client::Status> for Status {
             delivered_count: status.delivered_count,
             missing_count: status.missing_count,
             inbox_count: status.inbox_count,
+            pruned_cursor: status.pruned_cursor,
             own_blob_count: status.own_blob_count,
             exclusive_count: status.exclusive_count,
             silent_members: status.silent_members,

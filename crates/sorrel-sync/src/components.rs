@@ -283,6 +283,14 @@ impl Components {
                     || peer_ids.any(|peer_id| self.exchange.is_busy(peer_id, &context.timers)))
     }
 
+    /// Returns whether uploads wait for a process with a higher memory limit. Statuses do while a
+    /// received message is unassembled.
+    pub fn has_deferred_uploads(&self) -> bool {
+        self.outbox.has_deferred()
+            || self.transfers.has_deferred()
+            || self.reassembly.count_unassembled() > 0
+    }
+
     fn transfer(&mut self, context: &mut Context, direction: Direction) -> StorageResult {
         let database = &mut context.database;
         self.import.transfer(database, direction)?;

@@ -32,7 +32,7 @@ pub use self::config::{DeviceConfig, RuntimeConfig};
 pub use self::events::Event;
 use self::events::Reported;
 pub use self::reading::{MemberStatus, Status};
-pub use self::sending::{MAX_KEY_BYTES, OwnBlob, SendReceipt};
+pub use self::sending::{MAX_KEY_BYTES, OwnBlob, SendReceipt, validate_send};
 use crate::components::{AppRequests, Components, SyncState};
 use crate::context::Context;
 use crate::counters::Counters;
@@ -93,6 +93,7 @@ struct Committed {
     sync_state: SyncState,
     push_state: PushState,
     is_idle: bool,
+    has_deferred_uploads: bool,
 }
 
 impl<S: Storage> Device<S> {
@@ -259,6 +260,7 @@ impl<S: Storage> Device<S> {
             sync_state,
             push_state: self.components.registration.get_state(),
             is_idle: is_drained && !self.components.is_busy(&self.context),
+            has_deferred_uploads: self.components.has_deferred_uploads(),
         };
         Ok(())
     }
@@ -305,9 +307,16 @@ impl<S: Storage> Device<S> {
     }
 
     /// Returns whether, after the last commit, the mailboxes were drained and nothing was left to
-    /// upload apart from refused copies and delayed acknowledgments.
+    /// upload apart from refused copies, delayed acknowledgments and
+    /// [deferred uploads](Self::has_deferred_uploads).
     pub fn is_idle(&self) -> bool {
         self.committed.is_idle
+    }
+
+    /// Returns whether the last commit has left uploads to another process, because they need a blob
+    /// above [`RuntimeConfig::max_assembled_blob_bytes`].
+    pub fn has_deferred_uploads(&self) -> bool {
+        self.committed.has_deferred_uploads
     }
 
     /// Loads the device from `storage`, after writing a new one if `creation` has its configuration
@@ -355,6 +364,7 @@ impl<S: Storage> Device<S> {
                 },
                 push_state: components.registration.get_state(),
                 is_idle: false,
+                has_deferred_uploads: false,
             },
             events: VecDeque::new(),
             components: Box::new(components),

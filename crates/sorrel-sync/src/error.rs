@@ -113,9 +113,12 @@ pub enum DeviceError {
     #[error("a device cannot remove itself; let it leave, or remove it from another member")]
     SelfRemoval,
 
-    /// The cursor is from another device, or from before this one was restored from a backup. Read
-    /// the inbox from an earlier cursor and skip the blobs that are already known.
-    #[error("the cursor is from another device, or this device was restored from an older backup")]
+    /// The cursor is from another device, is newer than a restored backup, or precedes entries that
+    /// are pruned. Read the inbox from the start and skip the blobs that are already known.
+    #[error(
+        "the cursor is from another device, entries after it are pruned, or this device was \
+         restored from an older backup"
+    )]
     UnknownCursor,
 }
 

@@ -57,7 +57,7 @@ pub use counters::Counters;
 pub use device::simulation::{CellTrace, EpochWriteKeys, Forgery};
 pub use device::{
     Device, DeviceConfig, Event, MAX_KEY_BYTES, MemberStatus, OwnBlob, RuntimeConfig, SendReceipt,
-    Status,
+    Status, validate_send,
 };
 pub use error::{CloseReason, DeviceError, Rejection};
 pub use history::{Cursor, InboxContent, InboxEntry};

@@ -44,6 +44,8 @@ pub(crate) struct Outbox {
     sole_ticket: Option<(Ticket, Vec<u64>)>,
     /// The first record that this process has signed. Another may have uploaded the earlier ones.
     first_own_id: Option<BlobId>,
+    /// The last [`Self::send_copies`] has stopped at a blob that is too large for this process.
+    has_deferred: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ mod cleanup;
 mod completed;
 mod head_requests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,6 +49,8 @@ pub(crate) struct Reassembly {
     cleaned_change_count: u64,
     /// No record was missing in the last commit with drained mailboxes.
     was_complete: bool,
+    /// The peers that have owed a repair answer since the last drain.
+    requested_ids: BTreeSet<DeviceId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -34,6 +34,8 @@ const MAX_RELEASABLE_COUNT: usize = 1024;
 pub(crate) struct Transfers {
     stored: Cached<StoredTransfers>,
     uploads: BTreeMap<DeviceId, Upload<Label>>,
+    /// The last [`Self::send_records`] has left a blob that is too large for this process.
+    has_deferred: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -103,6 +105,10 @@ impl Transfers {
 
     pub fn is_busy(&self) -> bool {
         self.uploads.values().any(Upload::is_busy)
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        self.has_deferred
     }
 
     pub fn get_refusal(&self, peer_id: DeviceId) -> Option<RefusalReason> {
@@ -314,6 +320,7 @@ impl Transfers {
         let owner_ids = self.stored.redeposits.keys().map(|&(owner_id, _)| owner_id);
         let peer_ids = BTreeSet::from_iter(self.stored.answers.keys().copied().chain(owner_ids));
         self.uploads.retain(|peer_id, _| peer_ids.contains(peer_id));
+        self.has_deferred = false;
         for peer_id in peer_ids {
             let mut upload = self
                 .uploads
@@ -363,8 +370,10 @@ impl Transfers {
             if !previous.ranges.is_empty() {
                 let (nonce, mut progress) = (answer.request.nonce, previous.clone());
                 let records = progress.take_records(inputs.history, context)?;
+                let is_deferred = records.is_empty() && !progress.ranges.is_empty();
+                self.has_deferred |= is_deferred;
                 // An earlier report may precede the drain that this request follows.
-                if is_under_pressure && context.session.has_new_pressure() {
+                if is_under_pressure && context.session.has_new_pressure() && !is_deferred {
                     progress.ranges.clear();
                     progress.has_filled_mailbox = true;
                 }
@@ -402,9 +411,11 @@ impl Transfers {
                 .unwrap_or(redeposit.confirmed_seq)
                 .max(stream.branches[id.index].pruned_seq);
             let mut reader = stream.read_branch(id.index, after_seq, redeposit.through_seq);
-            if let Some(record) = reader.read_next(stream, &mut context.database)?
-                && record.header.payload_bytes as usize <= context.max_blob_bytes
-            {
+            if let Some(record) = reader.read_next(stream, &mut context.database)? {
+                if record.header.payload_bytes as usize > context.max_blob_bytes {
+                    self.has_deferred = true;
+                    continue;
+                }
                 let secret = derive_redeposit_secret(inputs.identity, redeposit.number, record.id);
                 let batch = encode_record(record.header, record.payload_salt, None);
                 let payload = record.load_payload(&mut context.database)?;

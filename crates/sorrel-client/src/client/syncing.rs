@@ -28,8 +28,12 @@ pub enum SyncOutcome {
     Synced,
     /// The mailbox is drained, but blobs must still come from a peer. They are requested, and the
     /// peer answers through the relay, so a later call continues.
+    ///
+    /// Without `silent_members`, a low-memory client has left a large blob to a client without that
+    /// limit: one that it has received, or one that it has to upload.
     Waiting {
-        /// Number of those blobs. Zero if no member has said yet which blobs exist.
+        /// Number of the blobs that the inbox lacks. Zero if only uploads are left, or if no member
+        /// has said yet which blobs exist.
         missing_count: u64,
         /// The members that have not answered.
         silent_members: Vec<DeviceId>,
@@ -69,6 +73,12 @@ impl Client {
                 missing_count,
                 silent_members: progress.silent_members,
             },
+            SyncPhase::Synced { .. } if is_finished && progress.has_deferred_uploads => {
+                SyncOutcome::Waiting {
+                    missing_count: 0,
+                    silent_members: Vec::new(),
+                }
+            }
             SyncPhase::Synced { .. } if is_finished => SyncOutcome::Synced,
             SyncPhase::NotInGroup if is_finished => SyncOutcome::NotInGroup,
             _ => SyncOutcome::TimedOut {
@@ -79,12 +89,17 @@ impl Client {
 
     /// Waits until the mailbox is drained and the relay has confirmed or refused everything that
     /// this device has to upload, including acknowledgments that would otherwise be delayed. An
-    /// offline client connects for the duration of the call.
+    /// offline client connects for the duration of the call. A low-memory client uploads what it can, and
+    /// then fails with [`ClientError::LowMemory`] if something is left.
     pub async fn flush(&self) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
             self.drain_mailbox().await?;
-            self.wait_until_flushed().await.map(drop)
+            let progress = self.wait_until_flushed().await?;
+            match progress.has_deferred_uploads && progress.phase != SyncPhase::Removed {
+                true => Err(ClientError::LowMemory),
+                false => Ok(()),
+            }
         })
         .await
     }

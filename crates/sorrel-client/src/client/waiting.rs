@@ -28,7 +28,8 @@ impl Client {
 
     /// Waits until `blob` is sent: every recipient's copy of it, and of all earlier blobs, is
     /// stored on a majority of its replicas. Fails with [`ClientError::Refused`] once only refused
-    /// copies remain; the client keeps retrying those.
+    /// copies remain; the client keeps retrying those. Fails with [`ClientError::LowMemory`] if this
+    /// client cannot upload it or an earlier blob.
     pub async fn wait_until_sent(&self, blob: impl Into<BlobSelector>) -> Result<(), ClientError> {
         self.limit_time(async {
             let id = self.require_own_blob(blob.into()).await?;
@@ -42,6 +43,9 @@ impl Client {
                             let recipient = member.device_id;
                             return Err(ClientError::Refused { recipient, reason });
                         }
+                    }
+                    if device.has_deferred_uploads() {
+                        return Err(ClientError::LowMemory);
                     }
                 }
                 Ok(false)

@@ -1,5 +1,7 @@
 //! What a [`Client`](crate::Client) asks of its worker.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use sorrel_sync::SendReceipt;
 use tokio::sync::mpsc::error::TryRecvError;
@@ -33,9 +35,30 @@ pub(crate) enum Write {
     Send {
         key: Option<String>,
         data: Bytes,
-        reply: Reply<SendReceipt>,
+        reply: SendReply,
         queued_bytes: OwnedSemaphorePermit,
     },
+}
+
+/// The first error of a batch of sends. Its later sends fail too, so that a repetition keeps the order.
+pub(crate) type BatchError = Arc<OnceLock<ClientError>>;
+
+pub(crate) struct SendReply {
+    pub sender: Reply<SendReceipt>,
+    pub batch_error: Option<BatchError>,
+}
+
+impl SendReply {
+    pub(super) fn get_batch_error(&self) -> Option<ClientError> {
+        self.batch_error.as_ref()?.get().cloned()
+    }
+
+    pub(super) fn send_result(self, result: Result<SendReceipt, ClientError>) {
+        if let (Err(error), Some(batch_error)) = (&result, self.batch_error) {
+            batch_error.get_or_init(|| error.clone());
+        }
+        let _ = self.sender.send(result);
+    }
 }
 
 /// It has a queue of its own, so that it overtakes calls, which may be waiting for the write lock
@@ -87,7 +110,7 @@ impl Write {
     pub(super) fn fail(self, error: ClientError) {
         match self {
             Self::Operation(operation) => operation(Err(error.clone()))(Err(error)),
-            Self::Send { reply, .. } => drop(reply.send(Err(error))),
+            Self::Send { reply, .. } => reply.send_result(Err(error)),
         }
     }
 }

@@ -1,8 +1,9 @@
 //! What an app does with the events and the inbox of a process. The oracle checks each report.
 
-use sorrel_sync::{BlobState, ChangeState, DeviceId, Event};
+use sorrel_sync::{BlobState, ChangeState, DeviceId, Event, MemberStatus, SyncState};
 
 use super::oracle::DeviceHandle;
+use super::script::ProcessKind;
 use super::simulation::{ProcessId, Simulation};
 
 /// Inbox entries per read.
@@ -19,6 +20,26 @@ impl Simulation {
         }
         while let Some(event) = self.get_process(process_id).device.poll_event() {
             self.handle_event(process_id, event);
+        }
+        self.check_idle_state(process_id);
+    }
+
+    /// Requires that an idle low-memory process has uploaded each copy, or says that it has not.
+    fn check_idle_state(&mut self, process_id: ProcessId) {
+        let host = &self.hosts[process_id.device.0];
+        let device = &host.processes[process_id.index].device;
+        if host.get_process_kind(process_id.index) == ProcessKind::LowMemory
+            && matches!(device.get_sync_state(), SyncState::Synced { .. })
+            && device.is_idle()
+            && !device.has_deferred_uploads()
+        {
+            let status = self.oracle.inspect(process_id.device).get_status();
+            let mut members = status.expect("the disk is intact").members.into_iter();
+            let is_skipped =
+                |member: &MemberStatus| member.queued_count > 0 && member.refusal.is_none();
+            if let Some(member) = members.find(is_skipped) {
+                self.fail(format_args!("premature idle: {process_id} has {member:?}"));
+            }
         }
     }
 

@@ -14,6 +14,7 @@ mod fragments;
 mod history;
 mod holders;
 mod losses;
+mod low_memory;
 mod removals;
 mod repair;
 mod restores;

@@ -30,6 +30,15 @@ fn keeps_every_promise_with_backlogs_and_low_memory_processes() {
     assert!(summaries.iter().map(|run| run.blob_count).sum::<u64>() > 10_000);
 }
 
+/// In these runs, a request to a copy for lost records stays stored after its answer, or a copy has a
+/// part of a status for its earlier ID.
+#[test]
+fn deletes_leftover_fragments_in_groups_with_copies() {
+    for seed in [100_037, 100_295, 100_368, 100_884] {
+        run_seeds(seed..seed + 1, Profile::Backlog);
+    }
+}
+
 #[test]
 fn delivers_every_blob_although_the_relay_loses_everything() {
     let summaries = run_seeds(0..50, Profile::RelayWipe);

@@ -31,6 +31,8 @@ struct Arrivals {
 
 impl Components {
     pub(super) fn receive(&mut self, context: &mut Context) -> StorageResult {
+        let peer_ids = self.liveness.iterate_peer_ids();
+        (self.reassembly).record_requests(peer_ids.filter(|&id| self.repair.awaits_answer(id)));
         let (mut arrivals, mut source) = (Arrivals::default(), None);
         match self.reader.receive(&self.identities, context)? {
             Some((_, Delivery::ForeignToken)) => return self.continue_as_copy(context),

@@ -36,6 +36,8 @@ pub struct Status {
     pub exclusive_count: u64,
     /// Entries in the inbox.
     pub inbox_count: u64,
+    /// The last entry that was pruned, if any. It is the oldest valid cursor.
+    pub pruned_cursor: Option<Cursor>,
     /// Own blobs in any state, pruned ones included.
     pub own_blob_count: u64,
     /// Roster changes that are neither committed nor rejected.
@@ -101,10 +103,9 @@ impl<S: Storage> Device<S> {
                 outbox,
                 history,
                 reassembly,
-                repair,
                 ..
             } = components;
-            reassembly.delete_applied(repair, &mut context.database)?;
+            reassembly.delete_applied(&mut context.database)?;
             let own_id = identities.get_current_id();
             let is_alone = roster.iterate_members().all(|(id, _)| id == own_id);
             // The outbox uploads a blob that is not `sent` for each new member.
@@ -161,6 +162,8 @@ impl<S: Storage> Device<S> {
                 silent_members,
                 exclusive_count: holders.count_exclusive(history),
                 inbox_count: history.get_inbox().count_stored(),
+                pruned_cursor: Some(history.get_inbox().get_pruned_cursor())
+                    .filter(|&cursor| cursor != Cursor::default()),
                 own_blob_count: head_count,
                 pending_change_count: components.changes.count_pending(),
             })
@@ -173,8 +176,9 @@ fn validate_cursor(
     components: &Components,
     database: &mut Database,
 ) -> Result<Cursor, DeviceError> {
-    let cursor = cursor.unwrap_or_default();
-    let is_known = components.history.get_inbox().contains(database, cursor)?;
+    let inbox = components.history.get_inbox();
+    let cursor = cursor.unwrap_or(inbox.get_pruned_cursor());
+    let is_known = inbox.contains(database, cursor)?;
     is_known.then_some(cursor).ok_or(DeviceError::UnknownCursor)
 }
 

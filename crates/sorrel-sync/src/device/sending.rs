@@ -44,20 +44,26 @@ pub struct OwnBlob {
     pub data: Bytes,
 }
 
+/// Fails if `key` or `data` exceeds its limit for [`Device::send`].
+pub fn validate_send(key: Option<&str>, data: &[u8]) -> Result<(), DeviceError> {
+    if data.len() > MAX_BLOB_BYTES {
+        return Err(DeviceError::BlobTooLarge {
+            blob_bytes: data.len(),
+        });
+    }
+    if let Some(key) = key.filter(|key| key.len() > MAX_KEY_BYTES) {
+        return Err(DeviceError::KeyTooLong {
+            key_bytes: key.len(),
+        });
+    }
+    Ok(())
+}
+
 impl<S: Storage> Device<S> {
     /// Queues `data` for every other member. With a `key` that was used before, it sends nothing and
     /// reports the earlier blob.
     pub fn send(&mut self, key: Option<&str>, data: Bytes) -> Result<SendReceipt, DeviceError> {
-        if data.len() > MAX_BLOB_BYTES {
-            return Err(DeviceError::BlobTooLarge {
-                blob_bytes: data.len(),
-            });
-        }
-        if let Some(key) = key.filter(|key| key.len() > MAX_KEY_BYTES) {
-            return Err(DeviceError::KeyTooLong {
-                key_bytes: key.len(),
-            });
-        }
+        validate_send(key, &data)?;
         let receipt = self.transact(|components, context| {
             let index_key = key.map(|key| derive_send_key(components, key));
             let known_id = index_key.map(|key| context.database.get::<BlobId>(key));

@@ -22,7 +22,7 @@ pub(crate) const MAX_READ_BYTES: usize = 4 * 1024 * 1024;
 /// blob exactly once.
 ///
 /// It includes a hash of every entry up to it, so a device that was restored from a backup detects
-/// a cursor that it did not issue.
+/// a cursor that it did not issue. The default is the position before the first entry ever.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     index: u64,
@@ -108,6 +108,11 @@ impl InboxBounds {
         self.last.index - self.pruned.index
     }
 
+    /// Returns the position of the last pruned entry, or the start.
+    pub fn get_pruned_cursor(&self) -> Cursor {
+        self.pruned
+    }
+
     pub fn append(
         &mut self,
         database: &mut Database,
@@ -125,9 +130,9 @@ impl InboxBounds {
         database.put(get_key(self.last.index), &(self.last, content))
     }
 
-    /// Returns whether `cursor` is a position in this inbox, or lies in its pruned part.
+    /// Returns whether `cursor` is a position in this inbox, and no later entry is pruned.
     pub fn contains(&self, database: &mut Database, cursor: Cursor) -> Result<bool, StorageError> {
-        if cursor == self.last || cursor == self.pruned || cursor.index < self.pruned.index {
+        if cursor == self.last || cursor == self.pruned {
             return Ok(true);
         }
         let entry: Option<StoredEntry> = database.get(get_key(cursor.index))?;

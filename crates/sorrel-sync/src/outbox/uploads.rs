@@ -78,6 +78,10 @@ impl Outbox {
         self.sole_ticket.is_some() || self.uploads.values().any(|peer| peer.upload.is_busy())
     }
 
+    pub fn has_deferred(&self) -> bool {
+        self.has_deferred
+    }
+
     /// A cell from `peer_id` shows that it is emptying its mailbox.
     pub fn retry_refused(&mut self, peer_id: DeviceId) {
         if let Some(peer) = self.uploads.get_mut(&peer_id) {
@@ -136,6 +140,7 @@ impl Outbox {
         let (mut records, mut sealers) = (BTreeMap::new(), BTreeMap::new());
         let mut peer_ids = Vec::from_iter(inputs.group.iterate_peer_ids());
         let head_seq = self.get_current_stream().get_head_seq(inputs.history);
+        self.has_deferred = false;
         // The connection's window may be full before the last recipient's turn.
         if peer_ids.len() > 1 {
             let first_index = context.rng.random_range(0..peer_ids.len());
@@ -255,6 +260,7 @@ impl Outbox {
                 Entry::Vacant(entry) => entry.insert(self.load_record(id, inputs, context)?),
             };
             if loaded.payload.is_none() {
+                self.has_deferred = true;
                 break;
             }
             self.queue_copy(peer_id, loaded, inputs, context);

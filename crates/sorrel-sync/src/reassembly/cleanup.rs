@@ -6,10 +6,10 @@
 //! - Its first fragment names records that are applied, or a status that is not the newest.
 //! - It is a transfer, and no record is missing.
 //! - Its sender is no member, and the sealed mailboxes are drained.
-//! - Its first fragment is absent, and every record is present that its sender had signed when it
+//! - It is a status or lacks its first fragment, and every record is present that its sender had signed when it
 //!   answered a later [request](super::head_requests).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sorrel_wire::codec;
 
@@ -64,6 +64,10 @@ impl Reassembly {
             .take_answered(|sender| has_all_records(sender, history, inputs.roster));
         let is_complete = inputs.knows_heads && history.count_missing_records() == 0;
         let was_complete = std::mem::replace(&mut self.was_complete, is_complete);
+        let requested_ids = match inputs.is_new_drain {
+            true => std::mem::take(&mut self.requested_ids),
+            false => BTreeSet::new(),
+        };
         let change_count = self.stored.change_count;
         let is_due = inputs.is_new_drain
             || !answered.is_empty()
@@ -80,19 +84,25 @@ impl Reassembly {
             if partial.is_complete() {
                 continue;
             }
-            let is_identified = partial.has_fragment(0);
+            // A status may have been for an earlier ID of this device, whose counters are unrelated.
+            let is_identified = partial.has_fragment(0) && id.kind != MessageKind::Status;
+            let is_covered = answered.get(&sender) > Some(&partial.changed_at);
             let is_superseded = match id.kind {
                 _ if !group.peers.contains_key(&sender) => true,
-                // A request that outlasts the gaps is for records that were reported as lost.
+                MessageKind::Transfer if inputs.repair.awaits_answer(sender) => false,
                 MessageKind::Transfer => {
-                    is_complete && inputs.repair.get_request(sender).is_none()
-                        || are_records_applied(&partial, inputs.repair, database)?
+                    // A request that outlasts the gaps is for records that were reported as lost. Its
+                    // answer may overtake their cells, until the next drain.
+                    let is_finished = inputs.repair.get_request(sender).is_none()
+                        || inputs.is_new_drain && !requested_ids.contains(&sender);
+                    is_complete && is_finished || are_records_applied(&partial, database)?
                 }
-                _ if !is_identified => answered.get(&sender) > Some(&partial.changed_at),
-                MessageKind::Original => are_records_applied(&partial, inputs.repair, database)?,
+                _ if !partial.has_fragment(0) => is_covered,
+                MessageKind::Original => are_records_applied(&partial, database)?,
                 MessageKind::Status => {
                     let counter = codec::decode_next::<u64>(&mut &*read_start(id, database)?);
-                    counter.is_ok_and(|counter| counter < inputs.exchange.get_seen_counter(sender))
+                    let seen_counter = inputs.exchange.get_seen_counter(sender);
+                    is_covered || counter.is_ok_and(|counter| counter < seen_counter)
                 }
             };
             if is_superseded {
@@ -114,11 +124,16 @@ impl Reassembly {
         Ok(())
     }
 
+    /// Records the peers whose answer to a repair request is outstanding at the start of a commit.
+    pub fn record_requests(&mut self, peer_ids: impl Iterator<Item = DeviceId>) {
+        self.requested_ids.extend(peer_ids);
+    }
+
     /// Deletes the messages whose records are all applied. That needs no drain.
-    pub fn delete_applied(&mut self, repair: &Repair, database: &mut Database) -> StorageResult {
+    pub fn delete_applied(&mut self, database: &mut Database) -> StorageResult {
         let mut scan = PagedScan::<Partial>::with_prefix(Key::new(Table::Partial));
         while let Some((_, partial)) = scan.read_next(database)? {
-            if are_records_applied(&partial, repair, database)? {
+            if are_records_applied(&partial, database)? {
                 self.delete_message(partial.id, database)?;
             }
         }
@@ -168,14 +183,9 @@ fn has_all_records(sender: DeviceId, history: &History, roster: &Roster) -> bool
 }
 
 /// Returns whether the start of `partial` names its records, and each of them is applied.
-fn are_records_applied(
-    partial: &Partial,
-    repair: &Repair,
-    database: &mut Database,
-) -> StorageResult<bool> {
+fn are_records_applied(partial: &Partial, database: &mut Database) -> StorageResult<bool> {
     let id = partial.id;
-    let is_requested = id.kind == MessageKind::Transfer && repair.awaits_answer(id.sender);
-    if id.kind == MessageKind::Status || is_requested || !partial.has_fragment(0) {
+    if id.kind == MessageKind::Status || !partial.has_fragment(0) {
         return Ok(false);
     }
     let Ok(batch) = codec::decode_next::<RecordBatch>(&mut &*read_start(id, database)?) else {

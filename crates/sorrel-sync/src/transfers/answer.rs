@@ -38,7 +38,8 @@ impl Progress {
     /// Advances past the records of one message, and returns them.
     ///
     /// A long range is sent from its start, so that the requester applies each message at once. A
-    /// short one may start with records that it has, and is sent from its end.
+    /// short one may start with records that it has, and is sent from its end. A range stays, for
+    /// another process, from a blob on that is too large for this one.
     pub fn take_records(
         &mut self,
         history: &History,
@@ -46,7 +47,8 @@ impl Progress {
     ) -> StorageResult<Vec<StoredRecord>> {
         let (mut records, mut packed_bytes) = (Vec::new(), 0);
         let database = &mut context.database;
-        while let Some(range) = self.ranges.front_mut() {
+        let mut index = 0;
+        'ranges: while let Some(range) = self.ranges.get_mut(index) {
             let is_long = range.last.seq.saturating_sub(range.after_seq) > FORK_STEP_LENGTH;
             let branch_id = history
                 .locate_record(range.get_last_id(), database)?
@@ -64,11 +66,13 @@ impl Progress {
                     Some((stream, reader)) => reader.read_next(stream, database)?,
                     None => StoredRecord::load_held(range.get_last_id(), database)?,
                 };
-                let Some(record) = record.filter(|record| {
-                    record.header.payload_bytes as usize <= context.max_blob_bytes
-                }) else {
+                let Some(record) = record else {
                     break;
                 };
+                if record.header.payload_bytes as usize > context.max_blob_bytes {
+                    index += 1;
+                    continue 'ranges;
+                }
                 let record_bytes = record.header.payload_bytes as usize + RECORD_OVERHEAD_BYTES;
                 if !records.is_empty() && packed_bytes + record_bytes > MAX_PACKED_BYTES {
                     return Ok(records);
@@ -81,7 +85,7 @@ impl Progress {
                 self.last_sent = Some(record.id);
                 records.push(record);
             }
-            self.ranges.pop_front();
+            self.ranges.remove(index);
         }
         Ok(records)
     }

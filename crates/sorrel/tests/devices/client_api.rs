@@ -229,3 +229,59 @@ fn error_chain_names_storage_cause_once() {
         "device storage failed: disk I/O error"
     );
 }
+
+#[tokio::test]
+async fn keeps_the_order_of_a_batch_that_is_repeated_after_a_full_disk() {
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    sender.close().await;
+    // The later blobs span several commits.
+    let blobs = [(1, 100), (1, 2 << 20), (1500, 10)]
+        .map(|(count, bytes)| generate_blobs(count, bytes))
+        .concat();
+    let keys = (0..).map(|index| Some(format!("{index}")));
+    let batch = Vec::from_iter(keys.zip(blobs.iter().map(|blob| blob.clone().into())));
+    let mut options = ClientOptions::default();
+    options.storage.max_database_bytes = Some(1 << 20);
+    let sender = Client::open(relay.get_path("a"), options).await.unwrap();
+
+    let error = sender.send_batch(batch.clone()).await.unwrap_err();
+    assert!(error.is_storage_full(), "{error}");
+    sender.close().await;
+    let sender = open_client(&relay.get_path("a")).await;
+    let receipts = sender.send_batch(batch).await.unwrap();
+
+    let seqs = receipts.iter().map(|receipt| receipt.seq);
+    assert!(seqs.eq(1..=blobs.len() as u64));
+    assert_inbox_becomes(&recipient, &blobs).await;
+}
+
+#[tokio::test]
+async fn rejects_a_cursor_that_precedes_pruned_entries() {
+    let relay = TestRelay::start().await;
+    let [sender, recipient] = relay.create_group(["a", "b"], LONG_RELEASE_AFTER).await;
+    let blobs = generate_blobs(4, 100);
+    send_blobs(&sender, &blobs).await;
+    assert_inbox_becomes(&recipient, &blobs).await;
+    let entries = recipient.read_inbox(None, 10).await.unwrap();
+    assert_eq!(recipient.get_status().await.unwrap().pruned_cursor, None);
+
+    recipient.prune(Some(entries[2].cursor)).await.unwrap();
+
+    for cursor in [Default::default(), entries[1].cursor] {
+        let error = recipient.read_inbox(Some(cursor), 10).await.unwrap_err();
+        let cause = error.get_device_error();
+        assert!(
+            matches!(cause, Some(sorrel_client::DeviceError::UnknownCursor)),
+            "{error}"
+        );
+    }
+    let pruned_cursor = recipient.get_status().await.unwrap().pruned_cursor;
+    assert_eq!(pruned_cursor, Some(entries[2].cursor));
+    for cursor in [None, pruned_cursor] {
+        assert_eq!(
+            recipient.read_inbox(cursor, 10).await.unwrap(),
+            entries[3..]
+        );
+    }
+}

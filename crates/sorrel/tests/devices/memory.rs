@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use sorrel_client::{Client, ClientOptions, MAX_BLOB_BYTES};
+use sorrel_client::{Client, ClientError, ClientOptions, MAX_BLOB_BYTES, SyncOutcome};
 
 use crate::support::*;
 
@@ -116,8 +116,42 @@ async fn syncs_within_15_mib_beside_large_outbox_and_request_for_history() {
     laptop.set_online(true).await.unwrap();
     run_with_timeout(laptop.flush()).await.unwrap();
 
-    run_extension(&relay.get_path("phone")).await;
+    let text = run_extension(&relay.get_path("phone")).await;
+    assert!(text.contains("Waiting { missing_count: 0,"), "{text}");
 
     let _phone = open_client(&relay.get_path("phone")).await;
     assert_inbox_becomes(&laptop, &[half.clone(), half].concat()).await;
+}
+
+#[tokio::test]
+async fn reports_the_uploads_that_a_low_memory_client_leaves_to_the_app() {
+    let relay = TestRelay::start().await;
+    let [phone, laptop] = relay
+        .create_group(["phone", "laptop"], LONG_RELEASE_AFTER)
+        .await;
+    phone.close().await;
+    let options = ClientOptions::default().with_low_memory();
+    let extension = Client::open(relay.get_path("phone"), options)
+        .await
+        .unwrap();
+    let blobs = [generate_blobs(1, 2 << 20), generate_blobs(1, 100)].concat();
+    queue_blobs(&extension, &blobs).await;
+
+    let outcome = extension.sync_once(TIMEOUT).await.unwrap();
+    assert!(
+        matches!(&outcome, SyncOutcome::Waiting { missing_count: 0, silent_members } if silent_members.is_empty()),
+        "{outcome:?}"
+    );
+    let extension = extension.with_time_limit(TIMEOUT);
+    for result in [extension.flush().await, extension.wait_until_sent(2).await] {
+        assert!(matches!(result, Err(ClientError::LowMemory)), "{result:?}");
+    }
+
+    let _app = open_client(&relay.get_path("phone")).await;
+    assert_inbox_becomes(&laptop, &blobs).await;
+    run_with_timeout(extension.wait_until_delivered(2))
+        .await
+        .unwrap();
+    let outcome = extension.sync_once(TIMEOUT).await.unwrap();
+    assert!(matches!(outcome, SyncOutcome::Synced), "{outcome:?}");
 }

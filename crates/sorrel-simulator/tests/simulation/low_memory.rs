@@ -1,0 +1,54 @@
+//! What a low-memory process cannot upload stays pending for the app.
+
+use sorrel_simulator::device::{
+    DeviceHandle, LOW_MEMORY_BLOB_BYTES, MINUTE, Presence, ProcessKind, Simulation,
+};
+use sorrel_sync::BlobState;
+
+use crate::SMALL_BLOB_BYTES;
+
+fn run_session(simulation: &mut Simulation, device: DeviceHandle, kind: ProcessKind) {
+    simulation.restart_processes(device, &[kind]);
+    simulation.set_presence(device, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(device, Presence::Asleep);
+}
+
+#[test]
+fn leaves_a_repair_request_for_a_large_blob_to_the_app() {
+    // A short range is sent from its end, and a long one from its start.
+    for small_blob_count in [5, 300] {
+        let mut simulation = Simulation::from_seed(1);
+        let [author, holder] = simulation.create_group();
+        let mut blobs = simulation.send_blobs(author, small_blob_count, SMALL_BLOB_BYTES);
+        blobs.extend(simulation.send_blobs(author, 1, LOW_MEMORY_BLOB_BYTES + 1));
+        blobs.extend(simulation.send_blobs(author, 5, SMALL_BLOB_BYTES));
+        simulation.run_until_converged();
+        simulation.set_presence(author, Presence::Asleep);
+        let added = simulation.add_dormant_device(holder);
+        simulation.set_presence(holder, Presence::Asleep);
+        run_session(&mut simulation, added, ProcessKind::App);
+
+        run_session(&mut simulation, holder, ProcessKind::LowMemory);
+        run_session(&mut simulation, holder, ProcessKind::App);
+        run_session(&mut simulation, added, ProcessKind::App);
+
+        assert_eq!(simulation.list_inbox(added), blobs);
+    }
+}
+
+/// The simulator checks that the process does not report its uploads as done.
+#[test]
+fn leaves_a_large_blob_in_the_outbox_to_the_app() {
+    let mut simulation = Simulation::from_seed(2);
+    let [author, recipient] = simulation.create_group();
+    simulation.restart_processes(author, &[ProcessKind::LowMemory]);
+    let mut blobs = simulation.send_blobs(author, 1, LOW_MEMORY_BLOB_BYTES + 1);
+    blobs.extend(simulation.send_blobs(author, 1, SMALL_BLOB_BYTES));
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_blob_state(blobs[1]), BlobState::Queued);
+
+    run_session(&mut simulation, author, ProcessKind::App);
+
+    assert_eq!(simulation.list_inbox(recipient), blobs);
+}
