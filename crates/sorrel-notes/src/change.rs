@@ -10,6 +10,8 @@ pub const MAX_NOTE_BYTES: usize = 8 << 20;
 const MAX_PATH_BYTES: usize = 1024;
 const MAX_NAME_BYTES: usize = 255;
 const FORMAT_VERSION: u8 = 1;
+/// Starts a nonce, which no hash does.
+const NONCE_PREFIX: [u8; 16] = [0; 16];
 
 /// The hash of an encoded change, so that equal changes from two devices are one.
 pub type ChangeId = [u8; 32];
@@ -20,12 +22,47 @@ pub fn hash_content(content: Option<&[u8]>) -> Option<ContentHash> {
     content.map(|content| blake3::hash(content).into())
 }
 
+/// Returns a parent that makes a change differ from an equal one that a peer has already replaced.
+pub fn generate_nonce() -> ChangeId {
+    let mut nonce: ChangeId = rand::random();
+    nonce[..NONCE_PREFIX.len()].copy_from_slice(&NONCE_PREFIX);
+    nonce
+}
+
+pub fn is_nonce(id: &ChangeId) -> bool {
+    id.starts_with(&NONCE_PREFIX)
+}
+
+/// A change, and the earlier versions of its note that its sender knows to be replaced. With those,
+/// a device that lacks the changes in between sees no conflict.
+pub struct Blob {
+    pub change: Change,
+    /// They follow the change, and are not part of its ID.
+    pub replaced_ids: Vec<ChangeId>,
+}
+
+impl Blob {
+    pub fn encode(change: &Change, replaced_ids: &[ChangeId]) -> Result<Vec<u8>> {
+        Ok([change.encode()?, replaced_ids.concat()].concat())
+    }
+
+    pub fn decode(data: &[u8]) -> Result<Self> {
+        let (change, trailer) = Change::decode_prefix(data)?;
+        let replaced_ids = trailer.as_chunks().0.to_vec();
+        Ok(Self {
+            change,
+            replaced_ids,
+        })
+    }
+}
+
 /// A version of a note. Versions that no other version names as a parent are the note's heads, and
 /// several heads are a conflict. The heads do not depend on the order of arrival.
 #[derive(Serialize, Deserialize)]
 pub struct Change {
     pub path: NotePath,
-    /// The heads that the author's file reflected before this change.
+    /// The heads that the author's file reflected before this change, and possibly a
+    /// [nonce](generate_nonce).
     pub parents: Vec<ChangeId>,
     /// `None` deletes the note.
     #[serde(with = "serde_bytes")]
@@ -37,17 +74,27 @@ impl Change {
         Ok(postcard::to_stdvec(&(FORMAT_VERSION, self))?)
     }
 
+    pub fn compute_id(&self) -> Result<ChangeId> {
+        Ok(blake3::hash(&self.encode()?).into())
+    }
+
     pub fn decode(data: &[u8]) -> Result<Self> {
+        Ok(Self::decode_prefix(data)?.0)
+    }
+
+    /// Returns the change at the start of `data`, and the remaining bytes.
+    fn decode_prefix(data: &[u8]) -> Result<(Self, &[u8])> {
         let Some((&FORMAT_VERSION, body)) = data.split_first() else {
             anyhow::bail!("the blob is not a change with format version={FORMAT_VERSION}");
         };
-        let change: Self = postcard::from_bytes(body).context("malformed change or path")?;
+        let (change, trailer) =
+            postcard::take_from_bytes::<Self>(body).context("malformed change or path")?;
         let note_bytes = change.content.as_ref().map_or(0, Vec::len);
         ensure!(
             note_bytes <= MAX_NOTE_BYTES,
             "note_bytes={note_bytes} exceeds {MAX_NOTE_BYTES}"
         );
-        Ok(change)
+        Ok((change, trailer))
     }
 }
 

@@ -6,7 +6,12 @@ use anyhow::{Result, ensure};
 use rusqlite::{Connection, OptionalExtension, params};
 use sorrel_client::{Cursor, DeviceId};
 
-use crate::change::{Change, ChangeId, ContentHash, NotePath, hash_content};
+use crate::change::{Blob, Change, ChangeId, ContentHash, NotePath, hash_content, is_nonce};
+
+/// Most replaced versions that a new change names: 32 KiB.
+const MAX_REPLACED_COUNT: u32 = 1024;
+/// The same for a head that is sent to a group that may have none of its history: 4 MiB.
+const MAX_RESENT_REPLACED_COUNT: u32 = 131_072;
 
 /// The entry at index `n` upgrades the schema from version `n`.
 const MIGRATIONS: [&str; 2] = [SCHEMA_V1, SCHEMA_V2];
@@ -117,6 +122,12 @@ impl Database {
         Ok((self.0.prepare_cached(query)?).exists(params![path.as_str(), content_hash])?)
     }
 
+    pub fn has_change(&self, change: &Change) -> Result<bool> {
+        let mut statement =
+            (self.0).prepare_cached("SELECT 1 FROM changes WHERE path = ? AND id = ?")?;
+        Ok(statement.exists(params![change.path.as_str(), change.compute_id()?])?)
+    }
+
     /// Returns the heads of `path`, ordered by ID.
     pub fn load_heads(&self, path: &NotePath) -> Result<Vec<Head>> {
         let mut statement = self.0.prepare_cached(
@@ -182,20 +193,24 @@ impl Database {
     /// Saves `cursor` in the same transaction, if the changes are from the inbox.
     pub fn insert_received_changes(
         &self,
-        changes: impl Iterator<Item = Change>,
+        blobs: impl Iterator<Item = Blob>,
         cursor: Option<Cursor>,
     ) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
-        for change in changes {
+        for Blob {
+            change,
+            replaced_ids,
+        } in blobs
+        {
             let id = self.insert_change(&change, false)?;
+            self.mark_replaced(&change.path, &replaced_ids)?;
             if cursor.is_some() {
                 // A peer has sent the same change to the group.
                 self.0.execute("DELETE FROM unsent WHERE id = ?", [id])?;
             }
         }
         if let Some(cursor) = cursor {
-            self.0
-                .execute("REPLACE INTO inbox VALUES (0, ?)", [cursor.to_string()])?;
+            self.save_cursor(cursor)?;
         }
         Ok(transaction.commit()?)
     }
@@ -205,14 +220,19 @@ impl Database {
         Ok(statement.exists([device_id.to_string()])?)
     }
 
-    /// Starts again from the beginning of this device's history, and queues every head, since its
-    /// group may be new. Reading the inbox then removes those that the group has.
-    pub fn bind_to_device(&self, device_id: DeviceId) -> Result<()> {
+    /// Starts again at `cursor`, the beginning of this device's history, and queues every head, since
+    /// its group may be new. Reading the inbox then removes those that the group has.
+    pub fn bind_to_device(&self, device_id: DeviceId, cursor: Cursor) -> Result<()> {
         let transaction = self.0.unchecked_transaction()?;
-        self.0.execute_batch(
-            "INSERT OR IGNORE INTO unsent SELECT id, encoded FROM changes WHERE encoded NOT NULL;
-             DELETE FROM inbox; DELETE FROM own_blobs;",
-        )?;
+        let query = "SELECT encoded FROM changes WHERE encoded NOT NULL";
+        let mut statement = self.0.prepare(query)?;
+        let mut heads = statement.query([])?;
+        while let Some(row) = heads.next()? {
+            let change = Change::decode(row.get_ref(0)?.as_blob()?)?;
+            self.queue_change(&change, MAX_RESENT_REPLACED_COUNT)?;
+        }
+        self.0.execute("DELETE FROM own_blobs", [])?;
+        self.save_cursor(cursor)?;
         (self.0).execute("REPLACE INTO device VALUES (0, ?)", [device_id.to_string()])?;
         Ok(transaction.commit()?)
     }
@@ -228,6 +248,13 @@ impl Database {
         let query = "SELECT count FROM own_blobs WHERE device_id = ?";
         let count = (self.0).query_row(query, [device_id.to_string()], |row| row.get::<_, i64>(0));
         Ok(count.optional()?.unwrap_or(0).try_into()?)
+    }
+
+    /// Returns the count of the device that this database was last used with.
+    pub fn load_last_own_blob_count(&self) -> Result<u64> {
+        let query = "SELECT coalesce(max(count), 0) FROM own_blobs";
+        let count: i64 = self.0.query_row(query, [], |row| row.get(0))?;
+        Ok(count.try_into()?)
     }
 
     pub fn save_own_blob_count(&self, device_id: DeviceId, count: u64) -> Result<()> {
@@ -263,24 +290,50 @@ impl Database {
     /// Runs inside the caller's transaction.
     fn insert_change(&self, change: &Change, is_local: bool) -> Result<ChangeId> {
         let (path, encoded) = (change.path.as_str(), change.encode()?);
-        let id: ChangeId = blake3::hash(&encoded).into();
+        let id = change.compute_id()?;
         let insert = "INSERT OR IGNORE INTO changes VALUES (?, ?, ?)";
         let is_new = self.0.execute(insert, params![path, id, encoded])? > 0;
         if is_new && is_local {
-            self.0
-                .execute("INSERT INTO unsent VALUES (?, ?)", params![id, encoded])?;
+            self.queue_change(change, MAX_REPLACED_COUNT)?;
         }
         if let Some(content_hash) = hash_content(change.content.as_deref()) {
             let insert = "INSERT OR IGNORE INTO versions VALUES (?, ?)";
             self.0.execute(insert, params![path, content_hash])?;
         }
-        // A parent that has not arrived gets a row too, so that it never becomes a head.
-        for parent in &change.parents {
-            self.0.execute(
-                "REPLACE INTO changes VALUES (?, ?, NULL)",
-                params![path, parent],
-            )?;
-        }
+        self.mark_replaced(&change.path, &change.parents)?;
         Ok(id)
+    }
+
+    /// A version that has not arrived gets a row too, so that it never becomes a head.
+    fn mark_replaced(&self, path: &NotePath, ids: &[ChangeId]) -> Result<()> {
+        let mut statement = self.0.prepare_cached(
+            "INSERT INTO changes VALUES (?, ?, NULL)
+             ON CONFLICT DO UPDATE SET encoded = NULL WHERE encoded NOT NULL",
+        )?;
+        for id in ids.iter().filter(|id| !is_nonce(id)) {
+            statement.execute(params![path.as_str(), id])?;
+        }
+        Ok(())
+    }
+
+    /// Queues the head `change` with the last `replaced_count` replaced versions of its note.
+    fn queue_change(&self, change: &Change, replaced_count: u32) -> Result<()> {
+        let mut statement = self.0.prepare_cached(
+            "SELECT id FROM changes WHERE path = ? AND encoded IS NULL ORDER BY rowid DESC LIMIT ?",
+        )?;
+        let rows = statement.query_map(params![change.path.as_str(), replaced_count], |row| {
+            row.get(0)
+        })?;
+        let mut replaced_ids: Vec<ChangeId> = rows.collect::<Result<_, _>>()?;
+        replaced_ids.reverse();
+        let values = params![change.compute_id()?, Blob::encode(change, &replaced_ids)?];
+        self.0
+            .execute("REPLACE INTO unsent VALUES (?, ?)", values)?;
+        Ok(())
+    }
+
+    fn save_cursor(&self, cursor: Cursor) -> Result<()> {
+        (self.0).execute("REPLACE INTO inbox VALUES (0, ?)", [cursor.to_string()])?;
+        Ok(())
     }
 }

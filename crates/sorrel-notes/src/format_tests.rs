@@ -4,7 +4,7 @@ use sorrel_client::{Cursor, DeviceId};
 use sorrel_fixtures::{Fixtures, assert_refusal};
 use tempfile::TempDir;
 
-use crate::change::{Change, ChangeId, hash_content};
+use crate::change::{Blob, Change, ChangeId, hash_content};
 use crate::database::Database;
 
 const FILE_NAME: &str = "state.sqlite";
@@ -38,10 +38,16 @@ fn compute_id(change: &Change) -> ChangeId {
 fn copy_stored_directory(version: u32) -> TempDir {
     Fixtures::new("notes", version).copy_directory("state", |directory| {
         let database = Database::open(&directory.join(FILE_NAME)).unwrap();
-        database.bind_to_device(DEVICE_ID).unwrap();
+        database
+            .bind_to_device(DEVICE_ID, Cursor::default())
+            .unwrap();
         let [received @ .., local] = list_changes();
         let cursor: Cursor = CURSOR.parse().unwrap();
-        (database.insert_received_changes(received.into_iter(), Some(cursor))).unwrap();
+        let blobs = received.map(|change| Blob {
+            change,
+            replaced_ids: Vec::new(),
+        });
+        (database.insert_received_changes(blobs.into_iter(), Some(cursor))).unwrap();
         database
             .insert_local_change(&local, Some(MODIFIED_NS))
             .unwrap();
@@ -64,6 +70,21 @@ fn decodes_version_1_blob_and_refuses_unknown_version() {
     bytes[0] = 99;
     let error = Change::decode(&bytes).err().unwrap();
     assert!(error.to_string().contains("format version"), "{error}");
+}
+
+/// Release 0.2.0 decodes the change with `from_bytes`, which ignores the replaced versions.
+#[test]
+fn decodes_replaced_ids_after_version_1_change() {
+    let change = build_change("a/b.md", &[[2; 32]], Some("text"));
+    let create = || Blob::encode(&change, &[[3; 32], [4; 32]]).unwrap();
+    let bytes = Fixtures::new("notes-replaced-ids", 1).read_file("blob.bin", create);
+
+    let blob = Blob::decode(&bytes).unwrap();
+    assert_eq!(blob.replaced_ids, [[3; 32], [4; 32]]);
+    let (_, plain_change): (u8, Change) = postcard::from_bytes(&bytes).unwrap();
+    for decoded in [blob.change, plain_change] {
+        assert_eq!(compute_id(&decoded), compute_id(&change));
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 
-use crate::change::{Change, ContentHash, NotePath, hash_content};
+use crate::change::{Change, ContentHash, NotePath, generate_nonce, hash_content};
 use crate::database::{FileState, Head, select_content};
 use crate::listing::Listing;
 use crate::notebook::Notebook;
@@ -161,18 +161,23 @@ impl Notebook {
             return self.database.save_file_state(path, &current_state);
         }
         self.preserve_replaced_version(difference, &state, &heads)?;
-        // A file that appears where all heads are deletions replaces them. With no parents it could
-        // equal the deleted note's first version, and would be deleted too.
+        // A file that appears where all heads are deletions replaces them.
         let is_recreated = state.head_ids.is_empty() && select_content(&heads).is_none();
         let parents = match is_recreated {
             true => current_state.head_ids,
             false => state.head_ids,
         };
-        let change = Change {
+        let mut change = Change {
             path: path.clone(),
             parents,
             content,
         };
+        // A peer may have made the same change and then deleted the note, which must not delete this
+        // file. Only a copy of a known version of an existing note counts as that version.
+        let is_copy = select_content(&heads).is_some() && self.database.has_change(&change)?;
+        if change.content.is_some() && !is_copy {
+            change.parents.push(generate_nonce());
+        }
         (self.database).insert_local_change(&change, difference.modified_ns)
     }
 

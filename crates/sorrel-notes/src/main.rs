@@ -22,10 +22,11 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use sorrel_client::{
-    BlobId, Client, ClientOptions, DeviceError, DeviceId, InboxContent, SyncOutcome, SyncPhase,
+    BlobId, Client, ClientOptions, Cursor, DeviceError, DeviceId, InboxContent, SyncOutcome,
+    SyncPhase,
 };
 
-use crate::change::Change;
+use crate::change::Blob;
 use crate::database::Database;
 use crate::local_changes::MissingNotePolicy;
 use crate::notebook::Notebook;
@@ -109,12 +110,16 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     notebook.record_differences(&edits);
 
     let outcome = sync_device(client, arguments.timeout).await?;
-    let loss_count = receive_changes(client, &notebook.database).await?;
-    recover_own_changes(client, &notebook.database).await?;
+    let known_own_count = notebook.database.load_last_own_blob_count()?;
+    let loss_count = receive_changes(client, &notebook.database).await?
+        + recover_own_changes(client, &notebook.database, known_own_count).await?;
     // After receiving, so that each is compared with the group's version.
-    notebook.record_differences(&new_files);
+    let is_timed_out = matches!(outcome, SyncOutcome::TimedOut { .. });
+    if !is_timed_out {
+        notebook.record_differences(&new_files);
+    }
     notebook.update_files(matches!(outcome, SyncOutcome::Synced))?;
-    if !matches!(outcome, SyncOutcome::TimedOut { .. }) {
+    if !is_timed_out {
         send_changes(client, &notebook.database, arguments.timeout).await?;
     }
 
@@ -174,25 +179,13 @@ fn check_outcome(outcome: SyncOutcome) -> Result<()> {
 /// Each page is committed together with its cursor, so a crash neither skips nor repeats a change.
 /// Returns the number of loss reports.
 async fn receive_changes(client: &Client, database: &Database) -> Result<usize> {
-    // It differs in a new group, and after a restore.
-    let device_id = client.get_device_id();
-    if !database.is_bound_to_device(device_id)? {
-        database.bind_to_device(device_id)?;
-    }
-    let (mut cursor, mut loss_count) = (database.load_cursor()?, 0);
+    let (mut cursor, mut loss_count) = find_start_cursor(client, database).await?;
     loop {
-        let page = match client.read_inbox(cursor, PAGE_BLOB_COUNT).await {
-            // The device was restored. Known changes are ignored, so start again.
-            Err(error) if matches!(error.get_device_error(), Some(DeviceError::UnknownCursor)) => {
-                database.bind_to_device(device_id)?;
-                client.read_inbox(None, PAGE_BLOB_COUNT).await?
-            }
-            result => result?,
-        };
+        let page = client.read_inbox(Some(cursor), PAGE_BLOB_COUNT).await?;
         let Some(last) = page.last() else {
             return Ok(loss_count);
         };
-        cursor = Some(last.cursor);
+        cursor = last.cursor;
         let mut changes = Vec::new();
         for entry in &page {
             match &entry.content {
@@ -215,24 +208,59 @@ async fn receive_changes(client: &Client, database: &Database) -> Result<usize> 
             }
             loss_count += 1;
         }
-        database.insert_received_changes(changes.into_iter(), cursor)?;
+        database.insert_received_changes(changes.into_iter(), Some(cursor))?;
     }
 }
 
+/// Returns the cursor after which the inbox is to be read, and the number of loss reports.
+async fn find_start_cursor(client: &Client, database: &Database) -> Result<(Cursor, usize)> {
+    let cursor = database.load_cursor()?.unwrap_or_default();
+    let is_valid = match client.read_inbox(Some(cursor), 0).await {
+        Err(error) if matches!(error.get_device_error(), Some(DeviceError::UnknownCursor)) => false,
+        result => result.map(|_| true)?,
+    };
+    // It differs in a new group, and after a restore.
+    let device_id = client.get_device_id();
+    if is_valid && database.is_bound_to_device(device_id)? {
+        return Ok((cursor, 0));
+    }
+    // Known changes are ignored, so start again.
+    let pruned_cursor = client.get_status().await?.pruned_cursor;
+    let has_loss = !is_valid && pruned_cursor.is_some();
+    if has_loss {
+        print_diagnostic("lost: the device has pruned changes that this directory may lack");
+    }
+    let cursor = pruned_cursor.unwrap_or_default();
+    database.bind_to_device(device_id, cursor)?;
+    Ok((cursor, has_loss.into()))
+}
+
 /// Reads this device's own blobs if it has some that `database` did not count. Then the notes
-/// directory is new or a backup.
-async fn recover_own_changes(client: &Client, database: &Database) -> Result<()> {
+/// directory is new or a backup, which has the first `known_count`. Returns the number of loss reports.
+async fn recover_own_changes(
+    client: &Client,
+    database: &Database,
+    known_count: u64,
+) -> Result<usize> {
     let device_id = client.get_device_id();
     let own_blob_count = client.get_status().await?.own_blob_count;
     if own_blob_count == database.load_own_blob_count(device_id)? {
-        return Ok(());
+        return Ok(0);
     }
-    let mut after = None;
+    let (mut after, mut pruned_count) = (None, own_blob_count);
     loop {
         let page = client.read_own_blobs(after, PAGE_BLOB_COUNT).await?;
         let Some(last) = page.last() else {
-            return database.save_own_blob_count(device_id, own_blob_count);
+            let has_loss = pruned_count > known_count;
+            if has_loss {
+                print_diagnostic(
+                    "lost: the device has pruned own changes that this directory may lack",
+                );
+            }
+            database.save_own_blob_count(device_id, own_blob_count)?;
+            return Ok(has_loss.into());
         };
+        pruned_count = pruned_count.saturating_sub(page.len() as u64);
         after = Some(BlobId {
             sender: last.sender,
             seq: last.seq,
@@ -269,8 +297,8 @@ async fn send_changes(client: &Client, database: &Database, time_limit: Duration
     database.clear_unsent_changes()
 }
 
-fn decode_change(sender: DeviceId, seq: u64, data: &[u8]) -> Option<Change> {
-    Change::decode(data)
+fn decode_change(sender: DeviceId, seq: u64, data: &[u8]) -> Option<Blob> {
+    Blob::decode(data)
         .inspect_err(|error| {
             print_diagnostic(format_args!(
                 "ignored seq={seq} of sender={sender}: {error:#}"

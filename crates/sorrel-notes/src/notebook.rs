@@ -34,7 +34,8 @@ impl Notebook {
         let (mut deleted_paths, mut written_paths) = (Vec::new(), BTreeSet::new());
         for path in self.database.list_paths()? {
             let heads = self.database.load_heads(&path)?;
-            if heads.len() > 1 && !is_history_complete {
+            // Without a head, the version that replaces the known ones has yet to arrive.
+            if heads.is_empty() || heads.len() > 1 && !is_history_complete {
                 continue;
             }
             let winner = select_content(&heads);

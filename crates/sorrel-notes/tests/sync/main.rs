@@ -2,6 +2,7 @@
 
 mod file_system;
 mod group;
+mod missing_changes;
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -42,6 +43,11 @@ fn main() -> anyhow::Result<()> {
         applies_changes_while_one_is_missing,
         sends_existing_notes_to_new_group,
         fails_once_for_lost_changes,
+        missing_changes::converges_in_new_group_with_device_that_is_behind,
+        missing_changes::applies_change_whose_parent_was_refused,
+        missing_changes::keeps_file_that_equals_version_that_peer_has_deleted,
+        missing_changes::keeps_edit_that_equals_version_that_peer_has_deleted,
+        missing_changes::fails_once_for_changes_that_device_has_pruned,
         file_system::keeps_replaced_and_deleted_versions_in_trash,
         file_system::stops_at_mass_deletion,
         file_system::restores_missing_and_emptied_notes,

@@ -1,0 +1,98 @@
+//! A directory that lacks some changes of a note, for a while or for good.
+
+use std::fs;
+
+use crate::group::{Group, MAILBOX_QUOTA_BYTES};
+
+pub fn converges_in_new_group_with_device_that_is_behind(group: &Group) {
+    let [phone, ..] = &group.devices;
+    for version in ["1", "2"] {
+        phone.write_note("edited.md", version);
+        phone.write_note("deleted.md", version);
+        phone.sync_notes();
+        if version == "1" {
+            group.converge();
+        }
+    }
+    phone.write_note("edited.md", "3");
+    fs::remove_file(phone.notes.join("deleted.md")).unwrap();
+    phone.sync_notes();
+
+    for device in &group.devices {
+        fs::remove_dir_all(&device.device).unwrap();
+    }
+    group.create_devices();
+
+    group.assert_converges_to(&[("edited.md", "3")]);
+}
+
+pub fn applies_change_whose_parent_was_refused(group: &Group) {
+    let [phone, laptop, tablet] = &group.devices;
+    phone.write_note("todo.md", "1");
+    group.converge();
+    let padding = "x".repeat(MAILBOX_QUOTA_BYTES * 6 / 10);
+    tablet.write_note("scan.pdf", &padding);
+    tablet.sync_notes();
+    phone.write_note("todo.md", &padding);
+    assert!(phone.sync_with_failure().contains("refused"));
+    laptop.sync_notes();
+    tablet.sync_notes();
+    tablet.write_note("todo.md", "3");
+    tablet.sync_notes();
+
+    laptop.sync_notes();
+
+    let notes = laptop.read_notes();
+    assert_eq!(Vec::from_iter(notes.keys()), ["scan.pdf", "todo.md"]);
+    assert_eq!(notes["todo.md"], "3");
+}
+
+/// The first round has a run that cannot sync. In the second, the laptop knows an earlier deletion.
+pub fn keeps_file_that_equals_version_that_peer_has_deleted(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    for has_failed_run in [true, false] {
+        phone.write_note("ticket.pdf", "coach 7");
+        phone.sync_notes();
+        fs::remove_file(phone.notes.join("ticket.pdf")).unwrap();
+        phone.sync_notes();
+
+        laptop.write_note("ticket.pdf", "coach 7");
+        if has_failed_run {
+            let output = laptop.build_command().arg("--timeout=0s").output();
+            assert_eq!(output.unwrap().status.code(), Some(1));
+        }
+
+        group.assert_converges_to(&[("ticket.pdf", "coach 7")]);
+        fs::remove_file(phone.notes.join("ticket.pdf")).unwrap();
+        group.assert_converges_to(&[]);
+    }
+}
+
+pub fn keeps_edit_that_equals_version_that_peer_has_deleted(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("todo.md", "open");
+    group.converge();
+    phone.write_note("todo.md", "done");
+    phone.sync_notes();
+    fs::remove_file(phone.notes.join("todo.md")).unwrap();
+    phone.sync_notes();
+
+    laptop.write_note("todo.md", "done");
+
+    group.assert_converges_to(&[("todo.md", "done")]);
+}
+
+pub fn fails_once_for_changes_that_device_has_pruned(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("todo.md", "1");
+    group.prune_devices(&[phone, laptop]);
+
+    // The phone has pruned its own change, and the laptop its inbox.
+    for device in [phone, laptop] {
+        fs::remove_dir_all(&device.notes).unwrap();
+        fs::create_dir(&device.notes).unwrap();
+        let errors = device.sync_with_failure();
+        assert!(errors.contains("lost: the device has pruned"), "{errors}");
+        device.sync_notes();
+    }
+}
