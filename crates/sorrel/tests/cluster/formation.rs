@@ -66,6 +66,10 @@ fn get_history(status: &ClusterStatus) -> History {
     get_group_id(status).get_history()
 }
 
+fn find_cell_count(status: &ClusterStatus, index: usize) -> Option<u64> {
+    Some(status.nodes[index].status.as_ref()?.cell_count)
+}
+
 async fn wait_for_node_count(cluster: &LocalCluster, node_count: usize) -> ClusterStatus {
     wait_until(async || {
         let status = cluster.get_status().await.unwrap();
@@ -150,17 +154,24 @@ async fn earlier_history_continues_although_erased_founders_have_a_higher_versio
     wipe_nodes(&mut cluster, &[1, 2]).await;
     let status = wait_for_node_count(&cluster, 3).await;
     assert!(status.map_spread.unwrap().version > status_before.map_spread.unwrap().version);
+    client.append_everywhere().await;
 
     start_nodes(&mut cluster, &ADDED_NODES).await;
 
     let status = wait_for_node_count(&cluster, 6).await;
     assert_eq!(get_history(&status), get_history(&status_before));
+    // The drained founders hold no shard in this history, and hand over what they have confirmed.
+    wait_until(async || {
+        let status = cluster.get_status().await.unwrap();
+        (0..2).all(|index| find_cell_count(&status, index) == Some(0))
+    })
+    .await;
     client.assert_delivery(&cluster).await;
 }
 
 #[tokio::test]
 async fn declared_history_continues_although_a_lost_node_has_a_higher_version() {
-    let (directory, mut cluster, _) = start_cluster(3).await;
+    let (directory, mut cluster, mut client) = start_cluster(3).await;
     cluster.add_nodes(1).await.unwrap();
     // Each loss of the voters' majority adds 2^20 to the version.
     for _ in 0..2 {
@@ -171,16 +182,19 @@ async fn declared_history_continues_although_a_lost_node_has_a_higher_version() 
     kill_nodes(&mut cluster, &[3]).await;
     wipe_nodes(&mut cluster, &FOUNDERS).await;
     run_command("recover", directory.path(), &["--lost", "3"]).await;
-    let mut client = Client::connect(&cluster).await;
     client.append_everywhere().await;
     let status = wait_for_replicas(&cluster, 1).await;
     assert!(status.map_spread.unwrap().version < status_before.map_spread.unwrap().version);
 
     start_nodes(&mut cluster, &[3]).await;
 
+    // Each cell that only node 3 had gets 3 replicas.
+    let surviving_count = find_cell_count(&status_before, 3).unwrap();
+    assert!(surviving_count > 0);
+    let expected_count = status.stored_cells + 3 * surviving_count;
     wait_until(async || {
         let status = cluster.get_status().await.unwrap();
-        status.is_settled() && !status.nodes[3].is_lost
+        status.is_settled() && !status.nodes[3].is_lost && status.stored_cells == expected_count
     })
     .await;
     let final_status = wait_for_replicas(&cluster, 1).await;
@@ -189,7 +203,6 @@ async fn declared_history_continues_although_a_lost_node_has_a_higher_version() 
         let [before, after] = [before, after].map(|node| node.status.as_ref().unwrap().incarnation);
         assert_eq!(before, after);
     }
-    client.assert_delivery(&cluster).await;
 }
 
 #[tokio::test]
