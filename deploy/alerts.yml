@@ -81,12 +81,12 @@ groups:
         annotations:
           summary: "No node leads the control group, so none rejoins and no shard moves."
       - alert: SorrelGatewayIsolated
-        expr: sorrel_gateway_node_links == 0
+        expr: sorrel_gateway_node_links == 0 or sorrel_gateway_isolated == 1
         for: 1m
         labels:
           severity: page
         annotations:
-          summary: "The gateway reaches no node, and refuses devices."
+          summary: "The gateway reaches no shard's majority, and refuses devices."
       - alert: SorrelSlowConfirms
         expr: histogram_quantile(0.99, sum by (le) (rate(sorrel_gateway_write_duration_seconds_bucket[5m]))) > 0.05
         for: 15m

@@ -161,7 +161,7 @@ impl Admission {
 }
 
 impl Rejection {
-    /// The gateway has no node link, so a connection would be useless.
+    /// The gateway can serve no mailbox, so a connection would be useless.
     pub const NO_NODES: Self = Self {
         reason: "no_nodes",
         retry_after: MIN_RETRY_AFTER,

@@ -168,6 +168,10 @@ pub struct Timeouts {
     /// A node that has been back for this long regains its subscriptions, over the same time again.
     #[serde(with = "sorrel_net::duration")]
     pub rebalance: Duration,
+    /// While requests fail or half of the nodes are unreachable, the gateway measures this often which
+    /// share of the mailboxes it can serve.
+    #[serde(with = "sorrel_net::duration")]
+    pub probe: Duration,
     /// A write that a responsive node has not answered in this time also goes to the next node.
     #[serde(with = "sorrel_net::duration")]
     pub hedge: Duration,
@@ -240,6 +244,7 @@ impl Default for Timeouts {
             unresponsive: Duration::from_millis(70),
             link: Duration::from_secs(15),
             rebalance: Duration::from_secs(30),
+            probe: Duration::from_secs(1),
             hedge: Duration::from_millis(250),
             queue: Duration::from_secs(10),
             write: Duration::from_secs(5),

@@ -118,6 +118,7 @@ fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {
         ),
         ("timeouts.link", timeouts.link, 500, MAX_TIMEOUT),
         ("timeouts.rebalance", timeouts.rebalance, 0, MAX_TIMEOUT),
+        ("timeouts.probe", timeouts.probe, 100, MAX_TIMEOUT),
         ("timeouts.hedge", timeouts.hedge, 0, MAX_TIMEOUT),
         ("timeouts.write", timeouts.write, 100, DEVICE_TIMEOUT),
         ("timeouts.handshake", timeouts.handshake, 500, MAX_TIMEOUT),

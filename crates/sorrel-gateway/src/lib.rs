@@ -39,5 +39,5 @@ pub use metrics::Metrics;
 // For the fuzz targets.
 #[doc(hidden)]
 pub use proxy_protocol::parse_proxy_header;
-pub use router::{ConnectionId, Directive, LINK_QUEUE_BYTES, Router};
+pub use router::{ConnectionId, Directive, LINK_QUEUE_BYTES, Reachability, Router};
 pub use server::{Gateway, run_gateway};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use sorrel_net::device::reject_connection;
 use sorrel_net::listener::accept_connection;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -17,12 +17,18 @@ use crate::admission::{Admission, Permit, Rejection};
 use crate::admission_rate::ADJUSTMENT_INTERVAL;
 use crate::metrics::{AnswerCounter, Metrics};
 use crate::proxy_protocol::read_source_address;
+use crate::router::Reachability;
 use crate::worker::Admitted;
 
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ADDRESS_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Above the 5 s after which a device starts a handshake with another gateway, and below the 20 s
+/// after which it gives up this one.
+const MINORITY_DELAY: Duration = Duration::from_secs(6);
+
 pub(crate) struct Listener {
+    pub reachability: watch::Receiver<Reachability>,
     pub admission: Admission,
     /// One permit per device socket, admitted or not. Without one, connections stay in the listen
     /// backlog, so that a storm cannot take the file descriptors that node links need.
@@ -105,7 +111,10 @@ impl Listener {
     }
 
     async fn wait_for_admission(&self, address: IpAddr) -> Result<Permit, Rejection> {
-        if self.metrics.node_links.get() == 0 {
+        let mut reachability = self.reachability.clone();
+        let change = reachability.wait_for(|value| *value != Reachability::Minority);
+        drop(timeout(MINORITY_DELAY, change).await);
+        if self.metrics.is_isolated() {
             return Err(Rejection::NO_NODES);
         }
         let permit = self.admission.admit(address, Instant::now())?;

@@ -50,6 +50,7 @@ pub struct Metrics {
     pub node_links: Gauge,
     pub unusable_relay_key: Gauge,
     pub failed_subscribes: Counter,
+    pub isolated: Gauge,
     pub node_suspicions: Counter,
     pub slow_nodes: Counter,
     pub notifier_links: Gauge,
@@ -105,6 +106,11 @@ impl Default for Metrics {
 }
 
 impl Metrics {
+    /// Returns whether a device's connection would be useless.
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.node_links.get() == 0 || self.isolated.get() != 0
+    }
+
     /// Creates metrics that are all zero.
     pub fn new() -> Self {
         Self {
@@ -145,6 +151,7 @@ impl Metrics {
             node_links: Gauge::default(),
             unusable_relay_key: Gauge::default(),
             failed_subscribes: Counter::default(),
+            isolated: Gauge::default(),
             node_suspicions: Counter::default(),
             slow_nodes: Counter::default(),
             notifier_links: Gauge::default(),
@@ -190,6 +197,7 @@ impl Metrics {
             node_links: "Open node links, one per node and worker thread",
             unusable_relay_key: "1 until a node has accepted the relay key, and while the nodes reject it",
             failed_subscribes: "Subscriptions that failed before their first push",
+            isolated: "1 while no node that the gateway reaches can serve a mailbox",
             node_suspicions: "Times that a node link went silent",
             slow_nodes: "Times that a node was avoided for its round trip",
             notifier_links: "Open links to the notifier, one per worker thread",

@@ -143,6 +143,7 @@ impl Gateway {
         let context = WorkerContext {
             loads: Arc::new(WorkerLoads::new(worker_count)),
             shed_quota: Arc::clone(&gateway.shed_quota),
+            reachability: watch::Sender::default(),
             established_senders: established_senders.into(),
             config: gateway.config.subscribe(),
             acceptor: DeviceAcceptor::new(&credentials)?
@@ -153,6 +154,7 @@ impl Gateway {
         let workers = (established_receivers.into_iter().enumerate())
             .map(|(index, established)| gateway.spawn_worker(index, context.clone(), established));
         let listener = Listener {
+            reachability: context.reachability.subscribe(),
             workers: workers.collect::<io::Result<_>>()?,
             admission: Admission::new(
                 config.limits,
@@ -168,12 +170,7 @@ impl Gateway {
         };
         gateway.services.spawn(listener.run(socket));
         let registry = metrics.build_registry();
-        let current_config = context.config;
-        let is_healthy = move || {
-            let link_count = worker_count * current_config.borrow().nodes.len();
-            2 * metrics.node_links.get() > link_count as i64
-                && metrics.unusable_relay_key.get() == 0
-        };
+        let is_healthy = move || !metrics.is_isolated() && metrics.unusable_relay_key.get() == 0;
         gateway
             .services
             .spawn(serve_metrics(metrics_socket, registry, is_healthy));

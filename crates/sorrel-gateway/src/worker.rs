@@ -35,7 +35,7 @@ use crate::config::{GatewayConfig, NodeAddress, Timeouts};
 use crate::failure_detector::TICK_INTERVAL;
 use crate::metrics::Metrics;
 use crate::placement::{LoadSampler, WorkerLoads};
-use crate::router::{ConnectionId, Directive, LINK_QUEUE_BYTES, Router};
+use crate::router::{ConnectionId, Directive, LINK_QUEUE_BYTES, Reachability, Router};
 use crate::shedding::ShedQuota;
 
 /// For a device to receive its close reason.
@@ -83,6 +83,8 @@ pub(crate) struct WorkerContext {
     pub metrics: Arc<Metrics>,
     pub loads: Arc<WorkerLoads>,
     pub shed_quota: Arc<ShedQuota>,
+    /// That of the first worker, which is the first to get connections.
+    pub reachability: watch::Sender<Reachability>,
     /// One queue per worker. The permits of the connections bound them.
     pub established_senders: Arc<[mpsc::UnboundedSender<Established>]>,
 }
@@ -144,6 +146,7 @@ impl Worker {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             self.router.borrow_mut().handle_tick(Instant::now());
+            self.update_reachability();
             self.sample_load();
             if self.router.borrow().count_connections() > 0 {
                 let count = self.context.shed_quota.take_share();
@@ -153,6 +156,21 @@ impl Worker {
                 let _ = timeout(IDLE_TIMER_INTERVAL, self.connection_added.notified()).await;
             }
             interval.tick().await;
+        }
+    }
+
+    fn update_reachability(&self) {
+        let mut router = self.router.borrow_mut();
+        router.probe_reachability(Instant::now());
+        let reachability = router.get_reachability();
+        if self.index == 0 && *self.context.reachability.borrow() != reachability {
+            tracing::warn!(
+                ?reachability,
+                "the share of mailboxes that the gateway can serve has changed"
+            );
+            let is_isolated = reachability == Reachability::Isolated;
+            self.context.metrics.isolated.set(is_isolated.into());
+            self.context.reachability.send_replace(reachability);
         }
     }
 

@@ -59,6 +59,7 @@ pub(super) struct TagMap(Vec<(Tag, Tag)>);
 pub(super) struct Connection {
     pub access_token: AccessToken,
     pub budget: Budget,
+    pub opened_at: Instant,
     /// Reading pauses until then, for the peak rate of its address.
     pub paused_until: Instant,
     pub redemption: Option<Box<OpenRedemption>>,
@@ -122,6 +123,7 @@ impl ConnectionTable {
         ConnectionId(self.connections.insert(Connection {
             access_token,
             budget,
+            opened_at: now,
             paused_until: now,
             redemption: None,
             writes: TagMap::default(),
@@ -342,6 +344,10 @@ impl Connection {
     /// Returns whether it has neither an open write nor output, and is not closing.
     pub fn is_quiescent(&self) -> bool {
         self.writes.is_empty() && self.output_bytes == 0 && self.close_reason.is_none()
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.close_reason.is_some()
     }
 
     /// Records bytes of an incomplete message.

@@ -8,6 +8,7 @@ mod connections;
 mod failover;
 mod nodes;
 mod notifier;
+mod reachability;
 mod rebalancing;
 mod redemptions;
 mod subscriptions;
@@ -36,11 +37,13 @@ use sorrel_wire::relay_key::SignedRelayKey;
 pub use connections::{ConnectionId, Directive};
 pub use nodes::LINK_QUEUE_BYTES;
 pub use notifier::NOTIFIER_QUEUE_BYTES;
+pub use reachability::Reachability;
 
 use self::connections::{ConnectionTable, IDLE_CHECK_SLICE_COUNT, Origin};
 use self::failover::SubscriptionFailover;
 use self::nodes::NodeTable;
 use self::notifier::NotifierQueue;
+use self::reachability::ReachabilityProbes;
 use self::redemptions::LEDGER_TAG;
 use self::subscriptions::Subscription;
 use self::writes::Write;
@@ -81,6 +84,7 @@ pub struct Router {
     writes: HashMap<Tag, Write, foldhash::fast::FixedState>,
     subscriptions: HashMap<Tag, Subscription, foldhash::fast::FixedState>,
     failovers: BTreeMap<NodeId, SubscriptionFailover>,
+    probes: ReachabilityProbes,
     /// Memory held by `writes`.
     request_bytes: usize,
     window: WriteWindow,
@@ -112,6 +116,7 @@ impl Router {
             writes: HashMap::default(),
             subscriptions: HashMap::default(),
             failovers: BTreeMap::new(),
+            probes: ReachabilityProbes::new(now),
             request_bytes: 0,
             window: WriteWindow::new(config.limits.worker_window_bytes.as_u64() as usize),
             queue: FairQueue::default(),
@@ -355,6 +360,7 @@ impl Router {
     pub fn is_idle(&self) -> bool {
         self.count_connections() == 0
             && self.nodes.is_settled()
+            && self.probes.is_idle()
             && !self.notifier.has_delayed_requests()
     }
 
@@ -392,13 +398,19 @@ impl Router {
                     && self.subscriptions.contains_key(&tag)
                 {
                     self.handle_subscription_frame(tag, body, now);
-                } else {
+                } else if !self.probes.contains_tag(tag) {
                     self.handle_write_answer(node_id, tag, body, now);
+                } else if body == DownstreamBody::Failure(Failure::Unavailable) {
+                    self.retry_probe(tag, &[]);
+                } else {
+                    self.finish_probe(tag);
                 }
             }
             NodeLinkFrame::Redirect { tag, node_ids } => {
                 if self.subscriptions.contains_key(&tag) {
                     self.follow_redirect(tag, &node_ids, now);
+                } else {
+                    self.retry_probe(tag, &node_ids);
                 }
             }
             NodeLinkFrame::Pong => self.nodes.get_mut(node_id).round_trip.record_pong(now),
@@ -443,7 +455,10 @@ impl Router {
     fn generate_link_tag(&mut self) -> Tag {
         loop {
             let tag = Tag(self.rng.random::<u64>() >> (u64::BITS - LINK_TAG_BITS));
-            if !self.writes.contains_key(&tag) && !self.subscriptions.contains_key(&tag) {
+            if !self.writes.contains_key(&tag)
+                && !self.subscriptions.contains_key(&tag)
+                && !self.probes.contains_tag(tag)
+            {
                 return tag;
             }
         }
@@ -456,6 +471,9 @@ impl Router {
     fn send_downstream(&mut self, origin: Origin, body: DownstreamBody, now: Instant) {
         if let DownstreamBody::Failure(failure) = body {
             self.metrics.failures.increment(failure.get_name());
+            if failure == Failure::Unavailable {
+                self.record_unavailable_request(origin.connection_id, now);
+            }
         }
         if origin.device_tag == LEDGER_TAG {
             return self.handle_ledger_answer(origin.connection_id, body, now);

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use sorrel_net::link::{LinkSender, SendError};
 use sorrel_wire::channel::ChannelHeader;
 use sorrel_wire::frame::{Failure, GatewayLinkFrame, NodeId, Tag, UpstreamBody, UpstreamFrame};
@@ -116,6 +118,27 @@ impl NodeTable {
         })
     }
 
+    /// Returns whether the node has a link, and has not been silent for `timeouts.unresponsive`.
+    pub fn is_reachable(&self, id: NodeId) -> bool {
+        self.get_liveness(id) < Liveness::Unresponsive
+    }
+
+    pub fn count_reachable_nodes(&self) -> usize {
+        self.list_reachable_ids().count()
+    }
+
+    /// Returns a random reachable node that is not `excluded`, of `candidates` unless that is empty.
+    pub fn draw_reachable_node(
+        &self,
+        candidates: &[NodeId],
+        excluded: &[NodeId],
+        rng: &mut impl Rng,
+    ) -> Option<NodeId> {
+        let is_candidate = |id: &NodeId| candidates.is_empty() || candidates.contains(id);
+        let ids = self.list_reachable_ids().filter(is_candidate);
+        ids.filter(|id| !excluded.contains(id)).choose(rng)
+    }
+
     pub fn is_absent(&self, id: NodeId) -> bool {
         (self.find_index(id)).is_ok_and(|index| self.nodes[index].is_absent)
     }
@@ -210,6 +233,11 @@ impl NodeTable {
                 node.start_avoidance(now);
             }
         }
+    }
+
+    fn list_reachable_ids(&self) -> impl Iterator<Item = NodeId> {
+        let ids = self.nodes.iter().map(|node| node.id);
+        ids.filter(|id| self.is_reachable(*id))
     }
 
     fn find_index(&self, id: NodeId) -> Result<usize, usize> {

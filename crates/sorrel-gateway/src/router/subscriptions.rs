@@ -19,7 +19,7 @@ use super::{OVERLOADED, Router, is_congested};
 use crate::failure_detector::Liveness;
 
 /// Most nodes that one subscription is sent to, which also ends redirect loops.
-const MAX_ATTEMPT_COUNT: usize = 6;
+pub(super) const MAX_ATTEMPT_COUNT: usize = 6;
 
 /// A valid subscribe request has about 50 bytes.
 const MAX_REQUEST_BYTES: usize = 1024;

@@ -87,6 +87,7 @@ impl Harness {
                 unresponsive: DISABLED_TIMEOUT,
                 link: DISABLED_TIMEOUT,
                 rebalance: DISABLED_TIMEOUT,
+                probe: DISABLED_TIMEOUT,
                 hedge: DISABLED_TIMEOUT,
                 queue: DISABLED_TIMEOUT,
                 write: DISABLED_TIMEOUT,

@@ -6,6 +6,7 @@ mod harness;
 mod lifecycle;
 mod notifier;
 mod overload;
+mod reachability;
 mod router;
 mod slow_devices;
 mod subscriptions;

@@ -67,7 +67,7 @@ pub enum CloseReason {
     #[error("the access token is no longer accepted")]
     Unauthorized,
     /// Code 4003. Reconnect.
-    #[error("other gateways have fewer connections")]
+    #[error("other gateways have fewer connections or reach more nodes")]
     Rebalance,
 }
 

@@ -1,0 +1,190 @@
+//! Which devices a router keeps while it cannot serve every mailbox, in virtual time.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Instant;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use sorrel_gateway::{
+    ConnectionId, Directive, LINK_QUEUE_BYTES, Reachability, Router, TICK_INTERVAL, Timeouts,
+};
+use sorrel_net::link::{LinkOutput, LinkSender};
+use sorrel_wire::codec;
+use sorrel_wire::frame::*;
+
+use crate::harness::*;
+
+/// Returns the answer to a request with this link tag, which is random, or `None` for no answer.
+type Responder = fn(Tag) -> Option<DownstreamBody>;
+
+const SERVE_ALL: Responder = |_| Some(create_push(1));
+const SERVE_NONE: Responder = |_| Some(UNAVAILABLE);
+
+/// A router with four nodes, a device whose writes fail, and an idle device.
+struct PartitionHarness {
+    router: Router,
+    links: Vec<LinkOutput>,
+    connection_ids: [ConnectionId; 2],
+    has_failing_writes: bool,
+    answers_pings: bool,
+    probe_count: usize,
+    write_count: u64,
+    now: Instant,
+}
+
+impl PartitionHarness {
+    async fn start(link_count: u32) -> Self {
+        let (mut config, now) = (Harness::start(|_| {}).await.config, Instant::now());
+        config.timeouts = Timeouts::default();
+        let mut router = Router::new(&config, Arc::default(), StdRng::seed_from_u64(1), now);
+        (0..4).for_each(|index| router.add_node(NodeId(index)));
+        let open_link = |index| {
+            let (sender, link) = LinkSender::create_detached(LINK_QUEUE_BYTES);
+            router.handle_link_opened(NodeId(index), sender);
+            link
+        };
+        let links = (0..link_count).map(open_link).collect();
+        let token = &config.access_tokens[0];
+        let connect = |()| router.add_connection(token.clone(), Default::default(), None, now);
+        Self {
+            connection_ids: [(); 2].map(connect),
+            router,
+            links,
+            has_failing_writes: true,
+            answers_pings: true,
+            probe_count: 0,
+            write_count: 0,
+            now,
+        }
+    }
+
+    fn run_seconds(&mut self, second_count: u64, respond: Responder) {
+        for _ in 0..second_count {
+            if self.has_failing_writes && !self.list_closed()[0] {
+                self.write_count += 1;
+                let message = encode_request(self.write_count, create_write(0, 10));
+                (self.router).handle_device_message(self.connection_ids[0], &message, self.now);
+            }
+            for _ in 0..100 {
+                self.now += TICK_INTERVAL;
+                self.router.handle_tick(self.now);
+                self.router.probe_reachability(self.now);
+                (0..self.links.len()).for_each(|index| self.answer_link(index, respond));
+            }
+        }
+    }
+
+    fn answer_link(&mut self, index: usize, respond: Responder) {
+        let messages = self.links[index].take_messages().unwrap_or_default();
+        for frame in messages.iter().flat_map(|message| decode_frames(message)) {
+            let answer = match frame.unwrap() {
+                GatewayLinkFrame::Ping => self.answers_pings.then_some(NodeLinkFrame::Pong),
+                GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
+                    self.probe_count += usize::from(matches!(body, UpstreamBody::Subscribe(..)));
+                    let body = match body {
+                        UpstreamBody::Subscribe(..) => respond(tag),
+                        UpstreamBody::Write(..) if self.answers_pings => Some(UNAVAILABLE),
+                        _ => None,
+                    };
+                    body.map(|body| NodeLinkFrame::Forward(DownstreamFrame { tag, body }))
+                }
+            };
+            if let Some(answer) = answer {
+                let (node_id, message) = (NodeId(index as u32), codec::encode(&answer).into());
+                (self.router.handle_node_message(node_id, message, self.now)).unwrap();
+            }
+        }
+    }
+
+    /// Returns whether the failing and the idle connection are closed.
+    fn list_closed(&mut self) -> [bool; 2] {
+        self.connection_ids.map(|id| {
+            let directive = self.router.poll_directive(id, Waker::noop(), self.now);
+            matches!(directive, Directive::Close(_))
+        })
+    }
+
+    fn assert_state(&mut self, reachability: Reachability, closed: [bool; 2]) {
+        let state = (self.router.get_reachability(), self.list_closed());
+        assert_eq!(state, (reachability, closed));
+    }
+}
+
+#[tokio::test]
+async fn closes_all_connections_while_it_serves_nothing_and_then_recovers() {
+    for link_count in 0..4 {
+        let mut harness = PartitionHarness::start(link_count).await;
+        harness.run_seconds(6, SERVE_NONE);
+        harness.assert_state(Reachability::Isolated, [false, false]);
+        harness.run_seconds(6, SERVE_NONE);
+        harness.assert_state(Reachability::Isolated, [true, true]);
+        if link_count > 0 {
+            harness.run_seconds(2, SERVE_ALL);
+            assert_eq!(harness.router.get_reachability(), Reachability::Full);
+        }
+    }
+}
+
+#[tokio::test]
+async fn closes_all_connections_before_its_silent_links_time_out() {
+    let mut harness = PartitionHarness::start(4).await;
+    harness.answers_pings = false;
+    harness.run_seconds(12, |_| None);
+    harness.assert_state(Reachability::Isolated, [true, true]);
+}
+
+#[tokio::test]
+async fn keeps_its_devices_if_no_gateway_would_do_better() {
+    let overloaded: Responder = |_| {
+        let failure = Failure::Overloaded { retry_after_ms: 1 };
+        Some(DownstreamBody::Failure(failure))
+    };
+    let cases = [
+        (1, SERVE_ALL),
+        (2, overloaded),
+        (2, |_| None),
+        (4, SERVE_NONE),
+    ];
+    for (link_count, respond) in cases {
+        let mut harness = PartitionHarness::start(link_count).await;
+        harness.run_seconds(40, respond);
+        harness.assert_state(Reachability::Full, [false, false]);
+    }
+}
+
+#[tokio::test]
+async fn closes_only_failing_connections_while_it_serves_some_mailboxes() {
+    let serve_most: Responder = |tag| {
+        if tag.0 % 3 > 0 {
+            SERVE_ALL(tag)
+        } else {
+            SERVE_NONE(tag)
+        }
+    };
+    let serve_few: Responder = |tag| {
+        if tag.0 % 5 > 0 {
+            SERVE_NONE(tag)
+        } else {
+            SERVE_ALL(tag)
+        }
+    };
+    for (respond, expected) in [
+        (serve_most, Reachability::Partial),
+        (serve_few, Reachability::Minority),
+    ] {
+        let mut harness = PartitionHarness::start(1).await;
+        harness.run_seconds(15, respond);
+        harness.assert_state(expected, [false, false]);
+        harness.run_seconds(15, respond);
+        harness.assert_state(expected, [true, false]);
+    }
+}
+
+#[tokio::test]
+async fn sends_no_probe_while_most_links_are_open_and_no_request_fails() {
+    let mut harness = PartitionHarness::start(3).await;
+    harness.has_failing_writes = false;
+    harness.run_seconds(10, SERVE_ALL);
+    assert_eq!(harness.probe_count, 0);
+}
