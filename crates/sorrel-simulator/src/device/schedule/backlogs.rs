@@ -73,7 +73,9 @@ impl Schedule {
         use ProcessKind::{App, LowMemory};
         let choices = [&[App][..], &[App, App], &[App, LowMemory], &[LowMemory]];
         let kinds = choose(&mut self.rng, &choices);
-        self.simulation.restart_processes(device, kinds);
+        if !self.simulation.oracle.is_destroyed(device) {
+            self.simulation.restart_processes(device, kinds);
+        }
     }
 
     /// A cluster has a quota of its own.
@@ -109,6 +111,10 @@ impl Schedule {
         sender: DeviceHandle,
         blob_bytes: u32,
     ) -> Result<BlobId, DeviceError> {
+        // A handover that finishes during an operation wipes its device.
+        if self.simulation.oracle.is_destroyed(sender) {
+            return Err(DeviceError::Removed);
+        }
         let data = generate_payload(self.rng.random(), blob_bytes);
         let blob = self.simulation.try_send_blob(sender, &data)?;
         self.blob_count += 1;
