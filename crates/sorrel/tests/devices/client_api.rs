@@ -240,7 +240,7 @@ async fn keeps_the_order_of_a_batch_that_is_repeated_after_a_full_disk() {
         .map(|(count, bytes)| generate_blobs(count, bytes))
         .concat();
     let keys = (0..).map(|index| Some(format!("{index}")));
-    let batch = Vec::from_iter(keys.zip(blobs.iter().map(|blob| blob.clone().into())));
+    let batch = Vec::from_iter(keys.zip(blobs.clone()));
     let mut options = ClientOptions::default();
     options.storage.max_database_bytes = Some(1 << 20);
     let sender = Client::open(relay.get_path("a"), options).await.unwrap();
