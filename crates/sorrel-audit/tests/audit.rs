@@ -365,6 +365,30 @@ fn real_stores_reveal_nothing_without_credentials() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn node_credentials_pair_at_most_5_percent_of_the_mailboxes() {
+    let options = AgedOptions {
+        node_shard_count: 64,
+        full_mailbox_factor: 0,
+        group_count: 100,
+        node_count: 1,
+        daily_blobs: 20_000,
+        yearly_changes: 0.0,
+        release_after: Duration::from_secs(25),
+        seed: 1,
+    };
+    let directory = tempfile::tempdir().unwrap();
+    build_stores(&options, directory.path()).unwrap();
+
+    let report = audit_directory(directory.path()).unwrap();
+
+    assert!(
+        report.operator_link_precision <= 0.05,
+        "known issue: {report}"
+    );
+}
+
+#[test]
 fn further_replicas_reveal_little_more_than_one() {
     let [one, three] = [1, 3].map(|node_count| {
         let options = AgedOptions {

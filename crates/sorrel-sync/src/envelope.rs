@@ -6,7 +6,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
-use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES};
+use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use sorrel_wire::{CELL_BYTES, Cell, CellId};
 
 use crate::identity::{DeviceId, Secret};
@@ -120,10 +120,8 @@ impl CellSealer {
     ) -> Cell {
         let data_bytes: usize = data.iter().map(|slice| slice.len()).sum();
         assert!(data_bytes + report.len() <= FRAGMENT_BYTES);
-        let nonce: Nonce = rng.random();
         let mut buffer = Vec::with_capacity(CELL_BYTES);
-        buffer.put_slice(&nonce);
-        buffer.put_slice(&self.key.compute_hint(&nonce));
+        buffer.resize(PREFIX_BYTES, 0);
         buffer.put_slice(&[self.version, header.kind as u8]);
         buffer.put_u64(header.message_id);
         for field in [
@@ -138,6 +136,9 @@ impl CellSealer {
             buffer.put_slice(slice);
         }
         buffer.put_slice(report);
+        let nonce = derive_nonce(rng.random(), &id.0, &buffer[PREFIX_BYTES..]);
+        buffer[..NONCE_BYTES].copy_from_slice(&nonce);
+        buffer[NONCE_BYTES..PREFIX_BYTES].copy_from_slice(&self.key.compute_hint(&nonce));
         buffer.resize(CELL_BYTES, 0);
         self.cipher.seal(nonce, &id.0, &mut buffer[PREFIX_BYTES..]);
         let body = Bytes::from(buffer).try_into();
@@ -203,6 +204,18 @@ mod tests {
         };
         let rng = &mut StdRng::seed_from_u64(1);
         CellSealer::new(key.clone()).seal(CellId([1; 16]), header, &[b"no", b"te"], b"ack", rng)
+    }
+
+    #[test]
+    fn repeated_generator_repeats_no_nonce_for_another_cell() {
+        let key = CellKey::new(&Secret([3; 32]), DeviceId([1; 16]));
+
+        let [first, second] = [0, 1].map(|index| seal_cell(&key, index).body);
+
+        assert_ne!(
+            first.as_ref()[..NONCE_BYTES],
+            second.as_ref()[..NONCE_BYTES]
+        );
     }
 
     #[test]

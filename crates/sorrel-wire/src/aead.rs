@@ -1,9 +1,12 @@
-//! AES-256-GCM with caller-supplied random nonces.
+//! AES-256-GCM with caller-supplied nonces.
 //!
 //! No nonce comes from a counter: a counter repeats after a restore from backup, and two
-//! coordinators may answer under one channel key.
+//! coordinators may answer under one channel key. Nor is a generator's output enough, which repeats
+//! in a snapshot of a process that is resumed twice: see [`derive_nonce`].
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey};
+
+use crate::keys::derive_bytes;
 
 /// Length of a nonce.
 pub const NONCE_BYTES: usize = 12;
@@ -13,6 +16,16 @@ pub const TAG_BYTES: usize = 16;
 
 /// A random nonce.
 pub type Nonce = [u8; NONCE_BYTES];
+
+/// Returns the nonce for one encryption. Even if the secret `random_bytes` repeat, it repeats only
+/// together with the ciphertext.
+pub fn derive_nonce(random_bytes: Nonce, associated_data: &[u8], plaintext: &[u8]) -> Nonce {
+    let data_length = (associated_data.len() as u64).to_le_bytes();
+    derive_bytes(
+        "nonce",
+        &[&random_bytes, &data_length, associated_data, plaintext],
+    )
+}
 
 /// A ciphertext that was modified or sealed under another key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

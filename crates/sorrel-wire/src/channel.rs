@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES};
+use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use crate::codec::{self, DecodeError};
 use crate::mailbox::Push;
 use crate::relay_key::{Kem, RelayPrivateKey, RelayPublicKey};
@@ -235,12 +235,13 @@ fn seal_payload<T: Serialize>(
     payload: &T,
     rng: &mut impl CryptoRng,
 ) -> Sealed {
-    let nonce: Nonce = rng.random();
     let mut buffer = Vec::with_capacity(codec::get_encoded_size(payload) + TAG_BYTES);
     codec::encode_into(payload, &mut buffer);
-    buffer.extend([0; TAG_BYTES]);
     let context_buffer = &mut [0; MAX_CONTEXT_BYTES];
-    key.seal(nonce, context.encode_into(context_buffer), &mut buffer);
+    let associated_data = context.encode_into(context_buffer);
+    let nonce = derive_nonce(rng.random(), associated_data, &buffer);
+    buffer.extend([0; TAG_BYTES]);
+    key.seal(nonce, associated_data, &mut buffer);
     Sealed {
         nonce,
         ciphertext: buffer.into(),
@@ -283,5 +284,24 @@ impl fmt::Debug for ChannelHeader {
 impl fmt::Debug for Sealed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Sealed(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    #[test]
+    fn repeated_generator_repeats_no_nonce_for_another_payload_or_context() {
+        let key = AeadKey::new(&[1; 32]);
+        let seal = |context, payload: u8| {
+            seal_payload(&key, context, &payload, &mut StdRng::seed_from_u64(1)).nonce
+        };
+
+        assert_ne!(seal(Context::Write, 1), seal(Context::Write, 2));
+        assert_ne!(seal(Context::Write, 1), seal(Context::Subscribe, 1));
     }
 }

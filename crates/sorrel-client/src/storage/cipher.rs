@@ -3,7 +3,7 @@
 use std::fmt;
 
 use sorrel_sync::StorageError;
-use sorrel_wire::aead::{AeadKey, NONCE_BYTES, TAG_BYTES};
+use sorrel_wire::aead::{AeadKey, NONCE_BYTES, TAG_BYTES, derive_nonce};
 use zeroize::Zeroizing;
 
 /// A 256-bit key that encrypts a device's storage.
@@ -39,7 +39,7 @@ impl ValueCipher {
     }
 
     pub(super) fn seal_value(&self, key: &[u8], value: &[u8]) -> Vec<u8> {
-        let nonce: [u8; NONCE_BYTES] = rand::random();
+        let nonce = derive_nonce(rand::random(), key, value);
         let mut sealed = [&nonce, value, &[0; TAG_BYTES]].concat();
         self.0.seal(nonce, key, &mut sealed[NONCE_BYTES..]);
         sealed

@@ -95,7 +95,9 @@ impl Response {
         let status = self.status;
         let result = result.unwrap_or(if status.is_success() {
             PushResult::Accepted
-        } else if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+        } else if status.is_server_error()
+            || [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
+        {
             PushResult::Retry(self.retry_after.max(MIN_ERROR_DELAY))
         } else {
             PushResult::Rejected

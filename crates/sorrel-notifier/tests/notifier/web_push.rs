@@ -153,6 +153,26 @@ async fn repeats_a_failed_push_and_stops_at_a_gone_endpoint_until_it_registers()
 }
 
 #[tokio::test]
+async fn repeats_a_push_whose_request_timed_out() {
+    let mut server = PushServer::start().await;
+    let deployment = Deployment::create(&server);
+    let mut harness = deployment.start().await;
+    let ticket = harness
+        .register(build_web_endpoint(&server.origin, "a"))
+        .await;
+    harness.wake(&ticket).await;
+
+    for status_code in [408, 201] {
+        server
+            .receive_request()
+            .await
+            .answer(status_code, Value::Null);
+    }
+
+    harness.wait_for_pushes("web_push", "accepted", 1).await;
+}
+
+#[tokio::test]
 async fn coalesces_all_tickets_of_an_endpoint_and_sends_the_last_push_at_shutdown() {
     let mut server = PushServer::start().await;
     let mut deployment = Deployment::create(&server);
