@@ -30,8 +30,8 @@ pub use sorrel_net::device::{ConnectError, Proxy, ProxyUrlError};
 pub use sorrel_sync::{
     BlobId, BlobState, ChangeId, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig,
     DeviceError, DeviceId, Event, InboxContent, InboxEntry, LinkCode, MAX_BLOB_BYTES,
-    MAX_GROUP_DEVICES, MemberStatus, OwnBlob, PushState, Rejection, SendReceipt, Status,
-    StorageError,
+    MAX_GROUP_DEVICES, MemberStatus, OwnBlob, PushState, RejectedChange, Rejection,
+    RequestedChange, SendReceipt, Status, StorageError,
 };
 pub use sorrel_wire::mailbox::RefusalReason;
 pub use sorrel_wire::notifier::{PushEndpoint, PushRejection, WebPushKeys};

@@ -14,7 +14,7 @@ use crate::options::{ClientOptions, DeviceConfig, convert_options, find_credit_s
 use crate::push::PushEndpoint;
 use crate::streams::{EventStream, ProgressWatcher};
 use crate::sync_state::SyncOutcome;
-use crate::types::{InboxEntry, OutgoingBlob, SendResults, Status};
+use crate::types::{InboxEntry, OutgoingBlob, RejectedChange, SendResults, Status};
 use crate::wake_barrier::run_call;
 
 /// One open device. A result is returned only after it is durable. Every call works offline except
@@ -174,8 +174,14 @@ impl Client {
         Ok(run_call(self.0.get_status()).await?.into())
     }
 
+    /// Returns the roster changes that were rejected after their call had ended. Each is returned once.
+    pub async fn take_rejected_changes(&self) -> Result<Vec<RejectedChange>, SorrelError> {
+        let rejected = run_call(self.0.take_rejected_changes()).await?;
+        Ok(rejected.into_iter().map(Into::into).collect())
+    }
+
     /// Deletes the inbox entries up to `through`, and the records that every member has
-    /// acknowledged. Returns the number of deleted records.
+    /// received. Returns the number of deleted records.
     pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, SorrelError> {
         Ok(run_call(self.0.prune(through)).await?)
     }

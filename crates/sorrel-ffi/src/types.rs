@@ -8,7 +8,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use sorrel_client::{
     BlobId, BlobState, Cursor, DeviceId, InboxContent, LinkCode, MemberStatus, OwnBlob,
-    RefusalReason, RelayUrl, SendReceipt,
+    RefusalReason, RelayUrl, RequestedChange, SendReceipt,
 };
 
 use crate::error::SorrelError;
@@ -174,10 +174,36 @@ pub struct Status {
     pub exclusive_count: u64,
     /// The members whose answer about the missing blobs is outstanding.
     pub silent_members: Vec<DeviceId>,
-    /// Roster changes that are made at the next connection.
+    /// Roster changes that are made or rejected at the next connection.
     pub pending_change_count: u64,
     /// The last entry that was pruned, if any. It is the oldest valid cursor.
     pub pruned_cursor: Option<Cursor>,
+    /// Those of them that `members` does not show yet, in order.
+    pub queued_changes: Vec<RequestedChange>,
+}
+
+/// A roster change that the app has requested. A departure names this device.
+#[uniffi::remote(Record)]
+pub struct RequestedChange {
+    pub device_id: DeviceId,
+    pub is_addition: bool,
+    pub is_forced: bool,
+}
+
+/// A roster change that was not made.
+#[derive(uniffi::Record)]
+pub struct RejectedChange {
+    pub change: RequestedChange,
+    pub rejection: String,
+}
+
+impl From<sorrel_client::RejectedChange> for RejectedChange {
+    fn from(rejected: sorrel_client::RejectedChange) -> Self {
+        Self {
+            change: rejected.change,
+            rejection: rejected.rejection.to_string(),
+        }
+    }
 }
 
 impl From<sorrel_client::Status> for Status {
@@ -195,6 +221,7 @@ impl From<sorrel_client::Status> for Status {
             exclusive_count: status.exclusive_count,
             silent_members: status.silent_members,
             pending_change_count: status.pending_change_count as u64,
+            queued_changes: status.queued_changes,
         }
     }
 }

@@ -209,6 +209,8 @@ async def test_guards_removal_of_last_holder_and_reports_loss_when_forced(tmp_pa
     async with create_pair(tmp_path, history) as (phone, laptop):
         phone_id = phone.get_device_id()
         await assert_fails(phone.leave_group(), SorrelError.Retryable, ErrorKind.EXCLUSIVE_BLOBS)
+        assert (await phone.get_status()).queued_changes == []
+        assert await phone.take_rejected_changes() == []
         await phone.set_online(False)
 
         outcome = await laptop.sync_once(TIMEOUT)

@@ -3,12 +3,16 @@
 //! A change is checked after a fresh drain, and again after each slot that it loses. It is rejected
 //! only once no claim of it can still win, and a token shows every earlier backup that it is one.
 
+mod reports;
+
 use std::collections::VecDeque;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::mailbox::WriteOperation;
 
+pub(crate) use self::reports::UnreportedRejections;
+pub use self::reports::{RejectedChange, RequestedChange};
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::error::Rejection;
@@ -43,6 +47,7 @@ pub(crate) struct Changes {
     unconfirmed_rejection: Cached<Option<(ChangeId, Rejection)>>,
     /// This process's request for that token.
     rejection_ticket: Option<(ChangeId, Ticket)>,
+    unreported: Cached<UnreportedRejections>,
     check: Option<Check>,
     /// The changes that were queued when this process opened the storage.
     inherited_ids: Vec<ChangeId>,
@@ -106,6 +111,8 @@ impl Changes {
             Singleton::UnconfirmedRejection,
             direction,
         )?;
+        self.unreported
+            .transfer(database, Singleton::UnreportedRejections, direction)?;
         self.stored
             .transfer(database, Singleton::Changes, direction)
     }
@@ -333,6 +340,9 @@ impl Changes {
 
     fn finish_first(&mut self, result: ChangeResult) {
         if let Some(queued) = self.remove_queued(0) {
+            if let Err(rejection) = &result {
+                self.record_rejection(&queued, rejection.clone());
+            }
             self.finish(queued.id, result);
         }
     }

@@ -89,6 +89,7 @@ pub(crate) enum Singleton {
     UnconfirmedRejection = 62,
     Holdings = 50,
     SparedCopies = 51,
+    UnreportedRejections = 52,
 }
 
 impl From<Singleton> for Key {

@@ -61,6 +61,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         UnconfirmedRejection,
         Holdings,
         SparedCopies,
+        UnreportedRejections,
     ]
 };
 
@@ -99,6 +100,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
         Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
+        Singleton::UnreportedRejections => {
+            Fixtures::assert_samples::<changes::UnreportedRejections>
+        }
         Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::CommonSeqs => Fixtures::assert_samples::<BTreeMap<RecordId, u64>>,

@@ -50,7 +50,7 @@ mod upload;
 mod wake_ups;
 mod wallet;
 
-pub use changes::ChangeState;
+pub use changes::{ChangeState, RejectedChange, RequestedChange};
 pub use components::SyncState;
 pub use counters::Counters;
 #[cfg(feature = "simulation")]

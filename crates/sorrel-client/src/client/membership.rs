@@ -1,6 +1,6 @@
 //! The calls of a [`Client`] that change the group, or prepare to give up this device.
 
-use sorrel_sync::{ChangeId, ChangeState, DeviceError, DeviceId, LinkCode};
+use sorrel_sync::{ChangeId, ChangeState, DeviceError, DeviceId, LinkCode, RejectedChange};
 
 use super::waiting::ConnectionLease;
 use super::{Client, SqliteDevice};
@@ -8,8 +8,9 @@ use crate::ClientError;
 
 /// A roster change needs the relay, but no other device. Each call connects if the client is
 /// offline, drains the mailbox, and returns when the change is complete, or fails with
-/// [`ClientError::Rejected`]. If it ends earlier, at its time limit for example, a change that
-/// [`Status::pending_change_count`](crate::Status) counts is still made at a later connection.
+/// [`ClientError::Rejected`]. If it ends earlier, at its time limit for example, it may not have stored the
+/// change. One that [`Status::queued_changes`](crate::Status) lists is made or
+/// [rejected](Client::take_rejected_changes) at a later connection.
 impl Client {
     /// Adds the device that shows `code` to this group. A code works for one group only. Adding a
     /// member again changes nothing.
@@ -71,6 +72,20 @@ impl Client {
         .await
     }
 
+    /// Returns the roster changes that were rejected after their call had ended, in any process. Each is
+    /// returned once.
+    pub async fn take_rejected_changes(&self) -> Result<Vec<RejectedChange>, ClientError> {
+        // A read needs no write lock.
+        if !self
+            .read_device(|device| Ok(device.has_rejected_changes()?))
+            .await?
+        {
+            return Ok(Vec::new());
+        }
+        self.call_device(|device| device.take_rejected_changes(None))
+            .await
+    }
+
     async fn add_member(
         &self,
         code: LinkCode,
@@ -97,15 +112,25 @@ impl Client {
             }
             let change_id = self.call_device(propose).await?;
             // Another process on the directory may finish it, so the stored state decides.
-            self.check_after_each_commit(move |device, _| {
-                match device.get_change_state(change_id)? {
-                    Some(ChangeState::Pending) => Ok(false),
-                    Some(ChangeState::Committed) => Ok(true),
-                    Some(ChangeState::Rejected(rejection)) => Err(ClientError::Rejected(rejection)),
-                    None => Err(ClientError::ChangeResultExpired),
-                }
-            })
-            .await
+            let result = self
+                .check_after_each_commit(move |device, _| {
+                    match device.get_change_state(change_id)? {
+                        Some(ChangeState::Pending) => Ok(false),
+                        Some(ChangeState::Committed) => Ok(true),
+                        Some(ChangeState::Rejected(rejection)) => {
+                            Err(ClientError::Rejected(rejection))
+                        }
+                        None => Err(ClientError::ChangeResultExpired),
+                    }
+                })
+                .await;
+            if let Err(ClientError::Rejected(_)) = result {
+                // If this fails, the rejection is only reported a second time.
+                let _ = self
+                    .call_device(move |device| device.take_rejected_changes(Some(change_id)))
+                    .await;
+            }
+            result
         })
         .await
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Device;
+use crate::changes::RequestedChange;
 use crate::components::Components;
 use crate::database::Database;
 use crate::error::DeviceError;
@@ -42,6 +43,8 @@ pub struct Status {
     pub own_blob_count: u64,
     /// Roster changes that are neither committed nor rejected.
     pub pending_change_count: usize,
+    /// Those of them that `members` does not show yet, in order.
+    pub queued_changes: Vec<RequestedChange>,
 }
 
 /// One member, and the state of this device's blobs for that recipient.
@@ -166,6 +169,7 @@ impl<S: Storage> Device<S> {
                     .filter(|&cursor| cursor != Cursor::default()),
                 own_blob_count: head_count,
                 pending_change_count: components.changes.count_pending(),
+                queued_changes: components.changes.list_queued(),
             })
         })
     }

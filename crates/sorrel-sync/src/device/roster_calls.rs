@@ -1,7 +1,7 @@
 //! The app's roster changes. Each needs the relay, so a call only stores it.
 
 use super::Device;
-use crate::changes::ChangeState;
+use crate::changes::{ChangeState, RejectedChange};
 use crate::components::{Components, SyncState};
 use crate::error::DeviceError;
 use crate::holders::Handover;
@@ -72,6 +72,22 @@ impl<S: Storage> Device<S> {
     /// Returns the state of a change of any process, or `None` once 64 later ones have ended.
     pub fn get_change_state(&mut self, id: ChangeId) -> Result<Option<ChangeState>, DeviceError> {
         self.transact(|components, _| Ok(components.changes.get_state(id)))
+    }
+
+    /// Returns whether a rejection of any process has yet to be [taken](Self::take_rejected_changes).
+    pub fn has_rejected_changes(&mut self) -> Result<bool, DeviceError> {
+        self.transact(|components, _| Ok(components.changes.has_unreported_rejections()))
+    }
+
+    /// Takes the stored rejection of the change `id`, or with `None` the last 64. It omits those that
+    /// a later change has made up for.
+    pub fn take_rejected_changes(
+        &mut self,
+        id: Option<ChangeId>,
+    ) -> Result<Vec<RejectedChange>, DeviceError> {
+        self.transact(|components, _| {
+            Ok(components.changes.take_rejections(id, &components.roster))
+        })
     }
 
     /// Prepares to wipe this device: after a new drain, it asks each member what it holds. The members

@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 
 use super::credit_command::build_credit_source;
 use super::job_control::suspend_on_terminal_stop;
+use super::membership::warn_of_rejected_changes;
 use super::push::SetPushArguments;
 use crate::json::FormatArguments;
 use crate::output::print_note;
@@ -275,6 +276,7 @@ impl DirectoryArguments {
         let client = opening.await.map_err(add_open_hint)?;
         suspend_on_terminal_stop(&client)?;
         let result = command(&client).await;
+        warn_of_rejected_changes(&client).await;
         client.close().await;
         // A restore is reported once, to whichever command is running then.
         if let Some(previous_id) = client.watch_progress().borrow().previous_id {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use sorrel_client::{Client, ClientError, ConnectError, DeviceConfig, LinkCode, Rejection};
+use sorrel_client::{
+    Client, ClientError, ConnectError, DeviceConfig, DeviceId, LinkCode, RejectedChange, Rejection,
+    RequestedChange, Status,
+};
 
 use super::arguments::{
     AddArguments, CreateArguments, LeaveArguments, RemoveArguments, SetRelayArguments,
@@ -11,8 +14,8 @@ use super::arguments::{
 };
 use super::qr_code::print_qr_code;
 use super::syncing::{
-    ProgressDisplay, explain_missing_blobs, flush_before_exit, flush_device, run_until_interrupt,
-    run_until_stall,
+    ProgressDisplay, describe_device, explain_missing_blobs, flush_before_exit, flush_device,
+    run_until_interrupt, run_until_stall,
 };
 use crate::output::{print_line, print_note};
 
@@ -33,6 +36,11 @@ pub async fn link_device(arguments: CreateArguments) -> anyhow::Result<()> {
 pub async fn add_device(arguments: AddArguments) -> anyhow::Result<()> {
     let code: LinkCode = (arguments.code.concat().parse())
         .context("CODE is not the output of `sorrel device link`")?;
+    let request = RequestedChange {
+        device_id: code.get_device_id(),
+        is_addition: true,
+        is_forced: false,
+    };
     let command = async |client: &Client| {
         let add = async {
             match arguments.no_roster_changes {
@@ -40,7 +48,7 @@ pub async fn add_device(arguments: AddArguments) -> anyhow::Result<()> {
                 false => client.add_device(code).await,
             }
         };
-        let device_id = change_roster(client, arguments.timeout, add).await?;
+        let device_id = change_roster(client, arguments.timeout, request, add).await?;
         if let Err(error) = upload_history(client, arguments.timeout).await {
             print_note(format_args!(
                 "warning: the device is added, but not all of the history has reached the relay \
@@ -60,7 +68,8 @@ pub async fn remove_device(arguments: RemoveArguments) -> anyhow::Result<()> {
                 false => client.remove_device(arguments.device_id).await,
             }
         };
-        change_roster(client, arguments.timeout, remove).await?;
+        let request = build_removal(arguments.device_id, arguments.force);
+        change_roster(client, arguments.timeout, request, remove).await?;
         flush_before_exit(client).await;
         Ok(())
     };
@@ -75,7 +84,8 @@ pub async fn leave_group(arguments: LeaveArguments) -> anyhow::Result<()> {
                 false => client.leave_group().await,
             }
         };
-        change_roster(client, arguments.timeout, leave).await
+        let request = build_removal(client.get_device_id(), arguments.force);
+        change_roster(client, arguments.timeout, request, leave).await
     };
     arguments.device.run_with_client(command).await
 }
@@ -84,6 +94,24 @@ pub async fn set_relay_url(arguments: SetRelayArguments) -> anyhow::Result<()> {
     let relay_url = parse_relay_url(&arguments.relay)?;
     let command = async |client: &Client| Ok(client.set_relay_url(relay_url).await?);
     arguments.device.run_with_client(command).await
+}
+
+/// Warns of each change that an earlier command has left pending, and that was rejected since.
+pub async fn warn_of_rejected_changes(client: &Client) {
+    // After an error they stay stored for the next command.
+    for RejectedChange { change, rejection } in
+        client.take_rejected_changes().await.unwrap_or_default()
+    {
+        print_note(format_args!(
+            "warning: the pending {} of {} was not made: {rejection}",
+            if change.is_addition {
+                "addition"
+            } else {
+                "removal"
+            },
+            describe_device(client, change.device_id).await,
+        ));
+    }
 }
 
 /// Creates the device with `constructor`, and closes it.
@@ -111,9 +139,11 @@ async fn initialize_device(
 async fn change_roster<T>(
     client: &Client,
     timeout: Duration,
+    mut request: RequestedChange,
     change: impl Future<Output = Result<T, ClientError>>,
 ) -> anyhow::Result<T> {
     let _display = ProgressDisplay::start(client, None);
+    let is_departure = request.device_id == client.get_device_id();
     let change = run_until_stall(client, timeout, ConnectError::is_permanent, change);
     let error = match run_until_interrupt(change).await {
         Ok(value) => return Ok(value),
@@ -135,14 +165,48 @@ async fn change_roster<T>(
         _ => {
             // This call follows any proposal, and ends the work on it.
             client.set_online(false).await?;
-            match client.get_status().await?.pending_change_count {
-                0 => anyhow!("{error}; no change is pending"),
-                _ => anyhow!(
-                    "{error}; the change stays pending, and is made when this device next connects"
-                ),
+            let status = client.get_status().await?;
+            if is_departure {
+                // A copy has taken a new ID meanwhile.
+                request.device_id = status.device_id;
             }
+            anyhow!("{error}; {}", describe_outcome(request, &status))
         }
     })
+}
+
+fn build_removal(device_id: DeviceId, is_forced: bool) -> RequestedChange {
+    RequestedChange {
+        device_id,
+        is_addition: false,
+        is_forced,
+    }
+}
+
+/// Says what becomes of `request`, whose call has ended without a result.
+fn describe_outcome(request: RequestedChange, status: &Status) -> &'static str {
+    let is_queued = |is_forced| {
+        status.queued_changes.contains(&RequestedChange {
+            is_forced,
+            ..request
+        })
+    };
+    let is_member = status
+        .members
+        .iter()
+        .any(|member| member.device_id == request.device_id);
+    // A change that the members already show is pending until every one of them is told.
+    let is_logged = status.pending_change_count > status.queued_changes.len()
+        && is_member == request.is_addition;
+    if is_logged || is_queued(true) {
+        "the change stays pending, and is made when this device next connects"
+    } else if is_queued(request.is_forced) {
+        "the change stays pending, and is made when this device next connects, unless it is rejected then, which the next command reports"
+    } else if status.pending_change_count == 0 {
+        "no change is pending"
+    } else {
+        "no change is pending for this command, so repeat it"
+    }
 }
 
 async fn upload_history(client: &Client, timeout: Duration) -> anyhow::Result<()> {

@@ -316,3 +316,50 @@ async fn says_that_change_stays_pending_and_makes_it_at_next_connection() {
         .wait_for_event(json!({"event": "member_removed", "id": lost_id}))
         .await;
 }
+
+#[tokio::test]
+async fn does_not_take_another_pending_change_for_its_own() {
+    let mut relay = TestRelay::start().await;
+    let names = ["owner", "lost", "stolen"];
+    let [owner, lost, stolen] = relay.create_closed_group(names, LONG_RELEASE_AFTER).await;
+    let (lost_id, stolen_id) = tokio::join!(get_device_id(&lost), get_device_id(&stolen));
+    store_change(&relay, "owner", |device| {
+        device.remove_device(lost_id.parse().unwrap(), false)
+    });
+    relay.cluster.kill(ProcessId::Gateway(0)).await.unwrap();
+
+    for (command, arguments) in [
+        ("remove", &[&*stolen_id][..]),
+        ("remove", &[&lost_id, "--force"]),
+        ("leave", &[]),
+    ] {
+        let arguments = [arguments, &["--timeout", "300ms"]].concat();
+        let output = run_command(command, &owner, &arguments).await;
+        output.expect_failure("no change is pending for this command");
+    }
+}
+
+#[tokio::test]
+async fn warns_once_of_a_pending_change_that_another_process_has_rejected() {
+    let relay = TestRelay::start().await;
+    let [owner, _peer] = relay
+        .create_closed_group(["owner", "peer"], LONG_RELEASE_AFTER)
+        .await;
+    send_text(&owner, "unacknowledged").await;
+    store_change(&relay, "owner", |device| device.leave_group(false));
+    let client = open_offline(&owner).await;
+    client.set_online(true).await.unwrap();
+    wait_until(async || client.get_status().await.unwrap().pending_change_count == 0).await;
+    client.close().await;
+
+    let warning = run_command("status", &owner, &[]).await.stderr;
+
+    assert!(
+        warning.contains("pending removal of owner"),
+        "warning={warning:?}"
+    );
+    assert_eq!(run_command("status", &owner, &[]).await.stderr, "");
+    let output = run_command("leave", &owner, &[]).await;
+    output.expect_failure("--force");
+    assert!(!output.stderr.contains("warning"), "{output:?}");
+}
