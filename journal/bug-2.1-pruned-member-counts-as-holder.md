@@ -27,4 +27,7 @@ the others have pruned, which can fill that mailbox. Two new singletons on the d
 `keeps_the_last_holder_until_the_new_member_has_what_the_others_have_pruned` and `uploads_the_history_that_the_other_members_have_pruned`.
 
 The simulator had excused every loss of a blob that anyone had pruned, and never wiped a device on its own word. It now does, and so do the
-`departure_*` scenarios of `promise-check`.
+`departure_*` scenarios of `promise-check`, all four of which report violations on 0.2.0.
+
+With pruning ignored again in `Holders::list_held`, 12 of the 600 `lifecycle` seeds from 7000000 fail at b20d0a1 (2%): 7000012, 7000109, 7000115, 7000283,
+7000375, 7000401, 7000530 and 7000571 with a loss after a departure, 7000478 and 7000561 with an unsafe wipe, and 7000138 and 7000444 with an unsafe release.
