@@ -145,9 +145,7 @@ impl Cluster {
         };
         let mut items = BTreeMap::new();
         for (index, cell) in self.oracle.cells.iter().enumerate() {
-            if !cell.is_removal_requested()
-                && is_readable(&self.oracle, &mut store, CellIndex(index))
-            {
+            if is_readable(&self.oracle, &mut store, CellIndex(index)) {
                 let mailbox_id = &self.oracle.mailboxes[cell.mailbox.0].stored_id;
                 items.insert(StoredItem::Cell(index), is_voter(mailbox_id));
             }
