@@ -1,5 +1,7 @@
 """An old phone is wiped as soon as it is safe to wipe, has left or was removed, without force."""
 
+from functools import partial
+
 from ... import events
 from ...commands import CommandError
 from ..convergence import converge_group
@@ -12,9 +14,12 @@ async def run_departure_after_pruning(group: Group) -> None:
     """The other holder has pruned the history that the new phone lacks."""
     old_phone, laptop = await _create_pair_with_history(group)
     await laptop.prune()
-    await group.add_device(old_phone)
+    new_phone = await group.add_device(old_phone)
     await group.wait_for_roster([laptop, old_phone])
-    await _try_departures(group, old_phone, laptop)
+    attempt = partial(_try_departures, group, old_phone, laptop)
+    if not await attempt():
+        await group.start_devices([new_phone])
+        await group.wait_until(f"{old_phone.name} has departed", attempt)
 
 
 async def run_departure_before_pruning(group: Group) -> None:
@@ -58,18 +63,19 @@ async def _create_pair_with_history(group: Group) -> list[Device]:
     return devices
 
 
-async def _try_departures(group: Group, device: Device, remover: Device | None = None) -> None:
+async def _try_departures(group: Group, device: Device, remover: Device | None = None) -> bool:
     """Tries each way in a random order, and destroys `device` after the first that succeeds."""
     actors = [None, device, *filter(None, [remover])]
     for actor in group.random.sample(actors, len(actors)):
         if actor is None:
             if await _try_handover(group, device, None):
-                return
+                return True
         elif await group.try_remove_member(actor, device.device_id):
             await group.destroy_device(device)
-            return
+            return True
         elif group.state.may_be_removed(group.state.devices[device.name]):
-            return  # The change stays pending.
+            return True  # The change stays pending.
+    return False
 
 
 async def _try_handover(group: Group, device: Device, successor_id: str | None) -> bool:
