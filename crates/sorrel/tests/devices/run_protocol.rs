@@ -179,3 +179,28 @@ async fn reports_backlog_before_synced_and_resumes_after_cursor() {
     let expected_tail = [2499, 2500].map(|seq| (seq, expected_blobs[seq as usize - 1].clone()));
     assert_eq!(decode_blobs(&process.finish().await), expected_tail);
 }
+
+/// More than `run` reads ahead in memory.
+const LONG_INPUT_LINE_COUNT: u64 = 3000;
+
+#[tokio::test]
+async fn reads_long_input_to_its_end_before_the_device_is_added() {
+    let relay = TestRelay::start().await;
+    let [member] = relay.create_group(["a"], LONG_RELEASE_AFTER).await;
+    let (directory, code) = relay.run_link_command("b").await;
+    let blobs = generate_blobs(LONG_INPUT_LINE_COUNT, 100);
+
+    let mut process = DeviceProcess::start(&directory);
+    process.send_blobs(1, &blobs).await;
+    let events = process.finish().await;
+    let errors = events.iter().filter(|event| event["event"] == "error");
+    let keys = errors.map(|event| event["key"].as_str().unwrap().parse::<u64>().unwrap());
+    assert!(keys.eq(1..=LONG_INPUT_LINE_COUNT));
+
+    let mut process = DeviceProcess::start(&directory);
+    process.send_blobs(1, &blobs).await;
+    run_with_timeout(member.add_device(code.parse().unwrap()))
+        .await
+        .unwrap();
+    assert_inbox_becomes(&member, &blobs).await;
+}

@@ -1,6 +1,8 @@
 //! The input of `run`: lines become sends, in their order.
 
 use std::io::{self, BufRead, Read};
+use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -9,8 +11,9 @@ use serde::Deserialize;
 use serde_json::Value;
 use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::spool::SendSpool;
 use crate::device::syncing::flush_before_exit;
 
 /// Leaves room for the base64 of a blob that is somewhat too large, whose error then has its key.
@@ -42,23 +45,19 @@ struct QueuedSend {
 }
 
 /// Starts reading standard input. The channel closes after the outcome of its last line.
-pub fn start_reading(client: &Client) -> mpsc::Receiver<LineOutcome> {
+pub fn start_reading(client: &Client, directory: PathBuf) -> mpsc::Receiver<LineOutcome> {
     let (outcomes, outcome_receiver) = mpsc::channel(MAX_UNREPORTED_LINE_COUNT);
     let (sends, send_receiver) = mpsc::channel(READ_AHEAD_LINE_COUNT);
-    let (end_sender, end_receiver) = oneshot::channel::<()>();
-    let submission = submit_sends(
+    let spool = SendSpool::new(directory);
+    tokio::spawn(submit_sends(
         client.clone(),
         send_receiver,
-        end_receiver,
+        spool,
         outcomes.clone(),
-    );
-    tokio::spawn(submission);
+    ));
     // Not a blocking task: the runtime would wait for that at exit, and a read cannot be cancelled.
     let runtime = Handle::current();
-    std::thread::spawn(move || {
-        runtime.block_on(read_lines(io::stdin().lock(), sends, outcomes));
-        drop(end_sender);
-    });
+    std::thread::spawn(move || runtime.block_on(read_lines(io::stdin().lock(), sends, outcomes)));
     outcome_receiver
 }
 
@@ -109,26 +108,45 @@ async fn read_lines(
 async fn submit_sends(
     client: Client,
     mut sends: mpsc::Receiver<QueuedSend>,
-    input_end: oneshot::Receiver<()>,
+    mut spool: SendSpool,
     outcomes: mpsc::Sender<LineOutcome>,
 ) {
-    tokio::select! {
-        biased;
-        _ = client.wait_until_added() => {}
-        () = async {
-            let _ = input_end.await;
-            if !sends.is_empty() {
+    let report_outcome = async |key, result| drop(outcomes.send(LineOutcome { key, result }).await);
+    let submit_send = async |key: Option<String>, data: Vec<u8>| {
+        let result = client.start_send(key.as_deref(), data).await;
+        report_outcome(key, result.map_err(|error| error.to_string())).await;
+    };
+    let mut addition = pin!(client.wait_until_added());
+    loop {
+        let send = tokio::select! {
+            biased;
+            _ = &mut addition => break,
+            send = sends.recv() => send,
+        };
+        let Some(send) = send else {
+            if !spool.is_empty() {
                 flush_before_exit(&client).await;
             }
-        } => {}
-    }
-    while let Some(send) = sends.recv().await {
-        let result = client.start_send(send.key.as_deref(), send.data).await;
-        let outcome = LineOutcome {
-            key: send.key,
-            result: result.map_err(|error| error.to_string()),
+            break;
         };
-        let _ = outcomes.send(outcome).await;
+        if let Err(error) = spool.push_send(send.key.as_deref(), &send.data) {
+            let message = format!("cannot store the send until this device is added: {error}");
+            report_outcome(send.key, Err(message)).await;
+        }
+    }
+    loop {
+        match spool.pop_send() {
+            Ok(Some((key, data))) => submit_send(key, data).await,
+            Ok(None) => break,
+            Err(error) => {
+                let message = format!("the remaining stored sends are unreadable: {error}");
+                break report_outcome(None, Err(message)).await;
+            }
+        }
+    }
+    drop(spool);
+    while let Some(send) = sends.recv().await {
+        submit_send(send.key, send.data).await;
     }
 }
 
