@@ -3,6 +3,7 @@
 mod refill;
 mod transfer_monitor;
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -13,7 +14,9 @@ use std::time::{Duration, SystemTime};
 use sorrel_net::device::{
     self, ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
 };
-use sorrel_sync::{CloseReason, Device, DeviceError, Event, Storage, Timestamp};
+use sorrel_sync::{
+    CloseReason, Device, DeviceError, Event, Storage, SyncId, SyncReport, Timestamp,
+};
 use tokio::time::{Instant, sleep_until};
 
 use self::refill::Refill;
@@ -256,6 +259,21 @@ impl<S: Storage> Driver<S> {
         matches!(&self.link, Link::Connected(socket) if socket.get_unflushed_bytes() == 0)
             && self.device.is_idle()
             && !self.refill.as_ref().is_some_and(|refill| refill.is_busy())
+    }
+
+    /// Like [`Device::list_sync_reports`]. A flush ends only when a process could exit without losing
+    /// its acks or its credit tokens.
+    pub fn list_sync_reports(&self) -> BTreeMap<SyncId, SyncReport> {
+        let mut reports = self.device.list_sync_reports();
+        // The socket of a busy device may never be empty.
+        if self.device.is_idle() && !self.is_idle()
+            || self.refill.as_ref().is_some_and(|refill| refill.is_busy())
+        {
+            for report in reports.values_mut() {
+                report.is_flushed = false;
+            }
+        }
+        reports
     }
 
     /// Returns a number that rises, at most once a second, while the first attempt to connect or a

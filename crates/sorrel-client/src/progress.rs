@@ -1,8 +1,11 @@
 //! A snapshot of how far a client has synced.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sorrel_sync::{Counters, DeviceError, DeviceId, Event, PushState, SyncState};
+use sorrel_sync::{
+    Counters, DeviceError, DeviceId, Event, PushState, SyncHandle, SyncId, SyncReport, SyncState,
+};
 
 use crate::client::SqliteDevice;
 use crate::{ClientError, ConnectError, ConnectionError, ConnectionState, CreditError};
@@ -44,10 +47,17 @@ pub struct Progress {
     pub storage_error: Option<ClientError>,
     /// Why the last call of the credit source gave no token.
     pub credit_error: Option<Arc<CreditError>>,
+    /// The number of blobs that this device has queued, under any of its IDs.
+    pub own_blob_count: u64,
+    /// How many of them, from the first, have only confirmed, refused or deferred copies. It is zero
+    /// until the connection's first drain.
+    pub attempted_blob_count: u64,
     /// The highest `seq` that became sent since the client was opened or restored, or zero.
     pub last_sent_seq: u64,
     /// The highest `seq` that became delivered since then, or zero.
     pub last_delivered_seq: u64,
+    /// Unlike `phase`, the report of a running call does not depend on later calls.
+    pub(crate) sync_reports: BTreeMap<SyncId, SyncReport>,
 }
 
 /// How complete the inbox is.
@@ -104,11 +114,19 @@ impl Progress {
             transfer_progress_count: 0,
             storage_error: None,
             credit_error: None,
+            own_blob_count: 0,
+            attempted_blob_count: 0,
             last_sent_seq: 0,
             last_delivered_seq: 0,
+            sync_reports: BTreeMap::new(),
         };
         progress.read_device(device);
         progress
+    }
+
+    /// The commit that started `sync` has been published.
+    pub(crate) fn get_sync_state(&self, sync: &SyncHandle) -> &SyncState {
+        &self.sync_reports[&sync.get_id()].state
     }
 
     /// Returns why waiting is futile.
@@ -147,33 +165,25 @@ impl Progress {
         }
     }
 
-    /// Updates `arrival_count` for the commit that followed `previous` and had `events`.
-    pub(crate) fn count_arrival(&mut self, previous: &Self, events: &[Event]) {
-        let has_data = self.counters.data_cells_received > previous.counters.data_cells_received;
+    /// Updates `arrival_count` for the commit that followed `previous`.
+    pub(crate) fn count_arrival(&mut self, previous: &Self) {
         let has_arrival = match (previous.phase, self.phase) {
-            (
-                SyncPhase::Waiting {
-                    missing_count: previous_count,
-                },
-                SyncPhase::Waiting { missing_count },
-            ) => {
-                // Data that completes no inbox entry may be part of a large missing blob.
-                missing_count < previous_count
-                    || self.silent_members != previous.silent_members
-                    || has_data && !events.contains(&Event::InboxAdvanced)
+            (SyncPhase::Waiting { .. }, SyncPhase::Waiting { .. }) => {
+                self.counters.repair_steps > previous.counters.repair_steps
             }
-            _ => {
-                has_data
-                    || self.counters.control_cells_received
-                        > previous.counters.control_cells_received
-            }
+            _ => self.count_received_cells() > previous.count_received_cells(),
         };
         self.arrival_count += u64::from(has_arrival);
+    }
+
+    fn count_received_cells(&self) -> u64 {
+        self.counters.data_cells_received + self.counters.control_cells_received
     }
 
     /// Call it after `connection` is updated.
     pub(crate) fn read_device(&mut self, device: &SqliteDevice) {
         self.counters = device.get_counters();
+        (self.own_blob_count, self.attempted_blob_count) = device.count_attempted_blobs();
         self.has_deferred_uploads = device.has_deferred_uploads();
         self.push_state = device.get_push_state();
         self.silent_members.clear();

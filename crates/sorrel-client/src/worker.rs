@@ -225,7 +225,7 @@ impl Worker {
         if let Err(error) = result {
             self.fail_uncommitted_calls(&error);
             self.progress.storage_error = Some(error);
-        } else if self.driver.is_idle() || !should_connect {
+        } else if self.driver.is_idle() || !should_connect || self.has_finished_flush() {
             // An earlier success proves nothing: the cells that did not fit are yet to come again.
             self.progress.storage_error = None;
         }
@@ -240,7 +240,7 @@ impl Worker {
             self.progress.is_added = self.driver.get_device().get_link_code().is_none();
         }
         self.update_progress();
-        (self.progress).count_arrival(&self.progress_sender.borrow(), &events);
+        (self.progress).count_arrival(&self.progress_sender.borrow());
 
         // A repeated key is reported after the events, so that a blob's state never goes back.
         let mut sends = std::mem::take(&mut self.uncommitted_sends);
@@ -281,6 +281,15 @@ impl Worker {
         device.has_pending_wake_ups()
     }
 
+    /// Returns whether the last commit has ended the flush of a sync.
+    fn has_finished_flush(&self) -> bool {
+        let reports = self.driver.list_sync_reports();
+        reports.iter().any(|(id, report)| {
+            let previous = self.progress.sync_reports.get(id);
+            report.is_flushed && !previous.is_some_and(|previous| previous.is_flushed)
+        })
+    }
+
     fn should_connect(&self) -> bool {
         self.is_online || self.connection_lease_count > 0
     }
@@ -290,6 +299,7 @@ impl Worker {
         self.progress.credit_error = self.driver.get_credit_error();
         self.progress.is_idle = self.driver.is_idle();
         self.progress.transfer_progress_count = self.driver.get_transfer_progress_count();
+        self.progress.sync_reports = self.driver.list_sync_reports();
         self.progress.read_device(self.driver.get_device());
     }
 

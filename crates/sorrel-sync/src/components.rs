@@ -3,6 +3,7 @@
 //! Each component owns its stored and its volatile state, and gets what it needs of the others as
 //! arguments. A rollback replaces them all, so no process state outlives the transaction it came from.
 
+mod backlog;
 mod epochs;
 mod holdings;
 mod probes;
@@ -104,11 +105,22 @@ pub enum SyncState {
     Forked,
 }
 
+impl SyncState {
+    /// Keeps only the states that no drain changes.
+    pub(crate) fn forget_drain(&mut self) {
+        if !matches!(self, Self::Removed | Self::Forked) {
+            *self = Self::Draining;
+        }
+    }
+}
+
 /// What the app has asked for since the last successful commit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AppRequests {
     pub should_sync: bool,
     pub should_flush: bool,
+    /// The drain of this or an earlier `should_sync` has not ended.
+    pub is_sync_running: bool,
 }
 
 impl Components {
@@ -193,7 +205,9 @@ impl Components {
             self.end_wake_ups(context);
         }
         self.wallet.redeem_token(context);
-        context.session.end_commit(&mut context.timers);
+        // The components that wait for a drain take their replies after it.
+        let should_keep_replies = requests.is_sync_running && !is_drained;
+        (context.session).end_commit(should_keep_replies, &mut context.timers);
         Ok(())
     }
 

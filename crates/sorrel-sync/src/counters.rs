@@ -15,6 +15,13 @@ pub struct Counters {
     pub data_cells_received: u64,
     /// Received cells that carry no record.
     pub control_cells_received: u64,
+    /// Rises when a wait for missing blobs, or a handover, comes closer to its end. Traffic that cannot
+    /// end it, such as a member's new blobs, does not count.
+    pub repair_steps: u64,
+    /// Rises when the relay confirms cells of the outbox.
+    pub outbox_steps: u64,
+    /// Rises when the relay completes a request of a drain, a flush, a roster change or a transfer.
+    pub request_steps: u64,
     /// Received cells that no key decrypted.
     pub invalid_cells: u64,
     /// Cells and messages that decrypted, and were malformed or wrongly signed.

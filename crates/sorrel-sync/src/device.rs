@@ -19,6 +19,7 @@ mod roster_calls;
 mod sending;
 #[cfg(feature = "simulation")]
 pub(crate) mod simulation;
+mod sync_calls;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,6 +45,7 @@ use crate::import::convert_database;
 use crate::migration::{self, MIN_READABLE_VERSION};
 use crate::session::Session;
 use crate::storage::{Storage, StorageResult};
+use crate::syncs::Syncs;
 use crate::time::{Backoff, Timestamp};
 use crate::timers::Timers;
 use crate::timing::{DEFAULT_RELEASE_AFTER, RECONNECT_BACKOFF, Timing};
@@ -71,6 +73,7 @@ pub struct Device<S> {
     is_migrated: bool,
     relay_tag: RelayTag,
     requests: AppRequests,
+    syncs: Syncs,
     reconnect_backoff: Backoff,
     /// As of the last successful commit.
     committed: Committed,
@@ -192,6 +195,7 @@ impl<S: Storage> Device<S> {
     /// Reports that the connection has ended, or that an attempt to connect has failed. Returns the
     /// delay before the next attempt.
     pub fn handle_disconnected(&mut self) -> Duration {
+        self.syncs.attempted_ids.clear();
         self.forget_drain();
         let context = &mut self.context;
         context.session.disconnect(context.timers.get_now());
@@ -212,10 +216,10 @@ impl<S: Storage> Device<S> {
         self.context.session.restart_connection_timeout();
     }
 
-    /// Discards the current drain. The device is [draining](SyncState::Draining), and not idle, until
+    /// Asks for a new drain. The device is [draining](SyncState::Draining), and not idle, until
     /// the relay has answered a request that was sent after this call.
     pub fn request_sync(&mut self) {
-        self.requests.should_sync = true;
+        self.syncs.request_drain();
         self.forget_drain();
     }
 
@@ -228,7 +232,8 @@ impl<S: Storage> Device<S> {
 
     /// Processes the inputs and the expired timers, and makes the result durable.
     pub fn commit(&mut self, now: Timestamp) -> Result<(), DeviceError> {
-        let (requests, mut reported) = (self.requests, self.committed.reported.clone());
+        let (mut requests, mut reported) = (self.requests, self.committed.reported.clone());
+        let mut syncs = self.syncs.clone();
         let was_migrated = self.is_migrated;
         let (sync_state, events, is_migrated) = self.transact(|components, context| {
             context.timers.advance(now);
@@ -237,8 +242,14 @@ impl<S: Storage> Device<S> {
             if !is_migrated {
                 migration::migrate_components(components, context)?;
             }
+            syncs.begin_commit(&mut requests, context);
             components.run(requests, context)?;
-            let sync_state = components.compute_sync_state(context)?;
+            let mut sync_state = components.compute_sync_state(context)?;
+            components.repair.count_state_step(&sync_state, context);
+            syncs.end_commit(&sync_state, components, context);
+            if syncs.has_pending_drain() {
+                sync_state.forget_drain();
+            }
             let events = reported.derive_events(components, &sync_state, &mut context.database)?;
             components.save(context)?;
             if !is_migrated {
@@ -252,7 +263,7 @@ impl<S: Storage> Device<S> {
         if is_drained {
             self.reconnect_backoff = Backoff::default();
         }
-        self.requests = AppRequests::default();
+        (self.requests, self.syncs) = (AppRequests::default(), syncs);
         self.events.extend(events);
         self.committed = Committed {
             device_id: self.components.identities.get_current_id(),
@@ -297,7 +308,10 @@ impl<S: Storage> Device<S> {
     /// Returns the delay from the last commit until the next is due. No timer runs while the device
     /// is disconnected.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        let delay = self.context.timers.get_next_delay();
+        let delay = match self.syncs.is_commit_due() {
+            true => Some(Duration::ZERO),
+            false => self.context.timers.get_next_delay(),
+        };
         delay.filter(|_| self.context.session.is_connected())
     }
 
@@ -353,6 +367,7 @@ impl<S: Storage> Device<S> {
             is_migrated: false,
             relay_tag: derive_relay_tag(&runtime.relay_verifying_key),
             requests: AppRequests::default(),
+            syncs: Syncs::default(),
             reconnect_backoff: Backoff::default(),
             committed: Committed {
                 device_id: components.identities.get_current_id(),
@@ -407,12 +422,7 @@ impl<S: Storage> Device<S> {
     fn forget_drain(&mut self) {
         self.committed.is_idle = false;
         self.committed.reported.forget_sync_state();
-        if !matches!(
-            self.committed.sync_state,
-            SyncState::Removed | SyncState::Forked
-        ) {
-            self.committed.sync_state = SyncState::Draining;
-        }
+        self.committed.sync_state.forget_drain();
     }
 }
 

@@ -3,6 +3,7 @@
 //! `components::statuses` assembles and applies the contents.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -175,6 +176,15 @@ impl Exchange {
     pub fn is_busy(&self, peer_id: DeviceId, timers: &Timers) -> bool {
         let is_pending = self.uploads.contains_key(&peer_id) || is_status_due(peer_id, timers);
         is_pending && self.get_refusal(peer_id).is_none()
+    }
+
+    /// Returns the counters from the confirmed status to the last that makes `peer_id` busy.
+    pub fn get_backlog(&self, peer_id: DeviceId, timers: &Timers) -> Range<u64> {
+        if !self.is_busy(peer_id, timers) {
+            return 0..0;
+        }
+        let peer = &self.peers[&peer_id];
+        peer.confirmed_counter..peer.sent_counter + u64::from(is_status_due(peer_id, timers))
     }
 
     /// Records a status from the peer. Returns whether it is the newest.

@@ -40,6 +40,7 @@ mod roster;
 mod session;
 mod shares;
 mod storage;
+mod syncs;
 #[cfg(test)]
 mod test_support;
 mod time;
@@ -67,6 +68,7 @@ pub use outbox::BlobState;
 pub use record::{BlobId, MAX_BLOB_BYTES, Position, RecordHash, RecordId};
 pub use roster::{ChangeId, MAX_GROUP_DEVICES};
 pub use storage::{MemoryStorage, Storage, StorageError};
+pub use syncs::{SyncHandle, SyncId, SyncReport};
 pub use time::Timestamp;
 pub use timing::DEFAULT_RELEASE_AFTER;
 pub use wake_ups::PushState;

@@ -3,6 +3,8 @@
 //! One holder is asked at a time. Request and answer are both stored by the relay, so the two need
 //! never be online together. Timers decide whom to ask next, and never that a record is lost.
 
+mod progress;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -37,6 +39,8 @@ pub(crate) struct Repair {
     /// Exists while records are missing.
     episode: Option<Episode>,
     has_new_answer: bool,
+    /// See [`Self::count_state_step`].
+    minimum_wait_counts: Option<[u64; 2]>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

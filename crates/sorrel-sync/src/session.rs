@@ -11,6 +11,7 @@ mod ping_schedule;
 mod upload_window;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -157,6 +158,16 @@ impl Session {
         self.is_connected_and(|connection| connection.count_open_requests() > 0)
     }
 
+    /// Returns the tags from that of the oldest open request to the next one.
+    pub fn get_open_tags(&self) -> Range<u64> {
+        let oldest_tag = self
+            .connection
+            .as_ref()
+            .and_then(Connection::get_oldest_tag);
+        let end = self.next_tag + 1;
+        oldest_tag.map_or(end, |tag| tag.0)..end
+    }
+
     /// Returns zero until the connection has measured it.
     pub fn get_round_trip_time(&self) -> Duration {
         let connection = self.connection.as_ref();
@@ -252,7 +263,7 @@ impl Session {
         }
     }
 
-    /// A reply that no component takes in the commit after its arrival counts as lost.
+    /// A reply that [`Self::end_commit`] has discarded counts as lost.
     pub fn take_reply(&mut self, tag: Tag) -> Reply {
         match self.replies.remove(&tag) {
             Some(reply) => reply,
@@ -356,8 +367,11 @@ impl Session {
     }
 
     /// Pings an idle connection and closes a dead one.
-    pub fn end_commit(&mut self, timers: &mut Timers) {
-        self.discard_inputs();
+    pub fn end_commit(&mut self, should_keep_replies: bool, timers: &mut Timers) {
+        self.discard_notifications();
+        if !should_keep_replies || !self.is_connected() {
+            self.discard_replies();
+        }
         if let Some(connection) = &mut self.connection {
             if connection.send_due_ping(&mut self.ping_schedule, timers) {
                 self.channels.remove_expired(timers.get_now());
@@ -370,10 +384,18 @@ impl Session {
     }
 
     pub fn discard_inputs(&mut self) {
+        self.discard_replies();
+        self.discard_notifications();
+    }
+
+    pub fn discard_replies(&mut self) {
         self.replies.clear();
+        self.notifier_responses.clear();
+    }
+
+    fn discard_notifications(&mut self) {
         self.pushes.clear();
         self.markers.clear();
-        self.notifier_responses.clear();
         self.has_new_pressure = false;
     }
 

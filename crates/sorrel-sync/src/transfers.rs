@@ -80,6 +80,13 @@ enum Label {
     },
 }
 
+/// An answer or a redeposit, with its recipient.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TransferId {
+    Answer { peer_id: DeviceId, nonce: u64 },
+    Redeposit { peer_id: DeviceId, number: u64 },
+}
+
 /// What transfers read of the other components.
 pub(crate) struct TransferInputs<'a> {
     pub identity: &'a Identity,
@@ -109,6 +116,29 @@ impl Transfers {
 
     pub fn has_deferred(&self) -> bool {
         self.has_deferred
+    }
+
+    /// Iterates over the transfers that have records left.
+    pub fn iterate_ids(&self) -> impl Iterator<Item = TransferId> {
+        let answers = self.stored.answers.iter();
+        let answer_ids = answers.filter_map(|(&peer_id, answer)| {
+            let nonce = answer.request.nonce;
+            (!answer.progress.ranges.is_empty()).then_some(TransferId::Answer { peer_id, nonce })
+        });
+        let redeposits = self.stored.redeposits.iter();
+        answer_ids.chain(redeposits.filter_map(|(&(peer_id, _), redeposit)| {
+            let number = redeposit.number;
+            (redeposit.confirmed_seq < redeposit.through_seq)
+                .then_some(TransferId::Redeposit { peer_id, number })
+        }))
+    }
+
+    /// Like [`Self::is_busy`], for the transfers `ids`.
+    pub fn is_busy_with(&self, ids: &[TransferId]) -> bool {
+        self.iterate_ids().filter(|id| ids.contains(id)).any(|id| {
+            let (TransferId::Answer { peer_id, .. } | TransferId::Redeposit { peer_id, .. }) = id;
+            self.uploads.get(&peer_id).is_some_and(Upload::is_busy)
+        })
     }
 
     pub fn get_refusal(&self, peer_id: DeviceId) -> Option<RefusalReason> {
@@ -295,7 +325,7 @@ impl Transfers {
 
     pub fn apply_replies(&mut self, context: &mut Context) {
         for (&peer_id, upload) in &mut self.uploads {
-            upload.apply_replies(context);
+            context.counters.request_steps += u64::from(upload.apply_replies(context));
             while let Some(label) = upload.pop_confirmed() {
                 match label {
                     Label::Answer {

@@ -132,7 +132,9 @@ impl<Label> Upload<Label> {
         }
     }
 
-    pub fn apply_replies(&mut self, context: &mut Context) {
+    /// Returns whether further cells are confirmed.
+    pub fn apply_replies(&mut self, context: &mut Context) -> bool {
+        let previous_cells = self.confirmed_cells;
         let mut index = 0;
         while index < self.batches.len() {
             if let BatchState::Open(tag) = self.batches[index].state {
@@ -147,6 +149,7 @@ impl<Label> Upload<Label> {
             self.inherited_refusal = None;
             self.backoff = Backoff::default();
         }
+        self.confirmed_cells > previous_cells
     }
 
     /// Returns whether [`Self::send_request`] has a request to send.

@@ -10,6 +10,7 @@ mod call;
 mod registration;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -105,13 +106,22 @@ impl WakeUps {
 
     /// Returns whether a request or the will's removal is pending, and no failure delays it.
     pub fn is_busy(&self, context: &Context) -> bool {
-        let is_busy = |(peer_id, attempt): (&DeviceId, &Attempt)| {
-            let is_due = self.peers.get(peer_id).is_some_and(PeerWakeUps::is_due);
-            !attempt.backoff.has_failed()
+        self.iterate_backlog(context).next().is_some()
+            || !context.is_listening && context.session.has_will()
+    }
+
+    /// Iterates over the peers with such a request, and the changes that are not reported.
+    pub fn iterate_backlog(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = (DeviceId, Range<u64>)> {
+        self.attempts.iter().filter_map(|(&peer_id, attempt)| {
+            let peer = self.peers.get(&peer_id)?;
+            let is_busy = !attempt.backoff.has_failed()
                 && (attempt.call.is_some()
-                    || is_due && !(attempt.is_waiting_for_peer && context.is_listening))
-        };
-        self.attempts.iter().any(is_busy) || !context.is_listening && context.session.has_will()
+                    || peer.is_due() && !(attempt.is_waiting_for_peer && context.is_listening));
+            is_busy.then_some((peer_id, peer.reported_count..peer.change_count))
+        })
     }
 
     /// Applies a status of any epoch: a peer that has slept through a roster change can still be woken.

@@ -66,7 +66,7 @@ impl Client {
             self.drain_mailbox().await?;
             let start = self.call_device(|device| Ok(device.start_handover()));
             let _handover = start.await?;
-            self.check_after_each_commit(move |device, _| Ok(device.check_handover(successor)?))
+            self.check_after_each_commit(move |device| Ok(device.check_handover(successor)?))
                 .await
         })
         .await
@@ -106,14 +106,14 @@ impl Client {
     ) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
-            self.drain_mailbox().await?;
+            let sync = self.drain_mailbox().await?;
             if should_sync {
-                self.flush_while_peers_answer().await?;
+                self.flush_while_peers_answer(&sync).await?;
             }
             let change_id = self.call_device(propose).await?;
             // Another process on the directory may finish it, so the stored state decides.
             let result = self
-                .check_after_each_commit(move |device, _| {
+                .check_after_each_commit(move |device| {
                     match device.get_change_state(change_id)? {
                         Some(ChangeState::Pending) => Ok(false),
                         Some(ChangeState::Committed) => Ok(true),

@@ -1,11 +1,11 @@
 //! The calls of a [`Client`] that let the other members wake this device.
 
-use sorrel_sync::{DeviceError, PushState};
+use sorrel_sync::{DeviceError, PushState, SyncState};
 use sorrel_wire::notifier::PushEndpoint;
 
 use super::Client;
 use super::waiting::ConnectionLease;
-use crate::{ClientError, Progress, SyncPhase};
+use crate::{ClientError, Progress};
 
 impl Client {
     /// Commits the endpoint at which this device is woken while it has no connection, or with `None` its
@@ -25,17 +25,23 @@ impl Client {
     /// the call.
     pub async fn wait_until_push_updated(&self) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
-        let is_finished = |progress: &Progress| match (progress.phase, progress.push_state) {
-            (SyncPhase::Removed | SyncPhase::Forked, _) => false,
-            (SyncPhase::NotInGroup, _) | (_, PushState::Rejected(_)) => true,
-            (_, PushState::Pending) => false,
-            (_, PushState::Unset | PushState::Registered) => progress.is_idle,
-        };
-        let progress = self.limit_time(self.wait_for_progress(is_finished)).await?;
-        match (progress.phase, progress.push_state) {
-            (_, PushState::Rejected(reason)) => Err(ClientError::PushRejected(reason)),
-            (SyncPhase::NotInGroup, _) => Err(DeviceError::NotInGroup.into()),
-            _ => Ok(()),
-        }
+        self.limit_time(async {
+            let sync = self.drain_mailbox().await?;
+            let is_answered = |progress: &Progress| {
+                *progress.get_sync_state(&sync) == SyncState::NotInGroup
+                    || progress.push_state != PushState::Pending
+            };
+            let mut progress = self.wait_for_progress(is_answered).await?;
+            if !matches!(progress.push_state, PushState::Rejected(_)) {
+                progress = self.wait_until_flushed(&sync).await?;
+            }
+            match (progress.get_sync_state(&sync), progress.push_state) {
+                (SyncState::Removed, _) => Err(DeviceError::Removed.into()),
+                (_, PushState::Rejected(reason)) => Err(ClientError::PushRejected(reason)),
+                (SyncState::NotInGroup, _) => Err(DeviceError::NotInGroup.into()),
+                _ => Ok(()),
+            }
+        })
+        .await
     }
 }

@@ -1,9 +1,10 @@
 //! The calls of a [`Client`] that report completeness. Each needs the relay's answer to a request that
-//! was sent after the call began, because a connection can be dead without any sign.
+//! was sent after the call began, because a connection can be dead without any sign. Each waits only for
+//! what was due then, so it ends while members, the app or other calls stay active.
 
 use std::time::Duration;
 
-use sorrel_sync::DeviceId;
+use sorrel_sync::{DeviceId, SyncHandle, SyncState};
 use tokio::time::timeout;
 
 use super::Client;
@@ -23,8 +24,8 @@ const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How far [`Client::sync_once`] got. Whatever it received is committed in every case.
 #[derive(Debug, Clone)]
 pub enum SyncOutcome {
-    /// Every blob that was sent before the call is in the inbox or in a loss report. The outbox and
-    /// the acknowledgments are uploaded, except for refused copies.
+    /// Every blob that was sent before the call is in the inbox or in a loss report. The blobs that
+    /// were in the outbox then, and the acknowledgments, are uploaded, except for refused copies.
     Synced,
     /// The mailbox is drained, but blobs must still come from a peer. They are requested, and the
     /// peer answers through the relay, so a later call continues.
@@ -50,37 +51,40 @@ pub enum SyncOutcome {
 }
 
 impl Client {
-    /// Syncs until nothing is left to do or `time_limit` has passed, as in a phone's background
-    /// task. An offline client connects for the duration of the call.
+    /// Syncs until what was due at the call is done or `time_limit` has passed, as in a phone's
+    /// background task. An offline client connects for the duration of the call. Calls may overlap.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, ClientError> {
         let _lease = ConnectionLease::acquire(self);
         let client = self.with_time_limit(time_limit);
-        let mut is_drained = false;
-        let sync = async {
-            client.drain_mailbox().await?;
-            is_drained = true;
-            client.flush_while_peers_answer().await
+        let mut drained_sync = None;
+        let run_sync = async {
+            let sync = drained_sync.insert(client.drain_mailbox().await?);
+            client.flush_while_peers_answer(sync).await
         };
-        let result = timeout(time_limit, sync).await;
+        let result = timeout(time_limit, run_sync).await;
         let is_finished = result.is_ok();
         let progress = result.unwrap_or_else(|_| Ok(self.progress.borrow().clone()))?;
-        if let Some(error) = progress.storage_error {
-            return Err(error);
+        if let Some(error) = &progress.storage_error {
+            return Err(error.clone());
         }
-        Ok(match progress.phase {
-            SyncPhase::Removed => SyncOutcome::Removed,
-            SyncPhase::Waiting { missing_count } if is_drained => SyncOutcome::Waiting {
-                missing_count,
-                silent_members: progress.silent_members,
+        let state = drained_sync.map(|sync| progress.get_sync_state(&sync).clone());
+        Ok(match state {
+            Some(SyncState::Removed) => SyncOutcome::Removed,
+            Some(SyncState::Waiting {
+                missing,
+                silent_members,
+            }) if is_finished || progress.connection.is_connected() => SyncOutcome::Waiting {
+                missing_count: missing,
+                silent_members,
             },
-            SyncPhase::Synced { .. } if is_finished && progress.has_deferred_uploads => {
+            Some(SyncState::Synced { .. }) if is_finished && progress.has_deferred_uploads => {
                 SyncOutcome::Waiting {
                     missing_count: 0,
                     silent_members: Vec::new(),
                 }
             }
-            SyncPhase::Synced { .. } if is_finished => SyncOutcome::Synced,
-            SyncPhase::NotInGroup if is_finished => SyncOutcome::NotInGroup,
+            Some(SyncState::Synced { .. }) if is_finished => SyncOutcome::Synced,
+            Some(SyncState::NotInGroup) if is_finished => SyncOutcome::NotInGroup,
             _ => SyncOutcome::TimedOut {
                 connection: progress.connection,
             },
@@ -88,14 +92,14 @@ impl Client {
     }
 
     /// Waits until the mailbox is drained and the relay has confirmed or refused everything that
-    /// this device has to upload, including acknowledgments that would otherwise be delayed. An
+    /// this device had to upload at the call, including acknowledgments that would otherwise be delayed. An
     /// offline client connects for the duration of the call. A low-memory client uploads what it can, and
     /// then fails with [`ClientError::LowMemory`] if something is left.
     pub async fn flush(&self) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
-            self.drain_mailbox().await?;
-            let progress = self.wait_until_flushed().await?;
+            let sync = self.drain_mailbox().await?;
+            let progress = self.wait_until_flushed(&sync).await?;
             match progress.has_deferred_uploads && progress.phase != SyncPhase::Removed {
                 true => Err(ClientError::LowMemory),
                 false => Ok(()),
@@ -104,51 +108,78 @@ impl Client {
         .await
     }
 
-    /// Starts a new drain and waits for its end. The caller holds a [`ConnectionLease`].
-    pub(super) async fn drain_mailbox(&self) -> Result<(), ClientError> {
+    /// Starts a sync and waits for the end of its drain. The caller holds a [`ConnectionLease`].
+    pub(super) async fn drain_mailbox(&self) -> Result<SyncHandle, ClientError> {
         let was_connected = self.progress.borrow().connection.is_connected();
-        self.call_device(|device| {
-            device.request_sync();
-            Ok(())
-        })
-        .await?;
+        let sync = self.call_device(|device| Ok(device.start_sync())).await?;
+        let is_drained =
+            |progress: &Progress| *progress.get_sync_state(&sync) != SyncState::Draining;
         if was_connected {
-            self.replace_connection_if_silent().await?;
+            self.replace_connection_if_silent(is_drained).await?;
         }
-        let is_drained = |progress: &Progress| progress.phase != SyncPhase::Pending;
-        let progress = self.wait_for_progress(is_drained).await?;
-        match progress.phase {
-            SyncPhase::Forked => Err(ClientError::Forked),
-            _ => Ok(()),
+        self.wait_for_sync(&sync, is_drained).await?;
+        Ok(sync)
+    }
+
+    /// Flushes again after each step of the repair while blobs are missing.
+    pub(super) async fn flush_while_peers_answer(
+        &self,
+        sync: &SyncHandle,
+    ) -> Result<Progress, ClientError> {
+        let is_waiting = |progress: &Progress| {
+            matches!(progress.get_sync_state(sync), SyncState::Waiting { .. })
+        };
+        loop {
+            let flushed = self.wait_until_flushed(sync).await?;
+            if !is_waiting(&flushed) {
+                return Ok(flushed);
+            }
+            let has_answer = |progress: &Progress| {
+                !is_waiting(progress)
+                    || !progress.connection.is_connected()
+                    || progress.counters.repair_steps != flushed.counters.repair_steps
+            };
+            if !self.wait_for_answer(has_answer).await? {
+                return Ok(flushed);
+            }
         }
     }
 
-    /// Flushes again after each arrival while blobs are missing.
-    pub(super) async fn flush_while_peers_answer(&self) -> Result<Progress, ClientError> {
+    /// Returns whether `has_answer` holds within [`PEER_ANSWER_TIMEOUT`], or after the message that a slow
+    /// link is delivering at that time.
+    async fn wait_for_answer(
+        &self,
+        has_answer: impl Fn(&Progress) -> bool,
+    ) -> Result<bool, ClientError> {
+        let mut previous_count = self.progress.borrow().transfer_progress_count;
+        let mut final_bytes = None;
         loop {
-            let flushed = self.wait_until_flushed().await?;
-            if !matches!(flushed.phase, SyncPhase::Waiting { .. }) {
-                return Ok(flushed);
-            }
-            let answer = self.wait_for_progress(|progress| {
-                !matches!(progress.phase, SyncPhase::Waiting { .. })
-                    || progress.arrival_count != flushed.arrival_count
-                    || progress.transfer_progress_count != flushed.transfer_progress_count
+            let change = self.wait_for_progress(|progress| {
+                has_answer(progress)
+                    || final_bytes.is_some_and(|bytes| bytes < progress.counters.downloaded_bytes)
             });
-            if timeout(PEER_ANSWER_TIMEOUT, answer).await.is_err() {
-                return Ok(flushed);
+            if let Ok(progress) = timeout(PEER_ANSWER_TIMEOUT, change).await {
+                return Ok(has_answer(&progress?));
             }
+            let progress = self.progress.borrow();
+            let count = progress.transfer_progress_count;
+            if std::mem::replace(&mut previous_count, count) == count {
+                return Ok(false);
+            }
+            final_bytes.get_or_insert(progress.counters.downloaded_bytes);
         }
     }
 
     /// Watches the current connection until the drain ends. One sign of life is not enough, since a
     /// proxy can acknowledge bytes that it never forwards.
-    async fn replace_connection_if_silent(&self) -> Result<(), ClientError> {
+    async fn replace_connection_if_silent(
+        &self,
+        is_drained: impl Fn(&Progress) -> bool,
+    ) -> Result<(), ClientError> {
         let silence_timeout = (self.time_limit.unwrap_or(Duration::MAX) / 4)
             .clamp(MIN_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT);
-        let is_draining = |progress: &Progress| {
-            progress.phase == SyncPhase::Pending && progress.connection.is_connected()
-        };
+        let is_draining =
+            |progress: &Progress| !is_drained(progress) && progress.connection.is_connected();
         let mut progress = self.progress.borrow().clone();
         while is_draining(&progress) {
             let traffic = measure_traffic(&progress);
@@ -166,33 +197,29 @@ impl Client {
         Ok(())
     }
 
-    /// Acknowledgments are made due only once the device is idle, so that a backlog costs one
-    /// acknowledgment and not one per commit.
-    async fn wait_until_flushed(&self) -> Result<Progress, ClientError> {
-        let is_outside_group = |progress: &Progress| {
-            matches!(progress.phase, SyncPhase::NotInGroup | SyncPhase::Removed)
-        };
-        let is_finished = |progress: &Progress| {
-            let is_drained = matches!(
-                progress.phase,
-                SyncPhase::Waiting { .. } | SyncPhase::Synced { .. }
-            );
-            is_outside_group(progress) || is_drained && progress.is_idle
-        };
-        loop {
-            self.wait_for_progress(is_finished).await?;
-            let is_flushed = self.call_device(|device| {
-                let is_idle = device.is_idle();
-                if is_idle {
-                    device.flush_acknowledgments();
-                }
-                Ok(is_idle)
-            });
-            let is_flushed = is_flushed.await?;
-            let progress = self.progress.borrow().clone();
-            if is_finished(&progress) && (is_flushed || is_outside_group(&progress)) {
-                return Ok(progress);
-            }
+    pub(super) async fn wait_until_flushed(
+        &self,
+        sync: &SyncHandle,
+    ) -> Result<Progress, ClientError> {
+        let id = sync.get_id();
+        self.call_device(move |device| {
+            device.flush_sync(id);
+            Ok(())
+        })
+        .await?;
+        self.wait_for_sync(sync, |progress| progress.sync_reports[&id].is_flushed)
+            .await
+    }
+
+    async fn wait_for_sync(
+        &self,
+        sync: &SyncHandle,
+        condition: impl Fn(&Progress) -> bool,
+    ) -> Result<Progress, ClientError> {
+        let progress = self.wait_for_progress(condition).await?;
+        match progress.get_sync_state(sync) {
+            SyncState::Forked => Err(ClientError::Forked),
+            _ => Ok(progress),
         }
     }
 }

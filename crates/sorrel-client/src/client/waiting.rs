@@ -33,11 +33,11 @@ impl Client {
     pub async fn wait_until_sent(&self, blob: impl Into<BlobSelector>) -> Result<(), ClientError> {
         self.limit_time(async {
             let id = self.require_own_blob(blob.into()).await?;
-            self.check_after_each_commit(move |device, is_idle| {
+            self.check_after_each_commit(move |device| {
                 if device.get_blob_state(id)? >= Some(BlobState::Sent) {
                     return Ok(true);
                 }
-                if is_idle {
+                if device.is_attempted(id) {
                     for member in device.get_status()?.members {
                         if let Some(reason) = member.refusal.filter(|_| member.queued_count > 0) {
                             let recipient = member.device_id;
@@ -63,7 +63,7 @@ impl Client {
     ) -> Result<(), ClientError> {
         self.limit_time(async {
             let id = self.require_own_blob(blob.into()).await?;
-            self.check_after_each_commit(move |device, _| {
+            self.check_after_each_commit(move |device| {
                 Ok(device.get_blob_state(id)? == Some(BlobState::Delivered))
             })
             .await
@@ -103,11 +103,10 @@ impl Client {
     }
 
     /// Runs `is_finished` on the committed state, now and after each commit of any process, until it
-    /// returns true. Its second argument is [`Progress::is_idle`] of that state. Fails as
-    /// [`Self::wait_for_progress`] does.
+    /// returns true. Fails as [`Self::wait_for_progress`] does.
     pub(super) async fn check_after_each_commit(
         &self,
-        is_finished: impl Fn(&mut super::SqliteDevice, bool) -> Result<bool, ClientError>
+        is_finished: impl Fn(&mut super::SqliteDevice) -> Result<bool, ClientError>
         + Copy
         + Send
         + 'static,
@@ -115,11 +114,7 @@ impl Client {
         let mut receiver = self.watch_progress();
         loop {
             let failure = receiver.borrow_and_update().get_failure();
-            let check = self.read_device(move |device| {
-                let is_idle = device.is_idle();
-                is_finished(device, is_idle)
-            });
-            if check.await? {
+            if self.read_device(is_finished).await? {
                 return Ok(());
             }
             failure.map_or(Ok(()), Err)?;

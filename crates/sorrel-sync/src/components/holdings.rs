@@ -27,6 +27,14 @@ impl Components {
         }
     }
 
+    /// Counts a status of `peer_id` as a step of the handover, if that member is still fetching its blobs.
+    pub(super) fn count_handover_step(&self, peer_id: DeviceId, context: &mut Context) {
+        let is_step = self.get_group().is_some_and(|group| {
+            (self.handover).is_behind(peer_id, (group, &self.history), &self.build_holders())
+        });
+        context.counters.repair_steps += u64::from(is_step);
+    }
+
     /// Counts the blobs that the group could lose through the first queued change.
     pub(super) fn count_departing_blobs(
         &self,

@@ -58,6 +58,7 @@ impl Components {
     pub(super) fn recover_from_mailbox_loss(&mut self, context: &mut Context) {
         // They may name older heads than the relay had.
         self.exchange.discard_uploads();
+        context.session.discard_replies();
         self.liveness.forget_inventories();
         for peer_id in Vec::from_iter(self.liveness.iterate_peer_ids()) {
             self.outbox.rewind(peer_id);

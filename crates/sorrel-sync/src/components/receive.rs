@@ -49,9 +49,13 @@ impl Components {
         self.reassembly
             .exchange_fragments(&mut arrivals.fragments, backlog_cell_count, context)?;
         let recipient = source.map_or(self.identities.get_current_id(), |source| source.owner_id);
+        let orphan_count = self.history.count_orphans();
         let mut statuses = self.store_messages(arrivals.fragments, recipient, context)?;
         if let Some(source) = source {
+            let has_new_orphans = self.history.count_orphans() > orphan_count;
             for (sender, kind) in arrivals.activity {
+                let (repair, history) = (&self.repair, &mut self.history);
+                repair.count_data_step((sender, kind), has_new_orphans, history, context)?;
                 self.record_activity(sender, kind, source, context);
             }
             // Reports follow the records, which they may name.
@@ -60,6 +64,7 @@ impl Components {
             }
             statuses.sort_by_key(|(_, status)| status.counter);
             for (sender, status) in statuses {
+                self.count_handover_step(sender, context);
                 self.apply_status(sender, status, source, context)?;
             }
         }

@@ -36,6 +36,8 @@ pub(crate) struct Releases {
     tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
     spared: Cached<SparedCopies>,
     active: BTreeMap<DeviceId, Step>,
+    /// The tasks that this process has finished, by owner.
+    finished_counts: BTreeMap<DeviceId, u64>,
 }
 
 /// By mailbox owner and branch: the original copies that a release has passed and left in the mailbox.
@@ -143,6 +145,15 @@ impl Releases {
         !self.active.is_empty()
     }
 
+    /// Iterates over the owners with a step in flight, and the numbers of their tasks.
+    pub fn iterate_backlog(&self) -> impl Iterator<Item = (DeviceId, Range<u64>)> {
+        self.active.keys().map(|&owner_id| {
+            let start = self.finished_counts.get(&owner_id).copied().unwrap_or(0);
+            let task_count = self.tasks.get(&owner_id).map_or(0, Vec::len);
+            (owner_id, start..start + task_count as u64)
+        })
+    }
+
     #[cfg(test)]
     pub fn count_held_keys(&self) -> usize {
         self.active.values().map(|step| step.key_count).sum()
@@ -229,6 +240,7 @@ impl Releases {
         if tasks[0].cells != step.task.cells {
             return;
         }
+        let task_count = tasks.len();
         match &mut tasks[0].cells {
             Cells::Status(_) | Cells::Answer(_) => drop(tasks.remove(0)),
             Cells::Copies(copies) => {
@@ -248,6 +260,7 @@ impl Releases {
                 }
             }
         }
+        *self.finished_counts.entry(owner_id).or_default() += (task_count - tasks.len()) as u64;
         self.tasks.retain(|_, tasks| !tasks.is_empty());
     }
 }

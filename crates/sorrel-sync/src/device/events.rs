@@ -149,9 +149,7 @@ impl Reported {
     }
 
     pub fn forget_sync_state(&mut self) {
-        if !matches!(self.sync_state, SyncState::Removed | SyncState::Forked) {
-            self.sync_state = SyncState::Draining;
-        }
+        self.sync_state.forget_drain();
     }
 
     /// Returns the events that are new, and counts them as reported.

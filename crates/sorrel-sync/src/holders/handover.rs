@@ -11,7 +11,7 @@ use super::{Holders, Holdings};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::group::Group;
-use crate::history::History;
+use crate::history::{BranchId, History};
 use crate::identity::DeviceId;
 use crate::timers::Timer;
 
@@ -39,6 +39,8 @@ pub(crate) struct HandoverPolls {
 struct Poll {
     /// The first status that was built after the handover began.
     first_counter: u64,
+    /// The number of inbox entries and own blobs when the handover began.
+    first_blob_count: u64,
     /// The number of inbox entries at the last poll.
     entry_count: u64,
 }
@@ -98,6 +100,7 @@ impl HandoverPolls {
                     peer_id,
                     Poll {
                         first_counter,
+                        first_blob_count: count_blobs(group, history),
                         entry_count,
                     },
                 )
@@ -126,6 +129,21 @@ impl HandoverPolls {
         }
     }
 
+    /// Returns whether `peer_id` certainly lacks blobs from before this handover.
+    pub fn is_behind(
+        &self,
+        peer_id: DeviceId,
+        (group, history): (&Group, &History),
+        holders: &Holders,
+    ) -> bool {
+        let is_current = self.subject == Some((group.epoch, group.own_id));
+        let poll = self.polls.get(&peer_id).filter(|_| is_current);
+        poll.is_some_and(|poll| {
+            let later_count = count_blobs(group, history).saturating_sub(poll.first_blob_count);
+            holders.count_unreceived(history, peer_id) > later_count
+        })
+    }
+
     /// Returns whether the relay has confirmed or refused the poll of each peer in `group`.
     pub fn are_uploaded(&self, group: &Group, exchange: &Exchange) -> bool {
         self.subject == Some((group.epoch, group.own_id))
@@ -144,4 +162,8 @@ impl HandoverPolls {
                 peer.epoch == epoch && peer.seen_counter >= poll.first_counter
             })
     }
+}
+
+fn count_blobs(group: &Group, history: &History) -> u64 {
+    history.get_inbox().count_appended() + history.get_head_seq(BranchId::first(group.own_id))
 }

@@ -8,7 +8,7 @@ use rand::RngExt;
 use sorrel_wire::codec;
 use sorrel_wire::mailbox::RefusalReason;
 
-use super::Outbox;
+use super::{Outbox, OwnStream};
 use crate::context::Context;
 use crate::envelope::{CellSealer, MessageKind};
 use crate::exchange::schedule_acknowledgment;
@@ -82,6 +82,18 @@ impl Outbox {
         self.has_deferred
     }
 
+    /// Returns the record of `stream` through which nothing makes the outbox busy.
+    /// [`Self::send_copies`] has run in this commit.
+    pub fn find_attempted_seq(&self, stream: &OwnStream, history: &History) -> u64 {
+        let uploads = self.uploads.iter();
+        let seqs = uploads
+            .filter(|(_, peer)| peer.upload.is_busy())
+            .map(|(&peer_id, _)| stream.get_uploaded_seq(peer_id, history));
+        let sole_seq = self.sole_ticket.as_ref().map(|_| stream.sent_seq);
+        seqs.chain(sole_seq)
+            .fold(stream.get_head_seq(history), u64::min)
+    }
+
     /// A cell from `peer_id` shows that it is emptying its mailbox.
     pub fn retry_refused(&mut self, peer_id: DeviceId) {
         if let Some(peer) = self.uploads.get_mut(&peer_id) {
@@ -93,7 +105,7 @@ impl Outbox {
     pub fn apply_replies(&mut self, history: &History, context: &mut Context) {
         let mut has_relay_recovered = false;
         for (&peer_id, peer) in &mut self.uploads {
-            peer.upload.apply_replies(context);
+            context.counters.outbox_steps += u64::from(peer.upload.apply_replies(context));
             while let Some(Label { id, .. }) = peer.upload.pop_confirmed() {
                 let mut streams = self.stored.streams.iter_mut();
                 if let Some(stream) = streams.find(|stream| stream.sender == id.sender)

@@ -108,6 +108,10 @@ impl Connection {
         self.requests.len()
     }
 
+    pub fn get_oldest_tag(&self) -> Option<Tag> {
+        self.requests.keys().next().copied()
+    }
+
     pub fn has_request(&self, tag: Tag) -> bool {
         self.requests.contains_key(&tag)
     }

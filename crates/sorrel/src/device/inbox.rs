@@ -14,9 +14,10 @@ use tokio::time::sleep;
 
 use super::arguments::{PruneArguments, RecvArguments};
 use super::formatting::{escape_text, write_entry_event};
+use super::stall::wait_for_stall;
 use super::syncing::{
     ProgressDisplay, explain_missing_blobs, explain_timeout, flush_before_exit, is_unreachable,
-    report_faults, wait_for_connect_error, wait_for_stall,
+    report_faults, wait_for_connect_error,
 };
 use crate::output::{OUTPUT_ERROR, print_line};
 

@@ -11,6 +11,7 @@ mod push;
 mod qr_code;
 mod run;
 mod send;
+mod stall;
 mod status;
 mod syncing;
 

@@ -1,6 +1,6 @@
 //! Waiting for the relay in a command: timeouts, their explanations, and the progress bar.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{anyhow, bail};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -10,6 +10,7 @@ use sorrel_client::{
 use tokio::task::JoinHandle;
 
 use super::formatting::escape_text;
+use super::stall::wait_for_stall;
 use crate::output::print_note;
 
 /// How long a finished command waits to upload its acknowledgments.
@@ -54,40 +55,6 @@ pub async fn run_until_interrupt<T>(
 pub async fn flush_before_exit(client: &Client) {
     let flush = flush_device(client, EXIT_FLUSH_TIMEOUT);
     let _ = tokio::time::timeout(EXIT_FLUSH_TIMEOUT, flush).await;
-}
-
-/// Completes when `client` has made no progress for `timeout`. Pings, reconnections and failing
-/// retries move bytes too, but do not count. A completed write does, but the idle time between
-/// writes adds up until something arrives: a waiting device repeats its requests for ever.
-pub async fn wait_for_stall(client: &Client, timeout: Duration) {
-    let measure_transfer = |progress: &Progress| {
-        [
-            progress.arrival_count,
-            progress.last_sent_seq,
-            progress.transfer_progress_count,
-        ]
-    };
-    let mut receiver = client.watch_progress();
-    let mut previous = receiver.borrow_and_update().clone();
-    let (mut time_since_write, mut idle_time) = (Duration::ZERO, Duration::ZERO);
-    loop {
-        let start_time = Instant::now();
-        let stalled_time = time_since_write.max(idle_time * u32::from(previous.is_idle));
-        let remaining_time = timeout.saturating_sub(stalled_time);
-        let change = tokio::time::timeout(remaining_time, receiver.changed());
-        if remaining_time.is_zero() || !matches!(change.await, Ok(Ok(()))) {
-            return;
-        }
-        let progress = receiver.borrow_and_update().clone();
-        time_since_write += start_time.elapsed();
-        idle_time += start_time.elapsed() * u32::from(previous.is_idle);
-        if measure_transfer(&progress) != measure_transfer(&previous) {
-            (time_since_write, idle_time) = (Duration::ZERO, Duration::ZERO);
-        } else if progress.counters.writes_completed != previous.counters.writes_completed {
-            time_since_write = Duration::ZERO;
-        }
-        previous = progress;
-    }
 }
 
 /// Returns whether a command that does not need the relay should stop trying.

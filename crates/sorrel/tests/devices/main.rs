@@ -3,6 +3,7 @@
 
 mod blindness;
 mod budgets;
+mod busy_groups;
 mod client_api;
 mod clock;
 mod command_line;

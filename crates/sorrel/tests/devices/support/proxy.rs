@@ -1,4 +1,4 @@
-//! A loopback TCP proxy in front of a test's gateway that counts, throttles, disconnects and stalls.
+//! A loopback TCP proxy in front of a test's gateway that counts, delays, throttles, disconnects and stalls.
 
 use std::io;
 use std::sync::Arc;
@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sorrel_client::{Client, RelayUrl};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -44,6 +45,19 @@ impl Proxy {
 
     /// `limits` has those of the uplink and of the downlink.
     pub async fn start_with_limits(relay_url: &RelayUrl, limits: [Option<LinkLimits>; 2]) -> Self {
+        Self::start_link(relay_url, limits, Duration::ZERO).await
+    }
+
+    /// Delays the downlink by `round_trip_time`.
+    pub async fn start_with_delay(relay_url: &RelayUrl, round_trip_time: Duration) -> Self {
+        Self::start_link(relay_url, [None; 2], round_trip_time).await
+    }
+
+    async fn start_link(
+        relay_url: &RelayUrl,
+        limits: [Option<LinkLimits>; 2],
+        delay: Duration,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut url = relay_url.clone();
         url.gateways = vec![listener.local_addr().unwrap().into()];
@@ -57,7 +71,13 @@ impl Proxy {
             while let Ok((device, _)) = listener.accept().await {
                 let (address, traffic) = (gateway_address.clone(), Arc::clone(&task_traffic));
                 let stall = Arc::clone(&task_signal).notified_owned();
-                connections.spawn(forward_connection(device, address, limits, traffic, stall));
+                connections.spawn(forward_connection(
+                    device,
+                    address,
+                    (limits, delay),
+                    traffic,
+                    stall,
+                ));
             }
         });
         Self {
@@ -89,9 +109,9 @@ impl Drop for Proxy {
 }
 
 async fn forward_connection(
-    mut device: TcpStream,
+    device: TcpStream,
     gateway_address: String,
-    [uplink, downlink]: [Option<LinkLimits>; 2],
+    ([uplink, downlink], delay): ([Option<LinkLimits>; 2], Duration),
     traffic: Arc<Traffic>,
     stall: impl Future<Output = ()>,
 ) -> io::Result<()> {
@@ -99,19 +119,45 @@ async fn forward_connection(
     let mut gateway = TcpStream::connect(gateway_address).await?;
     device.set_nodelay(true)?;
     gateway.set_nodelay(true)?;
-    let (device_reader, device_writer) = device.split();
+    let (device_reader, device_writer) = device.into_split();
     let (gateway_reader, gateway_writer) = gateway.split();
     let download = async {
+        // It outlives a stall, because dropping it would close the connection.
+        let mut device_writer = match delay.is_zero() {
+            true => Box::new(device_writer) as Box<dyn AsyncWrite + Unpin + Send>,
+            false => Box::new(delay_writes(device_writer, delay)),
+        };
         tokio::select! {
             biased;
             () = stall => std::future::pending().await,
-            result = copy_bytes(gateway_reader, device_writer, downlink, &traffic.downloaded_bytes) => result,
+            result = copy_bytes(gateway_reader, &mut device_writer, downlink, &traffic.downloaded_bytes) => result,
         }
     };
     tokio::select! {
         result = copy_bytes(device_reader, gateway_writer, uplink, &traffic.uploaded_bytes) => result,
         result = download => result,
     }
+}
+
+/// Returns a writer whose bytes reach `writer` after `delay`, at any rate.
+fn delay_writes(mut writer: OwnedWriteHalf, delay: Duration) -> DuplexStream {
+    let (input, mut reader) = tokio::io::duplex(256 << 10);
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let mut bytes = Vec::new();
+        while let Ok(1..) = reader.read_buf(&mut bytes).await {
+            let _ = sender.send((Instant::now() + delay, std::mem::take(&mut bytes)));
+            bytes.reserve(64 << 10);
+        }
+    });
+    tokio::spawn(async move {
+        while let Some((time, bytes)) = receiver.recv().await {
+            sleep_until(time).await;
+            writer.write_all(&bytes).await?;
+        }
+        io::Result::Ok(())
+    });
+    input
 }
 
 async fn copy_bytes(
