@@ -19,14 +19,17 @@ Each unencrypted entry has a checksum of its key and value. A lookup that finds 
 adjacent index keys with the table. Every blob is checked against its record's hash when it is loaded, which covers those of
 earlier releases. `Corrupt` ends every wait.
 
+A read of the inbox recomputes each cursor from the previous one, so it skips no entry that a damaged page has dropped.
+
 ## Cost
 
 `device-database` is at version 2. A blob is hashed once more per write and twice per read, and a miss or a scan takes one or two
 more queries. The device fails with the cause, and does not fetch the blob again: a damaged blob in its outbox stops its syncs
-until it is restored or replaced. Not detected: damage to other entries of 0.2.0 before they are rewritten, and page damage that
-drops whole rows without an error from SQLite.
+until it is restored or replaced. Not detected: damage to other entries of 0.2.0 before they are rewritten, and page damage that drops whole rows outside the inbox without an error from SQLite.
 
 ## Test
 
 `returns_no_wrong_entry_after_a_flipped_bit_in_a_key_or_value`, `damage_tests::returns_no_damaged_blob_to_the_app`, and
 `restored::fails_with_the_cause_instead_of_uploading_a_damaged_blob`.
+`skips_no_inbox_entry_that_the_storage_has_dropped` covers the cursors. Of 1,108 single flips in a real directory, 869 made `status` or
+`run` fail and none changed their output.

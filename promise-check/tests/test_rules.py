@@ -269,6 +269,12 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
         [*COMPLETE_PAIR, kill_session("b"), e.CommandStarted("a", "handover")]
         + [e.HandoverFinished("a", None)],
     ),
+    (
+        "loss",
+        [*form_group("a", "b"), *send_blob(1), *WAKE[:2], *COPY_A, *send_blob(2)[:2]]
+        + [e.DeviceDestroyed("a"), replace(LOSS, device="b"), *destroy_devices("b")]
+        + [e.DeviceDestroyed("a'")],
+    ),
     ("loss", [*RESTORE_B, RESTORE_LOSS, e.DeviceDestroyed("b'")]),
     ("loss", [*EVICTED, *destroy_devices("ab"), replace(LOSS, last_seq=3)]),
     ("loss", [*NEW_DEVICE, *HISTORY, e.LossReported("c", "loss", None, None, None)]),

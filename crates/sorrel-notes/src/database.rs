@@ -99,10 +99,11 @@ impl Database {
         );
         let (migrations, latest_version) =
             (MIGRATIONS[version as usize..].concat(), MIGRATIONS.len());
-        // `EXTRA` equals `FULL` in WAL mode, and is durable too where SQLite silently keeps a rollback
-        // journal. On macOS, only `fullfsync` flushes the drive's cache.
+        // SQLite would apply the write-ahead log of a killed process to a backup that is copied over this
+        // directory. A truncated journal stays, so the backup has an empty one that replaces any other.
+        // On macOS, only `fullfsync` flushes the drive's cache.
         connection.execute_batch(&format!(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
+            "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
              BEGIN; {migrations} PRAGMA user_version = {latest_version}; COMMIT;"
         ))?;
         Ok(Self(connection))
@@ -335,5 +336,29 @@ impl Database {
     fn save_cursor(&self, cursor: Cursor) -> Result<()> {
         (self.0).execute("REPLACE INTO inbox VALUES (0, ?)", [cursor.to_string()])?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sorrel_fixtures::{read_files, write_files};
+
+    use super::*;
+
+    #[test]
+    fn opens_backup_that_was_copied_over_the_files_of_a_killed_process() {
+        let [original, restored] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open_database = |directory: &Path| Database::open(&directory.join("state")).unwrap();
+        let device_id: DeviceId = "01".repeat(16).parse().unwrap();
+        (open_database(original.path()).save_own_blob_count(device_id, 1)).unwrap();
+        let backup = read_files(original.path());
+        let database = open_database(original.path());
+        database.save_own_blob_count(device_id, 2).unwrap();
+        write_files(restored.path(), &read_files(original.path()));
+
+        write_files(restored.path(), &backup);
+
+        let count = open_database(restored.path()).load_own_blob_count(device_id);
+        assert_eq!(count.unwrap(), 1);
     }
 }

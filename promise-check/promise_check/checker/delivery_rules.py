@@ -52,11 +52,9 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
     blobs = group.list_reported_blobs(event)
     lost_blobs = [blob for blob in blobs if find_loss_cause(group, blob)]
     kept_blobs = [blob for blob in blobs if blob not in lost_blobs and blob.seq is not None]
-    # After a fork, the range can also span another branch, which the device must still get.
-    if any(group.is_copied(author) for author in group.list_directories(event.sender_id)):
-        if not lost_blobs:
-            yield f"{event.device} reported a loss, but lacks no blob that is lost: {event}"
-    elif kept_blobs:
+    # After a fork, another branch can have the same numbers, and the device must still get it.
+    may_have_forked = any(map(group.is_copied, group.list_directories(event.sender_id)))
+    if kept_blobs and not may_have_forked:
         yield f"{event.device} reported {describe_blobs(kept_blobs)} as lost, which is available"
     elif len(lost_blobs) < len(get_lost_seqs(event)):
         yield f"{event.device} reported blobs as lost that it has, or that do not exist: {event}"

@@ -1,42 +1,61 @@
-//! Blobs that a storage without checksums returns damaged.
+//! Entries that a storage without checksums returns damaged, or not at all.
 
 use crate::database::Table;
-use crate::test_support::{SharedStorage, TestDevice, TestRelay};
+use crate::test_support::{Entries, SharedStorage, TestDevice, TestRelay};
 use crate::{DeviceError, StorageError};
 
-/// Opens a copy of `process` in which the first bit of every blob is flipped.
-fn open_damaged_copy(process: &TestDevice, relay: &mut TestRelay) -> TestDevice {
-    let mut entries = process.device.get_storage().list_entries();
-    for (key, value) in &mut entries {
-        if key[0] == Table::Payload as u8 {
-            *value = [&[value[0] ^ 1], &value[1..]].concat().into();
-        }
-    }
-    let storage = SharedStorage::from_entries(entries);
-    relay.open_device(&storage).unwrap()
-}
-
-#[track_caller]
-fn assert_corrupt<T: std::fmt::Debug>(result: Result<T, DeviceError>) {
-    assert!(
-        matches!(&result, Err(DeviceError::Storage(StorageError::Corrupt(cause))) if cause.contains("seq=1")),
-        "{result:?}"
-    );
-}
-
-#[test]
-fn returns_no_damaged_blob_to_the_app() {
+/// Returns a relay, and the entries of a sender and a recipient of three blobs.
+fn create_pair() -> (TestRelay, [Entries; 2]) {
     let mut relay = TestRelay::default();
     let [mut sender, mut recipient] =
         [true, false].map(|is_founder| relay.create_device(is_founder));
     let link_code = recipient.device.get_link_code().unwrap();
     sender.device.add_device(&link_code, true).unwrap();
-    sender.device.send(None, "100 euros".into()).unwrap();
+    for _ in 0..3 {
+        sender.device.send(None, "100 euros".into()).unwrap();
+    }
     relay.run_devices(&mut [&mut sender, &mut recipient]);
+    let entries = [sender, recipient].map(|process| process.device.get_storage().list_entries());
+    (relay, entries)
+}
 
-    let [mut sender, mut recipient] =
-        [sender, recipient].map(|process| open_damaged_copy(&process, &mut relay));
+fn open_device(entries: Entries, relay: &mut TestRelay) -> TestDevice {
+    (relay.open_device(&SharedStorage::from_entries(entries))).unwrap()
+}
 
-    assert_corrupt(recipient.device.read_inbox(None, 1));
-    assert_corrupt(sender.device.read_own_blobs(None, 1));
+#[track_caller]
+fn assert_corrupt<T: std::fmt::Debug>(result: Result<T, DeviceError>, expected_text: &str) {
+    match result {
+        Err(DeviceError::Storage(StorageError::Corrupt(cause)))
+            if cause.contains(expected_text) => {}
+        result => panic!("{result:?}"),
+    }
+}
+
+#[test]
+fn returns_no_damaged_blob_to_the_app() {
+    let (mut relay, mut entries) = create_pair();
+    for (key, value) in entries.iter_mut().flatten() {
+        if key[0] == Table::Payload as u8 {
+            *value = [&[value[0] ^ 1], &value[1..]].concat().into();
+        }
+    }
+
+    let [mut sender, mut recipient] = entries.map(|entries| open_device(entries, &mut relay));
+
+    assert_corrupt(recipient.device.read_inbox(None, 1), "seq=1");
+    assert_corrupt(sender.device.read_own_blobs(None, 1), "seq=1");
+}
+
+#[test]
+fn skips_no_inbox_entry_that_the_storage_has_dropped() {
+    let (mut relay, [_, entries]) = create_pair();
+    for index in 1..=3 {
+        let mut entries = entries.clone();
+        entries.retain(|(key, _)| key[0] != Table::Inbox as u8 || key[8] != index);
+
+        let result = open_device(entries, &mut relay).device.read_inbox(None, 10);
+
+        assert_corrupt(result, &format!("index={index}"));
+    }
 }

@@ -98,6 +98,21 @@ pub(crate) struct InboxBounds {
 
 type StoredEntry = (Cursor, StoredContent);
 
+impl Cursor {
+    /// Returns the position of the entry after this one, which has `content`.
+    fn derive_next(self, content: StoredContent) -> Self {
+        let entry_hash = match content {
+            StoredContent::Blob { id, .. } => id.position.hash.0,
+            loss => derive_bytes("loss report", &[&codec::encode(&loss)]),
+        };
+        let history = [&self.history_hash.to_be_bytes()[..], &entry_hash];
+        Self {
+            index: self.index + 1,
+            history_hash: u64::from_be_bytes(derive_bytes("cursor", &history)),
+        }
+    }
+}
+
 impl InboxBounds {
     /// Returns the number of entries ever appended.
     pub fn count_appended(&self) -> u64 {
@@ -118,15 +133,7 @@ impl InboxBounds {
         database: &mut Database,
         content: StoredContent,
     ) -> Result<(), StorageError> {
-        let entry_hash = match content {
-            StoredContent::Blob { id, .. } => id.position.hash.0,
-            loss => derive_bytes("loss report", &[&codec::encode(&loss)]),
-        };
-        let history = [&self.last.history_hash.to_be_bytes()[..], &entry_hash];
-        self.last = Cursor {
-            index: self.last.index + 1,
-            history_hash: u64::from_be_bytes(derive_bytes("cursor", &history)),
-        };
+        self.last = self.last.derive_next(content);
         database.put(get_key(self.last.index), &(self.last, content))
     }
 
@@ -147,10 +154,17 @@ impl InboxBounds {
     ) -> Result<Vec<InboxEntry>, StorageError> {
         let (mut entries, mut read_bytes) = (Vec::new(), 0);
         let mut scan = scan_entries(after, self.last);
-        while entries.len() < limit
-            && read_bytes < MAX_READ_BYTES
-            && let Some((_, (cursor, content))) = scan.read_next(database)?
-        {
+        let mut previous = std::cmp::max_by_key(after, self.pruned, |cursor| cursor.index);
+        while entries.len() < limit && read_bytes < MAX_READ_BYTES && previous != self.last {
+            let entry = scan.read_next(database)?.map(|(_, entry)| entry);
+            let entry = entry.filter(|&(cursor, content)| cursor == previous.derive_next(content));
+            let (cursor, content) = entry.ok_or_else(|| {
+                let index = previous.index + 1;
+                StorageError::Corrupt(format!(
+                    "the inbox entry with index={index} is missing or damaged"
+                ))
+            })?;
+            previous = cursor;
             let content = match content {
                 StoredContent::Blob { id, is_recovered } => {
                     let record: StoredRecord =
