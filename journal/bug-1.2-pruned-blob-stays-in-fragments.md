@@ -25,5 +25,5 @@ removed, because they may belong to a blob that is still to come. That takes a r
 ## Test
 
 `fragments::stores_nothing_for_the_duplicates_of_two_online_processes` and `fragments::deletes_*` fail with the old sweep. Every random
-schedule that ends in silence now requires that no fragment is stored, and `detects_leftover_fragments` makes that check fail. In 2,000 fresh
-seeds it found two kinds that the first cleanup kept: a copy's transfer of lost records, and a status for a copy's earlier ID.
+schedule that ends in silence now requires that no fragment is stored, and `detects_leftover_fragments` makes that check fail. In fresh
+seeds it found three kinds that the first cleanup kept: a copy's transfer of lost records, a status for a copy's earlier ID, and a part of a lost blob.

@@ -31,10 +31,10 @@ fn keeps_every_promise_with_backlogs_and_low_memory_processes() {
 }
 
 /// In these runs, a request to a copy for lost records stays stored after its answer, or a copy has a
-/// part of a status for its earlier ID.
+/// part of a status for its earlier ID or of a lost blob.
 #[test]
 fn deletes_leftover_fragments_in_groups_with_copies() {
-    for seed in [100_037, 100_295, 100_368, 100_884] {
+    for seed in [100_037, 100_295, 100_368, 100_884, 201_429] {
         run_seeds(seed..seed + 1, Profile::Backlog);
     }
 }

@@ -6,8 +6,8 @@
 //! - Its first fragment names records that are applied, or a status that is not the newest.
 //! - It is a transfer, and no record is missing.
 //! - Its sender is no member, and the sealed mailboxes are drained.
-//! - It is a status or lacks its first fragment, and every record is present that its sender had signed when it
-//!   answered a later [request](super::head_requests).
+//! - It is a status, lacks its first fragment or names a lost record, and no record is missing that its
+//!   sender had signed when it answered a later [request](super::head_requests).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -84,8 +84,14 @@ impl Reassembly {
             if partial.is_complete() {
                 continue;
             }
-            // A status may have been for an earlier ID of this device, whose counters are unrelated.
-            let is_identified = partial.has_fragment(0) && id.kind != MessageKind::Status;
+            let is_identified = match id.kind {
+                MessageKind::Original => {
+                    partial.has_fragment(0) && !is_reported_lost(id, history, database)?
+                }
+                // It may have been for an earlier ID of this device, whose counters are unrelated.
+                MessageKind::Status => false,
+                MessageKind::Transfer => true,
+            };
             let is_covered = answered.get(&sender) > Some(&partial.changed_at);
             let is_superseded = match id.kind {
                 _ if !group.peers.contains_key(&sender) => true,
@@ -98,7 +104,9 @@ impl Reassembly {
                     is_complete && is_finished || are_records_applied(&partial, database)?
                 }
                 _ if !partial.has_fragment(0) => is_covered,
-                MessageKind::Original => are_records_applied(&partial, database)?,
+                MessageKind::Original => {
+                    is_covered && !is_identified || are_records_applied(&partial, database)?
+                }
                 MessageKind::Status => {
                     let counter = codec::decode_next::<u64>(&mut &*read_start(id, database)?);
                     let seen_counter = inputs.exchange.get_seen_counter(sender);
@@ -112,7 +120,7 @@ impl Reassembly {
             *cell_counts.entry(sender).or_default() += partial.count_stored_cells();
             // On an open connection, the first fragment may only be late.
             let may_ask = inputs.is_new_drain || answered.contains_key(&sender);
-            if may_ask && !is_identified && id.kind != MessageKind::Transfer {
+            if may_ask && !is_identified {
                 self.head_requests
                     .start_request(sender, change_count, false);
             }
@@ -197,6 +205,21 @@ fn are_records_applied(partial: &Partial, database: &mut Database) -> StorageRes
         }
     }
     Ok(true)
+}
+
+/// Returns whether a loss report covers the number of a record that the message `id` names. After a
+/// fork, that may be another record.
+fn is_reported_lost(
+    id: MessageId,
+    history: &History,
+    database: &mut Database,
+) -> StorageResult<bool> {
+    let batch = codec::decode_next::<RecordBatch>(&mut &*read_start(id, database)?);
+    Ok(batch.unwrap_or_default().iter().any(|copy| {
+        let seq = copy.header.parent.seq.saturating_add(1);
+        let stream = history.get_stream(copy.header.author);
+        stream.is_some_and(|stream| stream.is_reported_lost(seq))
+    }))
 }
 
 /// The signature covers the blob's hash, so it identifies a record whose signature was verified.
