@@ -43,3 +43,4 @@ its leftovers look like the harmless duplicates in other directories.
 
 With the old sweep, `sorrel-sim simulate --profile backlog --seed 0 --count 300` fails 6 seeds (2%) with `premature synced`: 56, 118, 163, 177, 186
 and 247. The first two forms of that profile failed 0 and 1 of 300. Their senders stayed online, and a status led to a repair.
+Those seeds are from the commit of the fix. With the handovers that schedules gained later, the same range fails only seed 22, which the test of 40 seeds includes.
