@@ -284,7 +284,7 @@ impl Components {
                 self.handle_tunnel_message(context, node_id, *message)?
             }
             PeerMessage::Probe(probe) => {
-                let backlog = context.lag.get_backlog();
+                let backlog = context.lag.get_reported_backlog();
                 context.send_message(node_id, PeerMessage::Echo(probe, backlog));
             }
             PeerMessage::Echo(probe, backlog) => {
@@ -380,6 +380,7 @@ impl Components {
         }
         self.coordinator.handle_tick(context);
         context.lag.pause_peak.decay(TICK_INTERVAL + stall);
+        context.measure_store_stall(TICK_INTERVAL);
         context.probe_links();
         context.counters.lagging_ticks += u64::from(context.lag.is_lagging());
         self.forwarder.shed_subscriptions(context);

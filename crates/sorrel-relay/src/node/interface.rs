@@ -179,7 +179,7 @@ pub struct NodeStatus {
     /// For this node's metrics only.
     #[serde(skip)]
     pub merges: MergeStatus,
-    /// The shards in which it votes and hears a majority of voters. For this process only.
+    /// The shards in which it votes and hears a majority of voters, unless its store is stalled. For this process only.
     #[serde(skip)]
     pub serving_shard_count: usize,
     /// Its map lists it, and has been compared with a peer's if it has no shard to vote in. For this

@@ -187,6 +187,7 @@ impl<S: Store + 'static> Node<S> {
         let context: &Context = &self.state;
         let usage = context.store.get_usage();
         let own_shards = context.list_own_shards();
+        let is_store_stalled = context.lag.is_store_stalled();
         NodeStatus {
             map_version: context.map.get_version(),
             incarnation: context.identity.get_incarnation(),
@@ -215,7 +216,7 @@ impl<S: Store + 'static> Node<S> {
             },
             merges: usage.merges,
             serving_shard_count: (context.list_own_shards())
-                .filter(|(id, _)| context.has_lease(*id))
+                .filter(|(id, _)| context.has_lease(*id) && !is_store_stalled)
                 .count(),
             is_confirmed_member: context.is_confirmed_member(),
             is_disk_stalled: false,

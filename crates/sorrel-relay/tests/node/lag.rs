@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sorrel_relay::{ClusterConfig, GatewayEvent};
+use sorrel_store_fakes::MemoryStore;
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::MAX_CREDIT_CELLS;
 
@@ -103,4 +104,51 @@ fn a_lagging_node_gives_up_the_subscriptions_that_it_passes_on() {
     run_load(&mut cluster, &indexes, SECOND);
     assert!(has_failed(&cluster, tag));
     assert_eq!(cluster.lagging, BTreeSet::from([entry]));
+}
+
+type StoreFault = fn(&mut MemoryStore, bool);
+
+const STORE_FAULTS: [StoreFault; 2] = [MemoryStore::set_busy, |store, is_hung| {
+    store.set_manual_sync(is_hung);
+    store.complete_sync();
+}];
+
+#[test]
+fn a_replica_with_a_stalled_store_gives_up_its_subscriptions_until_it_resumes() {
+    for set_fault in STORE_FAULTS {
+        let mut cluster = Cluster::start_three();
+        let tags = [0, 1, 2].map(|index| subscribe(&mut cluster, index));
+        set_fault(cluster.get_node(2).get_store_mut(), true);
+        assert!(is_confirmed(&cluster.append(0, MAILBOX, 0..3)));
+        cluster.run_for(3 * SECOND);
+        assert!(!has_failed(&cluster, tags[2]));
+
+        cluster.run_for(2 * SECOND);
+        let failures = tags.map(|tag| has_failed(&cluster, tag));
+        assert_eq!(failures, [false, false, true]);
+        cluster.run_for(20 * SECOND);
+        let tag = cluster.subscribe(2, MAILBOX, 1);
+        cluster.run_for(SECOND);
+        let events = cluster.list_events(tag);
+        assert!(matches!(events, [GatewayEvent::Redirect(..)]));
+
+        set_fault(cluster.get_node(2).get_store_mut(), false);
+        cluster.run_for(SECOND);
+        subscribe(&mut cluster, 2);
+    }
+}
+
+#[test]
+fn no_subscription_moves_if_all_stores_stall_within_seconds() {
+    for set_fault in STORE_FAULTS {
+        let mut cluster = Cluster::start_three();
+        let tags = [0, 1, 2].map(|index| subscribe(&mut cluster, index));
+        for index in 0..3 {
+            set_fault(cluster.get_node(index).get_store_mut(), true);
+            cluster.start_append(0, MAILBOX, index..index + 1);
+            cluster.run_for(SECOND);
+        }
+        cluster.run_for(20 * SECOND);
+        assert_eq!(tags.map(|tag| has_failed(&cluster, tag)), [false; 3]);
+    }
 }

@@ -46,6 +46,12 @@ pub struct ColdReads {
     miss_count: MissCount,
 }
 
+impl ColdReads {
+    pub fn find_oldest_prefetch(&self) -> Option<PrefetchId> {
+        self.parked.keys().next().copied()
+    }
+}
+
 impl Work {
     fn is_removal(&self) -> bool {
         match self {

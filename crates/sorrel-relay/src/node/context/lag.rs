@@ -2,7 +2,7 @@
 //!
 //! A majority hides such a node's votes, but not its pushes or the writes that it coordinates. Probes
 //! wait in the same queues as the writes, so their round trips show the backlog. It is this node's if
-//! most of its links have it.
+//! most of its links have it. A [stall of its store](super::store_stall) counts as a backlog too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use sorrel_store::ShardId;
 
 use super::Context;
 use super::pause_peak::PausePeak;
+use super::store_stall::StoreStall;
 use crate::message::{LinkProbe, PeerMessage};
 use crate::node::interface::{GatewayEvent, GatewayId};
 
@@ -33,12 +34,19 @@ const STANDING_TICK_COUNT: usize = 3;
 const FULL_SHEDDING_BACKLOG: Duration = Duration::from_millis(500);
 const MAX_SHED_SHARE: f64 = 0.25;
 
+/// A stall of the store counts as a backlog from this duration on.
+const MIN_OWN_STALL: Duration = Duration::from_secs(4);
+
+/// Peers learn of it earlier, so that the first of several stalled nodes does not seem to be the only one.
+const MIN_REPORTED_STALL: Duration = Duration::from_secs(1);
+
 /// What this node knows about its own backlog.
 #[derive(Default)]
 pub struct Lag {
     /// The median backlog of the links in each of the last ticks.
     backlogs: [Duration; STANDING_TICK_COUNT],
     is_lagging: bool,
+    pub store_stall: StoreStall,
     /// Of the tunnels' pings.
     pub pause_peak: PausePeak,
     /// The gateways that were told in this tick.
@@ -64,9 +72,25 @@ struct Sample {
 }
 
 impl Lag {
-    /// Returns the time for which messages have steadily waited on most of this node's links.
-    pub fn get_backlog(&self) -> Duration {
-        self.backlogs.into_iter().min().unwrap_or_default()
+    /// Returns the backlog that peers compare their own with.
+    pub fn get_reported_backlog(&self) -> Duration {
+        self.compute_backlog(MIN_REPORTED_STALL)
+    }
+
+    /// Returns whether the store has made no progress for long enough to count as a backlog.
+    pub fn is_store_stalled(&self) -> bool {
+        self.store_stall.get_duration() >= MIN_OWN_STALL
+    }
+
+    fn get_backlog(&self) -> Duration {
+        self.compute_backlog(MIN_OWN_STALL)
+    }
+
+    /// Returns the time for which messages have steadily waited on most of this node's links, or the
+    /// store's stall if that is longer and at least `min_stall`.
+    fn compute_backlog(&self, min_stall: Duration) -> Duration {
+        let stall = Some(self.store_stall.get_duration()).filter(|stall| *stall >= min_stall);
+        (self.backlogs.into_iter().min().max(stall)).unwrap_or_default()
     }
 
     /// Returns whether this node is far behind most of its peers. If all are behind, none lags,
@@ -118,12 +142,13 @@ impl LinkProbes {
     }
 
     /// Expires the measurements, and returns whether to send a probe.
-    fn handle_tick(&mut self, now: Duration) -> bool {
+    fn handle_tick(&mut self, now: Duration, is_store_stalled: bool) -> bool {
         if self.unanswered_since.is_none() {
             (self.sample).take_if(|sample| now >= sample.received_at + SAMPLE_LIFETIME);
         }
         // The end of a backlog must be noticed even if the link has fallen quiet.
-        let is_due = self.unprobed_message_count >= MESSAGES_PER_PROBE
+        let is_due = is_store_stalled
+            || self.unprobed_message_count >= MESSAGES_PER_PROBE
             || self.find_backlog(now) > Some(LAG_MARGIN);
         if is_due {
             self.unprobed_message_count = 0;
@@ -149,7 +174,8 @@ impl Context {
             sent_at: now,
             backlog,
         };
-        for node_id in (self.peers).select_by_probes(|link| link.handle_tick(now)) {
+        let is_stalled = self.lag.is_store_stalled();
+        for node_id in (self.peers).select_by_probes(|link| link.handle_tick(now, is_stalled)) {
             self.send_message(node_id, PeerMessage::Probe(probe));
         }
     }

@@ -11,6 +11,7 @@ mod peers;
 pub mod releases;
 mod scheduler;
 pub mod space;
+mod store_stall;
 pub mod tunnels;
 pub mod witnesses;
 
@@ -277,7 +278,14 @@ impl Context {
     /// Applies `update` to the store and accounts for it. Subscribers are not told.
     pub fn store_update(&mut self, update: Update<'_>) -> Result<Applied, StoreError> {
         let previous_position = self.store.get_applied_position();
-        let applied = self.store.apply_update(update)?;
+        let result = self.store.apply_update(update);
+        let is_busy = matches!(result, Err(StoreError::Busy));
+        if !update.append.is_empty() && (is_busy || result.is_ok()) {
+            let shard = self.get_shard(&update.mailbox_id);
+            let is_stalled = is_busy && !self.is_suspended(shard);
+            self.lag.store_stall.record_append(shard, is_stalled);
+        }
+        let applied = result?;
         let inserted_count = u64::from(applied.inserted_mask.count_ones());
         self.counters.inserted_cells += inserted_count;
         self.counters.duplicate_cells += update.append.len() as u64 - inserted_count;
