@@ -139,6 +139,16 @@ impl NodeTable {
         ids.filter(|id| !excluded.contains(id)).choose(rng)
     }
 
+    /// Returns a random responsive node that is not `excluded`, even an avoided one.
+    pub fn draw_responsive_node(&self, excluded: &[NodeId], rng: &mut impl Rng) -> Option<NodeId> {
+        let nodes = self
+            .nodes
+            .iter()
+            .filter(|node| !excluded.contains(&node.id));
+        let responsive = nodes.filter(|node| node.get_liveness() == Liveness::Responsive);
+        responsive.map(|node| node.id).choose(rng)
+    }
+
     pub fn is_absent(&self, id: NodeId) -> bool {
         (self.find_index(id)).is_ok_and(|index| self.nodes[index].is_absent)
     }

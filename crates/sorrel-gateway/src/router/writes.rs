@@ -216,11 +216,17 @@ impl Router {
     /// Sends the write to the next node that is no worse than `worst`. Returns whether it did.
     fn attempt_write(&mut self, tag: Tag, worst: Liveness, now: Instant) -> bool {
         let write = self.writes.get_mut(&tag).expect("the write is open");
-        while !write.attempted_nodes.is_full()
-            && let Some(node_id) =
-                self.nodes
-                    .choose_for_channel(&write.channel, &write.attempted_nodes, worst)
-        {
+        while !write.attempted_nodes.is_full() {
+            let (channel, excluded) = (&write.channel, &write.attempted_nodes);
+            // The earlier nodes have the channel cached. The last one differs between a device's
+            // retries, or in a partition they could all miss the side that has the shard's majority.
+            let drawn_id = (excluded.remaining_capacity() == 1)
+                .then(|| self.nodes.draw_responsive_node(excluded, &mut self.rng));
+            let node_id = (drawn_id.flatten())
+                .or_else(|| self.nodes.choose_for_channel(channel, excluded, worst));
+            let Some(node_id) = node_id else {
+                break;
+            };
             write.attempted_nodes.push(node_id);
             let node = self.nodes.get_mut(node_id);
             let body = UpstreamBody::from_write(write.class, write.channel, write.sealed.clone());

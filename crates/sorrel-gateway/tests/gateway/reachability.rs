@@ -1,5 +1,6 @@
 //! Which devices a router keeps while it cannot serve every mailbox, in virtual time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
@@ -29,6 +30,7 @@ struct PartitionHarness {
     has_failing_writes: bool,
     answers_pings: bool,
     probe_count: usize,
+    coordinator_indexes: BTreeSet<usize>,
     write_count: u64,
     now: Instant,
 }
@@ -54,6 +56,7 @@ impl PartitionHarness {
             has_failing_writes: true,
             answers_pings: true,
             probe_count: 0,
+            coordinator_indexes: BTreeSet::new(),
             write_count: 0,
             now,
         }
@@ -82,6 +85,9 @@ impl PartitionHarness {
                 GatewayLinkFrame::Ping => self.answers_pings.then_some(NodeLinkFrame::Pong),
                 GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
                     self.probe_count += usize::from(matches!(body, UpstreamBody::Subscribe(..)));
+                    if let UpstreamBody::Write(..) = body {
+                        self.coordinator_indexes.insert(index);
+                    }
                     let body = match body {
                         UpstreamBody::Subscribe(..) => respond(tag),
                         UpstreamBody::Write(..) if self.answers_pings => Some(UNAVAILABLE),
@@ -187,4 +193,11 @@ async fn sends_no_probe_while_most_links_are_open_and_no_request_fails() {
     harness.has_failing_writes = false;
     harness.run_seconds(10, SERVE_ALL);
     assert_eq!(harness.probe_count, 0);
+}
+
+#[tokio::test]
+async fn retries_of_a_write_reach_every_coordinator() {
+    let mut harness = PartitionHarness::start(4).await;
+    harness.run_seconds(30, SERVE_ALL);
+    assert_eq!(harness.coordinator_indexes.len(), 4);
 }
