@@ -8,6 +8,7 @@ mod demo;
 pub mod device;
 pub mod issuer;
 pub mod json;
+pub mod logging;
 pub mod output;
 pub mod push_receiver;
 mod server;

@@ -8,11 +8,13 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    match sorrel::cli::Arguments::parse().command.run() {
+    let exit_code = match sorrel::cli::Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             sorrel::output::print_note(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    sorrel::logging::flush_log();
+    exit_code
 }

@@ -15,5 +15,8 @@ pub fn print_line(line: impl Display) -> anyhow::Result<()> {
 
 /// Writes a diagnostic to standard error, and ignores a failure.
 pub fn print_note(note: impl Display) {
-    let _ = writeln!(io::stderr(), "{note}");
+    let _ = match crate::logging::find_error_writer() {
+        Some(mut writer) => writer.write_all(format!("{note}\n").as_bytes()),
+        None => writeln!(io::stderr(), "{note}"),
+    };
 }

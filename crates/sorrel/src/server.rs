@@ -1,6 +1,5 @@
 //! `sorrel node`, `sorrel gateway` and `sorrel notifier`.
 
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -13,10 +12,8 @@ use sorrel_net::process::listen_for_shutdown;
 use sorrel_node::{NodeError, check_node_config};
 use sorrel_notifier::{Notifier, check_notifier_config, load_notifier_config};
 use sorrel_relay::NodeConfig;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
-use tracing_subscriber::prelude::*;
 
+use crate::logging::{flush_log, install_logger};
 use crate::output::print_line;
 
 /// The commands that run a server process.
@@ -86,6 +83,7 @@ impl ServerCommand {
             std::thread::spawn(|| {
                 // An error means the same as the end of the input. Servers tolerate a sudden exit.
                 let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                flush_log();
                 std::process::exit(1);
             });
         }
@@ -164,27 +162,6 @@ fn run_notifier(config_file: &Path) -> Result<()> {
         notifier.shut_down().await;
         Ok(())
     })
-}
-
-fn install_logger(log_file: Option<&Path>) -> Result<()> {
-    let writer = match log_file {
-        None => BoxMakeWriter::new(io::stderr),
-        Some(path) => {
-            let file = File::options().create(true).append(true).open(path);
-            BoxMakeWriter::new(file.with_context(|| format!("cannot open {path:?}"))?)
-        }
-    };
-    // The Raft library logs each failed message. The control plane logs the outcomes.
-    let filter = Targets::new()
-        .with_default(LevelFilter::INFO)
-        .with_target("openraft", LevelFilter::OFF);
-    // By default a failed write is reported with `eprintln!`, which panics if standard error is the
-    // same closed pipe or is on the same full disk.
-    let builder = tracing_subscriber::fmt()
-        .log_internal_errors(false)
-        .with_ansi(false);
-    builder.with_writer(writer).finish().with(filter).init();
-    Ok(())
 }
 
 /// Threads that the caller starts later inherit the affinity.

@@ -1,6 +1,8 @@
 //! Processes whose diagnostics cannot be written, as after a closed pipe or on a full disk.
 
-use std::io::PipeWriter;
+use std::io::{PipeWriter, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
@@ -29,6 +31,19 @@ async fn cluster_up_runs_without_standard_error() {
 
 #[tokio::test]
 async fn servers_run_without_a_writable_log() {
+    assert_servers_run(|| create_closed_pipe().into()).await;
+}
+
+#[tokio::test]
+async fn servers_run_and_stop_while_nothing_reads_their_log() {
+    let (mut stream, _peer) = UnixStream::pair().unwrap();
+    stream.set_nonblocking(true).unwrap();
+    while stream.write(b"\n").is_ok() {}
+    stream.set_nonblocking(false).unwrap();
+    assert_servers_run(|| OwnedFd::from(stream.try_clone().unwrap()).into()).await;
+}
+
+async fn assert_servers_run(create_error_output: impl Fn() -> Stdio) {
     let directory = tempfile::tempdir().unwrap();
     let mut options = ClusterOptions::new(EXECUTABLE);
     options.node_count = 1;
@@ -39,7 +54,7 @@ async fn servers_run_without_a_writable_log() {
         let mut command = Command::new(EXECUTABLE);
         command.args([subcommand, "--config"]);
         command.arg(cluster.get_config_file(id)).kill_on_drop(true);
-        command.stderr(create_closed_pipe()).spawn().unwrap()
+        command.stderr(create_error_output()).spawn().unwrap()
     };
     let mut servers = [
         start_server("gateway", ProcessId::Gateway(0)),
