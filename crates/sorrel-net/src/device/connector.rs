@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
 use sorrel_wire::PROTOCOL_VERSION;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
@@ -22,7 +23,8 @@ use crate::tls;
 const FALLBACK_DELAY_DIVISOR: u32 = 4;
 const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 
-/// Bounds the work of one [`GatewayConnector::connect`] call when the whole relay is down.
+/// These bound the work of one [`GatewayConnector::connect`] call when the whole relay is down.
+const MAX_ROUTE_COUNT: usize = 32;
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// Connects to the gateways of one relay. Clones share the URL and the TLS configuration.
@@ -114,7 +116,7 @@ impl GatewayConnector {
         Self::new(url).with_proxy(self.proxy.clone())
     }
 
-    /// Races the addresses of up to four of the URL's gateways, and runs up to four handshakes. The
+    /// Races the addresses of up to 32 of the URL's gateways, and runs up to four handshakes. The
     /// first message on the socket has the relay key.
     ///
     /// If all fail, an error that a gateway reported takes precedence over a network error.
@@ -144,13 +146,19 @@ impl GatewayConnector {
         let first_index = options
             .first_gateway_index
             .unwrap_or_else(|| rand::random::<u32>() as usize);
-        let rotation = gateways.iter().cycle();
-        let rotation = rotation.skip(first_index % gateways.len().max(1));
-        (rotation.take(gateways.len().min(MAX_ATTEMPT_COUNT)))
-            .map(|gateway| self.proxy.find_route(gateway))
+        (list_gateway_indexes(first_index, gateways.len()).take(MAX_ROUTE_COUNT))
+            .map(|index| self.proxy.find_route(&gateways[index]))
             .collect::<Result<_, _>>()
             .map_err(|error| ConnectError::Io(io::Error::other(error)))
     }
+}
+
+/// Returns each index below `count` once. The order alternates between two halves of the list, so
+/// that the first few are not in one zone, whether the URL groups the zones or interleaves them.
+fn list_gateway_indexes(first_index: usize, count: usize) -> impl Iterator<Item = usize> {
+    let half_count = count.div_ceil(2);
+    let offsets = (0..half_count).interleave(half_count..count);
+    offsets.map(move |offset| (first_index % count + offset) % count)
 }
 
 /// Runs one handshake at a time, since each costs a gateway a key exchange and the link 4 kB. The

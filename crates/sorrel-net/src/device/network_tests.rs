@@ -157,6 +157,20 @@ async fn tries_the_next_address_of_a_name_after_a_rejection() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn passes_many_adjacent_gateways_that_are_down_or_refuse() {
+    let relay = Relay::create();
+    // A bound socket that does not listen refuses connections, and keeps its port.
+    let closed_socket = TcpSocket::new_v4().unwrap();
+    closed_socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let closed_address = closed_socket.local_addr().unwrap();
+    for (address, count) in [(closed_address, 15), (start_overloaded_gateway(), 6)] {
+        let mut gateways = vec![address; count];
+        gateways.resize(16, relay.start_gateway());
+        connect(&relay.create_connector(&gateways)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn starts_a_second_handshake_before_a_silent_one_times_out() {
     let (relay, silent_listener) = (Relay::create(), bind_loopback());
     let gateways = [silent_listener.local_addr().unwrap(), relay.start_gateway()];
