@@ -1,11 +1,12 @@
-"""Devices use a gateway that can serve them, and a gateway that can serve them accepts them."""
+"""Devices leave a gateway or node that half works, and a gateway that can serve them accepts them."""
 
 import time
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, count_unsent_blobs, create_groups
-from harness.processes import wait_until
+from harness.devices import Session, count_unsent_blobs, create_group, create_groups
+from harness.faults import stall_fsync
+from harness.processes import MIB, SETUP_TIMEOUT_S, map_in_parallel, require_condition, wait_until
 
 
 @pytest.mark.parametrize("node_count", [0, 1])
@@ -42,3 +43,44 @@ def test_gateway_is_healthy_while_half_of_the_nodes_have_every_majority(root, ti
 
     assert wait_until(lambda: cluster.is_healthy("gateway-0"), timeout_s)
     assert count_unsent_blobs(senders, timeout_s) == 0
+
+
+def test_gateway_returns_from_the_node_list_of_a_removed_node(root, has_trigger, timeout_s):
+    cluster = Cluster(root, options=["--shards", "16"]).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    cluster.stop_processes("node-0", "gateway-0")
+    new_nodes = cluster.add_nodes("abc")
+    cluster.start_processes(*new_nodes)
+    config_file = cluster.directory / "gateway-0" / "config.toml"
+    deployed_config = config_file.read_text()
+    cluster.run_command("remove", 0, 1, 2, f"--timeout={SETUP_TIMEOUT_S}s")
+    config_file.write_text(deployed_config)
+    cluster.stop_processes("node-1", "node-2")
+
+    log_file = root / "gateway-0.log"
+    log_file.unlink()
+    if has_trigger:
+        cluster.network.partition_hosts(["gateway-0", "node-0"], new_nodes)
+        cluster.start_processes("node-0")
+    cluster.start_processes("gateway-0")
+    require_condition(lambda: "node list changed" in log_file.read_text(), "no node has answered")
+    cluster.network.heal_partitions()
+
+    assert phone.try_send(b"note", timeout_s)
+
+
+def test_connected_devices_receive_while_one_disk_hangs(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    (bulk_sender, _), *groups = create_groups(cluster, 7)
+    sessions = [Session(recipient) for _, recipient in groups]
+    for session in sessions:
+        session.require_event("synced")
+    if has_trigger:
+        name = max(cluster.nodes, key=lambda name: cluster.get_metric(name, "subscriptions"))
+        stall_fsync(cluster.processes[name].pid)
+
+    # More than the log's buffer, and then more than a subscription's credit.
+    bulk_sender.send_blobs([bytes(4 * MIB)] * 12)
+    map_in_parallel(lambda group: group[0].send_blobs([bytes(4 * MIB)]), groups)
+
+    assert wait_until(lambda: all(s.list_events("blob") for s in sessions), timeout_s)

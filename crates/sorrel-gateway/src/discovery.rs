@@ -1,15 +1,18 @@
 //! Follows the cluster's node list by asking one node at a time, and reports the gateway's settings
 //! and load with each query.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rand::seq::SliceRandom;
-use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
+use rand::seq::{IteratorRandom, SliceRandom};
+use sorrel_net::link::{Link, LinkConnector, LinkReader, LinkSender};
 use sorrel_net::{AccessToken, RELEASE_VERSION};
 use sorrel_wire::codec;
 use sorrel_wire::discovery::{GatewayQuery, GatewayReport, NodeListAnswer, NodeListQuery};
+use sorrel_wire::frame::NodeId;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{GatewayConfig, NodeAddress};
@@ -22,6 +25,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const QUERIES_PER_LINK: u32 = 5;
 
 const MAX_DIALS_PER_ROUND: usize = 16;
+const MAX_UNLISTED_DIAL_COUNT: usize = 4;
 
 /// An older map counts once no node has had the known one for this long: the disks were erased.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,6 +39,11 @@ pub(crate) struct Discovery {
     shedder: Shedder,
     /// An idle link, and the number of queries that it has left.
     link: Option<(LinkReader, LinkSender, u32)>,
+    /// Every node that was configured or listed. The list in use may come from a removed node with an
+    /// old map, and then only these lead back to the cluster.
+    known_nodes: BTreeSet<(NodeId, String)>,
+    /// Dials of known nodes that are not listed. Most are gone, so no query waits for them.
+    unlisted_dials: JoinSet<Option<Link>>,
     /// The newest map version, and when a node last had it.
     newest: Option<(u64, Instant)>,
 }
@@ -51,6 +60,8 @@ impl Discovery {
             process_nonce: rand::random(),
             shedder,
             link: None,
+            known_nodes: BTreeSet::new(),
+            unlisted_dials: JoinSet::new(),
             newest: None,
         }
     }
@@ -79,17 +90,22 @@ impl Discovery {
         let mut nodes: Vec<_> = nodes.map(|node| (node.id, node.address.clone())).collect();
         nodes.sort();
         let query = NodeListQuery::from_nodes(config.aperture.gateway_index, &nodes);
+        self.known_nodes.extend(nodes.iter().cloned());
+        while let Some(result) = self.unlisted_dials.try_join_next() {
+            if let Ok(Some(link)) = result {
+                self.set_link(link, 1);
+            }
+        }
         if let Some(answer) = self.query_link(query).await {
             return Some(answer);
         }
         nodes.shuffle(&mut rand::rng());
         for (node_id, address) in nodes.iter().take(MAX_DIALS_PER_ROUND) {
-            let dial = self.connector.connect_control(address, *node_id);
-            let Ok(Ok(link)) = timeout(QUERY_TIMEOUT, dial).await else {
+            let Some(link) = dial_node(&self.connector, *node_id, address).await else {
+                self.dial_unlisted_nodes(&nodes);
                 continue;
             };
-            let (reader, sender) = link.split(SEND_QUEUE_BYTES);
-            self.link = Some((reader, sender, QUERIES_PER_LINK));
+            self.set_link(link, QUERIES_PER_LINK);
             if let Some(answer) = self.query_link(query).await {
                 return Some(answer);
             }
@@ -98,6 +114,26 @@ impl Discovery {
     }
 
     /// Closes the link unless its answer is current.
+    fn dial_unlisted_nodes(&mut self, listed_nodes: &[(NodeId, String)]) {
+        if !self.unlisted_dials.is_empty() {
+            return;
+        }
+        let unlisted = (self.known_nodes.iter()).filter(|node| !listed_nodes.contains(node));
+        for (node_id, address) in unlisted
+            .cloned()
+            .sample(&mut rand::rng(), MAX_UNLISTED_DIAL_COUNT)
+        {
+            let connector = self.connector.clone();
+            (self.unlisted_dials)
+                .spawn(async move { dial_node(&connector, node_id, &address).await });
+        }
+    }
+
+    fn set_link(&mut self, link: Link, query_count: u32) {
+        let (reader, sender) = link.split(SEND_QUEUE_BYTES);
+        self.link = Some((reader, sender, query_count));
+    }
+
     async fn query_link(&mut self, node_list: NodeListQuery) -> Option<NodeListAnswer> {
         let (mut reader, sender, query_count) = self.link.take()?;
         let node_count = self.config.borrow().nodes.len();
@@ -138,4 +174,9 @@ impl Discovery {
             .or(self.newest);
         version.is_some()
     }
+}
+
+async fn dial_node(connector: &LinkConnector, node_id: NodeId, address: &str) -> Option<Link> {
+    let dial = connector.connect_control(address, node_id);
+    timeout(QUERY_TIMEOUT, dial).await.ok()?.ok()
 }
