@@ -108,6 +108,12 @@ impl Budget {
         ))
     }
 
+    /// Returns a value that the open connections of one address share. Exempt addresses have none.
+    pub(crate) fn get_address_id(&self) -> Option<usize> {
+        let state = self.0.lock().expect("budgets do not panic");
+        (state.address.as_ref()).map(|(address, _)| Arc::as_ptr(&address.0).addr())
+    }
+
     /// Charges a frame. Returns for how long the connection must not be read, or the frame's answer.
     /// An ack is never refused.
     pub(crate) fn charge_frame(

@@ -142,6 +142,9 @@ pub struct Limits {
     pub worker_window_bytes: ByteSize,
     /// Unsent output of one worker thread. Above it, the connections with the most are closed.
     pub worker_output_bytes: ByteSize,
+    /// Incomplete messages of one worker thread, at 256 KiB each. Above it, connections of the
+    /// addresses with the most are closed.
+    pub worker_input_bytes: ByteSize,
 }
 
 /// Delays and deadlines, written like `"50ms"` or `"90s"`.
@@ -231,6 +234,7 @@ impl Default for Limits {
             worker_request_bytes: ByteSize::mib(128),
             worker_window_bytes: ByteSize::kib(256),
             worker_output_bytes: ByteSize::mib(256),
+            worker_input_bytes: ByteSize::mib(384),
         }
     }
 }

@@ -152,6 +152,7 @@ fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {
         ),
         ("limits.worker_request_bytes", limits.worker_request_bytes),
         ("limits.worker_output_bytes", limits.worker_output_bytes),
+        ("limits.worker_input_bytes", limits.worker_input_bytes),
     ] {
         check_range(key, size.as_u64(), MIN_QUEUE_SIZE.as_u64()..)?;
     }
@@ -219,6 +220,7 @@ impl GatewayConfig {
             ),
             ("limits.worker_request_bytes", limits.worker_request_bytes),
             ("limits.worker_output_bytes", limits.worker_output_bytes),
+            ("limits.worker_input_bytes", limits.worker_input_bytes),
         ];
         keys.into_iter()
             .find_map(|(key, size)| (size.as_u64() < CELL_BYTES as u64).then_some(key))

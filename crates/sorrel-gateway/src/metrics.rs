@@ -59,6 +59,8 @@ pub struct Metrics {
     pub wills: Counter,
     pub request_bytes: Gauge,
     pub output_bytes: Gauge,
+    pub input_bytes: Gauge,
+    pub evicted_partial_messages: Counter,
 }
 
 impl ReasonCounter {
@@ -160,6 +162,8 @@ impl Metrics {
             wills: Counter::default(),
             request_bytes: Gauge::default(),
             output_bytes: Gauge::default(),
+            input_bytes: Gauge::default(),
+            evicted_partial_messages: Counter::default(),
         }
     }
 
@@ -206,6 +210,8 @@ impl Metrics {
             wills: "Connections that ended with a will, which wakes their device",
             request_bytes: "Memory held by unanswered writes",
             output_bytes: "Memory held by unsent output to devices",
+            input_bytes: "Most memory that incomplete messages from devices may hold",
+            evicted_partial_messages: "Connections that were closed because that reached its limit",
         }
         self.low_volume_writes
             .register("light_writes", &mut registry);

@@ -444,7 +444,10 @@ impl Worker {
             let was_blocked = socket.get_unflushed_bytes() > 0;
             match router.poll_directive(id, context.waker(), now) {
                 Directive::Close(reason) => return Poll::Ready(Ok(Departure::Close(reason))),
-                Directive::Pause => return Poll::Pending,
+                Directive::Pause => {
+                    router.set_partial_message(id, socket.has_buffered_input(), now);
+                    return Poll::Pending;
+                }
                 Directive::Read => {}
             }
             // A connection that has just had traffic moves more load than a silent one.
@@ -462,6 +465,7 @@ impl Worker {
                 router.handle_device_message(id, &message, now);
                 continue;
             }
+            router.set_partial_message(id, socket.has_buffered_input(), now);
             if socket.get_received_bytes() > previous_bytes {
                 router.handle_partial_input(id, now);
             }

@@ -8,6 +8,7 @@ mod connections;
 mod failover;
 mod nodes;
 mod notifier;
+mod partial_messages;
 mod reachability;
 mod rebalancing;
 mod redemptions;
@@ -43,6 +44,7 @@ use self::connections::{ConnectionTable, IDLE_CHECK_SLICE_COUNT, Origin};
 use self::failover::SubscriptionFailover;
 use self::nodes::NodeTable;
 use self::notifier::NotifierQueue;
+use self::partial_messages::PartialMessages;
 use self::reachability::ReachabilityProbes;
 use self::redemptions::LEDGER_TAG;
 use self::subscriptions::Subscription;
@@ -85,6 +87,7 @@ pub struct Router {
     subscriptions: HashMap<Tag, Subscription, foldhash::fast::FixedState>,
     failovers: BTreeMap<NodeId, SubscriptionFailover>,
     probes: ReachabilityProbes,
+    partial_messages: PartialMessages,
     /// Memory held by `writes`.
     request_bytes: usize,
     window: WriteWindow,
@@ -97,8 +100,8 @@ pub struct Router {
     limits: Limits,
     timeouts: Timeouts,
     metrics: Arc<Metrics>,
-    /// This worker's contributions to the `request_bytes` and `output_bytes` gauges.
-    reported_bytes: [i64; 2],
+    /// This worker's contributions to the `request_bytes`, `output_bytes` and `input_bytes` gauges.
+    reported_bytes: [i64; 3],
     rng: StdRng,
     ticked_at: Instant,
     writes_checked_at: Instant,
@@ -117,6 +120,7 @@ impl Router {
             subscriptions: HashMap::default(),
             failovers: BTreeMap::new(),
             probes: ReachabilityProbes::new(now),
+            partial_messages: PartialMessages::default(),
             request_bytes: 0,
             window: WriteWindow::new(config.limits.worker_window_bytes.as_u64() as usize),
             queue: FairQueue::default(),
@@ -128,7 +132,7 @@ impl Router {
             limits: config.limits,
             timeouts: config.timeouts,
             metrics,
-            reported_bytes: [0; 2],
+            reported_bytes: [0; 3],
             rng,
             ticked_at: now,
             writes_checked_at: now,
@@ -172,6 +176,7 @@ impl Router {
             self.cancel_subscription(tag);
         }
         self.execute_will(id);
+        self.partial_messages.remove(&id);
         self.connections.remove(id);
         self.metrics.connections.dec();
     }
@@ -218,7 +223,13 @@ impl Router {
 
     /// Returns what the connection's task does next, and wakes `waker` when it has more to do.
     pub fn poll_directive(&mut self, id: ConnectionId, waker: &Waker, now: Instant) -> Directive {
-        self.connections.poll_directive(id, waker, now)
+        match self.connections.poll_directive(id, waker, now) {
+            Directive::Read if self.is_input_blocked(id) => {
+                waker.wake_by_ref();
+                Directive::Pause
+            }
+            directive => directive,
+        }
     }
 
     /// Handles bytes from a device that complete no message.
@@ -346,7 +357,12 @@ impl Router {
             self.idle_checked_at = now;
             self.connections.close_idle(now, &self.timeouts);
         }
-        let bytes = [self.request_bytes, self.connections.get_output_bytes()].map(|b| b as i64);
+        let bytes = [
+            self.request_bytes,
+            self.connections.get_output_bytes(),
+            self.get_input_bytes(),
+        ]
+        .map(|b| b as i64);
         let reported_bytes = std::mem::replace(&mut self.reported_bytes, bytes);
         self.metrics
             .request_bytes
@@ -354,6 +370,9 @@ impl Router {
         self.metrics
             .output_bytes
             .inc_by(bytes[1] - reported_bytes[1]);
+        self.metrics
+            .input_bytes
+            .inc_by(bytes[2] - reported_bytes[2]);
     }
 
     /// Returns whether [`Self::handle_tick`] has nothing to do but to ping unused links.

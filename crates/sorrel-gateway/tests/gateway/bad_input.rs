@@ -3,9 +3,12 @@
 use sorrel_net::AccessToken;
 use sorrel_net::credentials::TrustAnchor;
 use sorrel_net::device::{CloseReason, ConnectError};
+use sorrel_net::listener::bind_listener;
 use sorrel_wire::channel::ChannelHeader;
 use sorrel_wire::frame::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::TcpSocket;
+use tokio::sync::oneshot;
 
 use crate::harness::*;
 
@@ -146,4 +149,59 @@ async fn drops_a_node_link_that_sends_a_malformed_frame() {
         .unwrap();
     harness.receive_request().await.answer(create_response(1));
     assert_eq!(device.receive().await, (1, create_response(1)));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn limits_incomplete_messages_and_spares_another_address() {
+    let mut harness = Harness::start(|config| {
+        config.limits.worker_input_bytes = bytesize::ByteSize::mib(2);
+        config.exempt_networks.clear();
+    })
+    .await;
+    let mut devices = Vec::new();
+    for index in 0..9 {
+        let source_ip = [127, 0, 0, if index == 0 { 2 } else { 1 }];
+        devices.push(start_partial_message(&harness, source_ip).await);
+        if index < 8 {
+            (harness.wait_for_metric("input_bytes", (index + 1) * 2 * MAX_MESSAGE_BYTES)).await;
+        }
+    }
+    (harness.wait_for_metric("input_bytes", 7 * 2 * MAX_MESSAGE_BYTES)).await;
+    for (device, _) in devices.drain(1..3) {
+        device.assert_closed(CloseReason::Idle).await;
+    }
+    for (_, resume_upload) in devices.iter_mut() {
+        resume_upload.take().unwrap().send(()).unwrap();
+        harness.receive_request().await;
+    }
+    harness.wait_for_metric("input_bytes", 0).await;
+}
+
+/// Sends a write through a proxy at `source_ip`, which withholds its end until it is told to resume.
+#[cfg(target_os = "linux")]
+async fn start_partial_message(
+    harness: &Harness,
+    source_ip: [u8; 4],
+) -> (Device, Option<oneshot::Sender<()>>) {
+    const PASSED_BYTES: u64 = 24_000;
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut url = harness.url.clone();
+    url.gateways = vec![listener.local_addr().unwrap().into()];
+    let gateway_address = harness.gateway.get_listen_address();
+    let (resume_sender, resume_receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let (mut input, mut output) = listener.accept().await?.0.into_split();
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((source_ip, 0).into())?;
+        let (mut reader, mut writer) = socket.connect(gateway_address).await?.into_split();
+        tokio::spawn(async move { copy(&mut reader, &mut output).await });
+        copy(&mut (&mut input).take(PASSED_BYTES), &mut writer).await?;
+        let _ = resume_receiver.await;
+        copy(&mut input, &mut writer).await
+    });
+    let mut device = Device::connect(&url).await.unwrap();
+    device.receive_frame().await;
+    device.send(1, create_write(0, 30_000)).await;
+    (device, Some(resume_sender))
 }

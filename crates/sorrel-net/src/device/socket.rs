@@ -183,6 +183,11 @@ impl MessageSocket {
         self.get_metered_stream().received_bytes
     }
 
+    /// Returns whether the socket keeps a read buffer, for input that it has not returned.
+    pub fn has_buffered_input(&self) -> bool {
+        matches!(&self.state, Some(State::Active(websocket)) if websocket.get_ref().unparsed_bytes > 0)
+    }
+
     /// Asks the kernel for progress that reading does not show. It costs a system call.
     pub fn sample_transfer(&mut self) -> TransferSample {
         self.get_metered_stream().sample_transfer()
@@ -276,7 +281,10 @@ impl MessageSocket {
         // After a protocol error this fails, because the library has queued its own close frame.
         let _ = websocket.start_send_unpin(Message::close(code, ""));
         websocket.flush().await?;
-        let mut stream = websocket.get_mut().get_stream();
+        let stream = websocket.get_mut().stream.take();
+        let mut stream = stream.expect("an active state has a stream");
+        // The peer decides how long the rest takes, so it must not hold the buffers.
+        drop(self);
         stream.shutdown().await?;
         tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await?;
         Ok(())
