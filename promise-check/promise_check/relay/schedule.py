@@ -8,10 +8,13 @@ from ..commands import CommandError
 from .cluster import Cluster
 from .data_faults import DATA_FAULTS, EXCESSIVE_FAULTS, VOLUME_FAULTS
 from .injector import Fault, Injector
-from .transient_faults import TRANSIENT_FAULTS
+from .transient_faults import TRACING_FAULTS, TRANSIENT_FAULTS
 
 DEFAULT_FAULTS = TRANSIENT_FAULTS + DATA_FAULTS
-FAULTS = {fault.__name__: fault for fault in DEFAULT_FAULTS + VOLUME_FAULTS + EXCESSIVE_FAULTS}
+FAULTS = {
+    fault.__name__: fault
+    for fault in DEFAULT_FAULTS + VOLUME_FAULTS + TRACING_FAULTS + EXCESSIVE_FAULTS
+}
 
 
 async def inject_faults(cluster: Cluster, faults: list[Fault], end_time: float) -> None:

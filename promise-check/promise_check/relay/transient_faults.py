@@ -1,9 +1,13 @@
 """Faults that destroy no synced data, so any number of nodes may have them."""
 
+import asyncio
 import signal
 
+from ..commands import CommandError
 from .injector import Fault, Injector, exclude_servers
 from .network import DEVICES
+
+LONG_FAULT_DURATION_S = 15
 
 
 async def crash_minority(injector: Injector) -> None:
@@ -72,6 +76,34 @@ async def partition_minority(injector: Injector) -> None:
     injector.heal_network()
 
 
+async def isolate_gateway(injector: Injector) -> None:
+    """It keeps no node or a minority, for long enough to disconnect its devices."""
+    cluster = injector.cluster
+    servers = [injector.random.choice(cluster.gateways)]
+    servers += injector.random.choice([[], injector.choose_minority()])
+    injector.isolate_nodes(servers, exclude_servers(cluster.nodes + cluster.gateways, servers))
+    await asyncio.sleep(LONG_FAULT_DURATION_S)
+    injector.heal_network()
+
+
+async def stall_fsync(injector: Injector) -> None:
+    """One node's fsync hangs, for long enough to end its subscriptions."""
+    [node] = injector.choose_nodes(1)
+    injector.record_step("stall the fsync of", [node])
+    tracer = await asyncio.create_subprocess_exec(
+        *("strace", "-f", "-qq", "-o/dev/null", f"-p{node.get_pid()}", "-etrace=fsync,fdatasync"),
+        "-einject=fsync,fdatasync:delay_enter=2000s",
+    )
+    try:
+        await asyncio.sleep(LONG_FAULT_DURATION_S)
+    finally:
+        if tracer.returncode is not None:
+            raise CommandError(f"strace exited with {tracer.returncode}")
+        tracer.terminate()
+        await tracer.wait()
+    injector.record_step("resume the fsync of", [node])
+
+
 async def partition_all_nodes(injector: Injector) -> None:
     for node in injector.cluster.nodes:
         injector.isolate_nodes([node], exclude_servers(injector.cluster.nodes, [node]))
@@ -116,8 +148,12 @@ TRANSIENT_FAULTS: list[Fault] = [
     crash_gateways,
     pause_servers,
     partition_minority,
+    isolate_gateway,
     partition_all_nodes,
     block_one_direction,
     delay_nodes,
     drop_confirmations,
 ]
+
+TRACING_FAULTS: list[Fault] = [stall_fsync]
+"""They need `strace`, and the permission to attach it."""
