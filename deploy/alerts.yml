@@ -173,7 +173,7 @@ groups:
         labels:
           severity: ticket
         annotations:
-          summary: "No fsync completes in time, so the node confirms nothing. Restart no other node until it is fixed."
+          summary: "No fsync completes in time, or a read hangs. Restart no other node until it is fixed."
       - alert: SorrelNodeRejoined
         # `increase` misses what a process has counted before its first scrape.
         expr: increase(sorrel_node_rejoins_total[1h]) > 0 or sorrel_node_rejoins_total > 0 unless sorrel_node_rejoins_total offset 1h

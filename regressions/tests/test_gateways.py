@@ -6,7 +6,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, count_unsent_blobs, create_group, create_groups
 from harness.faults import stall_fsync
-from harness.processes import MIB, SETUP_TIMEOUT_S, map_in_parallel, require_condition, wait_until
+from harness.processes import SETUP_TIMEOUT_S, require_condition, wait_until
 
 
 @pytest.mark.parametrize("node_count", [0, 1])
@@ -69,18 +69,17 @@ def test_gateway_returns_from_the_node_list_of_a_removed_node(root, has_trigger,
     assert phone.try_send(b"note", timeout_s)
 
 
-def test_connected_devices_receive_while_one_disk_hangs(root, has_trigger, timeout_s):
+def test_devices_leave_a_node_whose_disk_hangs(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
-    (bulk_sender, _), *groups = create_groups(cluster, 7)
-    sessions = [Session(recipient) for _, recipient in groups]
-    for session in sessions:
-        session.require_event("synced")
+    phone, laptop = create_group(cluster, "phone laptop")
+    session = Session(laptop)
+    session.require_event("synced")
+    name = max(cluster.nodes, key=lambda name: cluster.get_metric(name, "subscriptions"))
+
     if has_trigger:
-        name = max(cluster.nodes, key=lambda name: cluster.get_metric(name, "subscriptions"))
         stall_fsync(cluster.processes[name].pid)
+        phone.send_blobs([b"write that waits for the disk"])
+        assert wait_until(lambda: cluster.get_metric(name, "subscriptions") == 0, timeout_s)
+    phone.send_blobs([b"note"])
 
-    # More than the log's buffer, and then more than a subscription's credit.
-    bulk_sender.send_blobs([bytes(4 * MIB)] * 12)
-    map_in_parallel(lambda group: group[0].send_blobs([bytes(4 * MIB)]), groups)
-
-    assert wait_until(lambda: all(s.list_events("blob") for s in sessions), timeout_s)
+    assert wait_until(lambda: b"note" in session.list_blobs(), timeout_s)

@@ -21,7 +21,7 @@ def test_node_with_hung_fsync_is_unhealthy(root, has_traffic, timeout_s):
     assert wait_until(lambda: not cluster.is_healthy("node-0"), timeout_s)
     status = cluster.get_status()
     assert not status["is_replicated"]
-    assert "node_ids=[0] cannot write to their disks" in status["problems"]
+    assert "node_ids=[0] cannot write to or read from their disks" in status["problems"]
     tracer.terminate()
     cluster.wait_until_healthy()
 

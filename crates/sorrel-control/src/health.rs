@@ -49,9 +49,10 @@ pub fn list_refusal_problems(reports: &Reports, gateways: &[GatewayStatus]) -> V
         "refuse appends for lack of space",
         &|report| report.status.shard_count > 0 && report.status.space_level > SpaceLevel::Normal,
     ));
-    problems.extend(describe_nodes("cannot write to their disks", &|report| {
-        !report.is_writable
-    }));
+    problems.extend(describe_nodes(
+        "cannot write to or read from their disks",
+        &|report| !report.is_writable,
+    ));
     let key_epochs = gateways.iter().map(|gateway| gateway.report.key_epoch);
     for key_epoch in BTreeSet::from_iter(key_epochs) {
         let text = format!("lack key_epoch={key_epoch}, which a gateway announces");

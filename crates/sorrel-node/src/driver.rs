@@ -352,9 +352,9 @@ fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
     }
     match (previous.is_disk_stalled, status.is_disk_stalled) {
         (false, true) => {
-            tracing::error!("no fsync completes in time, so this node confirms no write")
+            tracing::error!("the disk is stalled: a read hangs, or no fsync completes in time")
         }
-        (true, false) => tracing::info!("fsync completes in time again"),
+        (true, false) => tracing::info!("the disk responds in time again"),
         _ => {}
     }
     if status.space_level != previous.space_level {

@@ -58,7 +58,7 @@ fn list_gauges(status: &NodeStatus) -> [Sample; 22] {
         ("shards", "Shards of which this node is a replica", status.shard_count as u64),
         ("voting_shards", "Shards in which it votes", status.voting_shard_count as u64),
         ("serving_shards", "Shards in which it votes and hears a majority", status.serving_shard_count as u64),
-        ("disk_stalled", "1 while no fsync completes within 2 s", status.is_disk_stalled.into()),
+        ("disk_stalled", "1 while no fsync completes within 2 s, or a read has waited 12 s", status.is_disk_stalled.into()),
         ("synced_shards", "Shards that are caught up", status.synced_shard_count as u64),
         ("incoming_shards", "Shards being copied or joined", status.incoming_shard_count as u64),
         ("silent_peers", "Neighbors without a heartbeat", status.silent_peers.len() as u64),

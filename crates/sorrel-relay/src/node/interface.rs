@@ -179,14 +179,14 @@ pub struct NodeStatus {
     /// For this node's metrics only.
     #[serde(skip)]
     pub merges: MergeStatus,
-    /// The shards in which it votes and hears a majority of voters, unless its store is stalled. For this process only.
+    /// The shards in which it votes and hears a majority of voters. For this process only.
     #[serde(skip)]
     pub serving_shard_count: usize,
     /// Its map lists it, and has been compared with a peer's if it has no shard to vote in. For this
     /// process only.
     #[serde(skip)]
     pub is_confirmed_member: bool,
-    /// Its writes do not become durable in time. The driver sets it, for this process only.
+    /// A read hangs, or the driver has found that writes do not become durable in time. For this process only.
     #[serde(skip)]
     pub is_disk_stalled: bool,
 }

@@ -187,7 +187,6 @@ impl<S: Store + 'static> Node<S> {
         let context: &Context = &self.state;
         let usage = context.store.get_usage();
         let own_shards = context.list_own_shards();
-        let is_store_stalled = context.lag.is_store_stalled();
         NodeStatus {
             map_version: context.map.get_version(),
             incarnation: context.identity.get_incarnation(),
@@ -216,10 +215,10 @@ impl<S: Store + 'static> Node<S> {
             },
             merges: usage.merges,
             serving_shard_count: (context.list_own_shards())
-                .filter(|(id, _)| context.has_lease(*id) && !is_store_stalled)
+                .filter(|(id, _)| context.has_lease(*id))
                 .count(),
             is_confirmed_member: context.is_confirmed_member(),
-            is_disk_stalled: false,
+            is_disk_stalled: context.lag.is_read_stalled(),
         }
     }
 

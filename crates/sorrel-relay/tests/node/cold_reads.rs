@@ -116,15 +116,15 @@ fn shed_ack_still_grants_its_credit() {
 fn read_that_does_not_finish_counts_as_a_stall() {
     let mut cold_node = ColdNode::start();
     cold_node.send_request(build_ack(1));
-    let mut serving_counts = Vec::new();
-    for tick_index in 0..50 {
+    let mut stall_flags = Vec::new();
+    for tick_index in 0..130 {
         let now = Duration::from_millis(100) * tick_index;
         cold_node.node.flush(now).unwrap();
-        serving_counts.push(cold_node.node.get_status().serving_shard_count);
+        stall_flags.push(cold_node.node.get_status().is_disk_stalled);
     }
-    assert_eq!([serving_counts[30], serving_counts[49]], [1, 0]);
+    assert_eq!([stall_flags[110], stall_flags[129]], [false, true]);
 
     cold_node.finish_reads();
-    cold_node.node.flush(6 * SECOND).unwrap();
-    assert_eq!(cold_node.node.get_status().serving_shard_count, 1);
+    cold_node.node.flush(14 * SECOND).unwrap();
+    assert!(!cold_node.node.get_status().is_disk_stalled);
 }

@@ -78,8 +78,13 @@ impl Lag {
     }
 
     /// Returns whether the store has made no progress for long enough to count as a backlog.
-    pub fn is_store_stalled(&self) -> bool {
+    fn is_store_stalled(&self) -> bool {
         self.store_stall.get_duration() >= MIN_OWN_STALL
+    }
+
+    /// Returns whether a read is the cause of such a stall.
+    pub fn is_read_stalled(&self) -> bool {
+        self.store_stall.get_read_duration() >= MIN_OWN_STALL
     }
 
     fn get_backlog(&self) -> Duration {

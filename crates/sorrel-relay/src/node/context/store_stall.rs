@@ -10,6 +10,10 @@ use sorrel_store::{LogPosition, PrefetchId, ShardId};
 
 use super::Context;
 
+/// The part of a read's wait that does not count. Every replica commits each write, but only one reads
+/// a backlog, so the peers may be as slow without showing it. A drive also retries a sector for seconds.
+const READ_GRACE_PERIOD: Duration = Duration::from_secs(8);
+
 #[derive(Default)]
 pub struct StoreStall {
     /// Of the answers that wait for an fsync.
@@ -34,10 +38,14 @@ impl StoreStall {
         }
     }
 
+    pub fn get_read_duration(&self) -> Duration {
+        self.read_head.wait.saturating_sub(READ_GRACE_PERIOD)
+    }
+
     /// Returns the longest time without progress.
     pub fn get_duration(&self) -> Duration {
         (self.busy_shards.values().copied())
-            .chain([self.commit_head.wait, self.read_head.wait])
+            .chain([self.commit_head.wait, self.get_read_duration()])
             .max()
             .unwrap_or_default()
     }
