@@ -27,7 +27,6 @@ def test_new_device_gets_later_blobs_while_a_member_sleeps(root, has_trigger, ti
     assert wait_until(lambda: b"new note" in session.list_blobs(), timeout_s)
 
 
-@pytest.mark.known_issue("13.2")
 def test_recovered_history_is_served(root, has_trigger, timeout_s):
     notes = create_notes(300 if has_trigger else 250)
     phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")

@@ -327,3 +327,27 @@ fn counts_a_device_that_has_answered_since_its_clone_joined() {
     evict_copies(&mut simulation, laptop);
     assert_eq!(simulation.get_status(phone).exclusive_count, 0);
 }
+
+#[test]
+fn serves_a_long_range_of_recovered_blobs() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, tablet] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 300);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(tablet);
+    for device in [phone, tablet] {
+        assert_eq!(simulation.prune(device), 300);
+    }
+    let laptop = simulation.add_device(phone);
+    simulation.run_until_converged();
+    simulation.destroy(tablet);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+    simulation.force_removal(phone, restored);
+
+    let desktop = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(desktop), blobs);
+}

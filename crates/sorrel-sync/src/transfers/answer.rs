@@ -8,9 +8,9 @@ use sorrel_wire::codec;
 
 use super::TransferInputs;
 use crate::context::Context;
-use crate::database::Database;
+use crate::database::{Database, Table};
 use crate::envelope::MessageKind;
-use crate::history::{FORK_STEP_LENGTH, History, StoredRecord};
+use crate::history::{BranchId, FORK_STEP_LENGTH, History, StoredRecord};
 use crate::identity::DeviceId;
 use crate::message::{LackedRecord, RecordCopy, RecordRange, ShareCopy};
 use crate::outbox::Outbox;
@@ -50,9 +50,13 @@ impl Progress {
         let mut index = 0;
         'ranges: while let Some(range) = self.ranges.get_mut(index) {
             let is_long = range.last.seq.saturating_sub(range.after_seq) > FORK_STEP_LENGTH;
-            let branch_id = history
-                .locate_record(range.get_last_id(), database)?
-                .filter(|_| is_long);
+            // A recovered record is also the base of the branch that its loss report began.
+            let last =
+                is_long.then(|| StoredRecord::load(Table::Record, range.get_last_id(), database));
+            let branch_id = last.transpose()?.flatten().map(|record| BranchId {
+                author: range.author,
+                index: record.branch_index,
+            });
             let mut reader = branch_id.map(|id| {
                 let stream = history.get_stream_of(id);
                 let after_seq = range.after_seq.max(stream.branches[id.index].pruned_seq);
