@@ -85,7 +85,7 @@ def find_repeated_ciphertext(data_directory: Path) -> list[Violation]:
     """Equal random-looking blocks on one node would pair the mailboxes that hold them."""
     first_locations: dict[bytes, str] = {}
     for path in _list_files(data_directory):
-        if path.name == RAFT_FILE_NAME or _is_unfinished_merge(path):
+        if path.name == RAFT_FILE_NAME or _is_unfinished_merge(path) or _is_manifest_copy(path):
             continue
         for match in SAMPLED_BLOCK.finditer(path.read_bytes()):
             block, location = match[1], f"{path} at offset {match.start()}"
@@ -124,6 +124,16 @@ def read_process_memory(pid: int) -> Iterator[bytes]:
                 for address in range(start, end, CHUNK_BYTES):
                     if (chunk := memory.read(min(CHUNK_BYTES, end - address))) != zeros:
                         yield chunk
+
+
+def _is_manifest_copy(path: Path) -> bool:
+    """The manifest is scanned, and an exact copy of it adds nothing."""
+    manifest_path = path.with_name("manifest")
+    return (
+        path.name == "manifest.copy"
+        and manifest_path.exists()
+        and path.read_bytes() == manifest_path.read_bytes()
+    )
 
 
 def _is_unfinished_merge(path: Path) -> bool:

@@ -108,3 +108,11 @@ def test_judges_log_line(tmp_path: Path, line: str, expected_rules: list[str]) -
     path.write_text(f"{line}\n")
     violations = blindness.find_log_violations(path, ["10.1.2.3"])
     assert [violation.rule for violation in violations] == expected_rules
+
+
+def test_accepts_only_an_exact_copy_of_the_manifest(tmp_path):
+    manifest = random.Random(1).randbytes(1 << 16)
+    (tmp_path / "manifest").write_bytes(manifest)
+    for copy, expected_count in [(manifest, 0), (manifest + b"x", 1)]:
+        (tmp_path / "manifest.copy").write_bytes(copy)
+        assert len(blindness.find_repeated_ciphertext(tmp_path)) == expected_count
