@@ -1,6 +1,7 @@
 """Upgrades from the programs of earlier releases."""
 
 import os
+import signal
 import time
 
 import pytest
@@ -11,9 +12,10 @@ from harness.devices import (
     assert_complete_or_told,
     create_group,
     create_notes,
+    decode_blobs,
     sync_devices,
 )
-from harness.processes import MIB, require_condition, wait_until
+from harness.processes import MIB, SORREL, require_condition, wait_until
 
 NOTES = create_notes(5)
 SMALL_QUOTA = ["--mailbox-quota", "1MiB"]
@@ -29,6 +31,37 @@ def fill_mailboxes(sender):
             "a mailbox is not full",
         )
         time.sleep(2)
+
+
+def test_rolling_upgrade_from_the_previous_release(root, previous_release):
+    cluster = Cluster(root, "abca", gateway_count=2, program=previous_release).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop")
+    # These two keep running the previous release, and the laptop sleeps through the upgrade.
+    phone_session, tablet_session = Session(phone), Session(tablet)
+    notes = []
+
+    def send_note():
+        notes.append(f"note {len(notes)}".encode())
+        phone_session.require_event("sent", key=phone_session.send_blob(notes[-1]))
+
+    cluster.program = SORREL
+    for name in cluster.nodes + cluster.gateways:
+        send_note()
+        cluster.stop_processes(name, signal_number=signal.SIGTERM)
+        send_note()
+        cluster.start_processes(name)
+        cluster.wait_until_healthy()
+    cluster.run_command("refresh")
+    cluster.reload_gateways()
+    send_note()
+    laptop.send_blobs([b"from the new release"])
+
+    assert "warning" not in cluster.run_command("status", "--wait").stderr
+    is_synced, inbox = laptop.receive_inbox()
+    assert is_synced and decode_blobs(inbox) == notes
+    tablet_session.require_event("blob", sender=laptop.get_id())
+    tablet_session.require_event("blob", seq=len(notes))
+    assert sorted(tablet_session.list_blobs()) == sorted([*notes, b"from the new release"])
 
 
 @pytest.mark.known_issue("10.1")
