@@ -1,6 +1,5 @@
 package sorrel
 
-import kotlin.coroutines.ContinuationInterceptor
 import kotlinx.coroutines.*
 
 // The limits of one call, which are those of one commit. Further sends wait for the next call.
@@ -12,62 +11,94 @@ private const val MAX_CALL_BYTES = 16L shl 20
  * costs about as much in JNA as the send itself does on the device.
  */
 internal class SendQueue(private val client: Client) {
-    private class Send(val blob: OutgoingBlob) {
-        val receipt = CompletableDeferred<SendReceipt>()
+    private sealed class Entry<T> {
+        val result = CompletableDeferred<T>()
     }
 
-    /** Guarded by its own monitor. A send stays until it has a result. */
-    private val sends = ArrayDeque<Send>()
+    private class Send(val blob: OutgoingBlob) : Entry<SendReceipt>()
+
+    /** It gets a call of its own. */
+    private class Batch(val blobs: List<OutgoingBlob>) : Entry<List<SendReceipt>>()
+
+    /** Guarded by its own monitor, as is `isClosed`. An entry stays until its call has ended. */
+    private val entries = ArrayDeque<Entry<*>>()
+    private var isClosed = false
 
     suspend fun send(data: ByteArray, key: String?): SendReceipt {
         // A bad key fails here, and not with the other sends.
         key?.let(FfiConverterString::toUtf8)
         // The caller may reuse its array after a cancellation.
-        val send = Send(OutgoingBlob(data.copyOf(), key))
-        if (synchronized(sends) { sends.add(send) && sends.size == 1 }) {
-            // On the caller's dispatcher, without its job: its cancellation must not affect others.
-            val dispatcher = currentCoroutineContext()[ContinuationInterceptor] ?: Dispatchers.Default
-            CoroutineScope(dispatcher).launch(start = CoroutineStart.UNDISPATCHED) { submitSends() }
-        }
-        return send.receipt.await()
+        return runEntry(Send(OutgoingBlob(data.copyOf(), key)))
     }
 
-    /** Waits until the sends so far have a result. */
-    suspend fun drain() {
-        val lastSend = synchronized(sends) { sends.lastOrNull() } ?: return
+    suspend fun sendBatch(blobs: List<OutgoingBlob>): List<SendReceipt> =
+        runEntry(Batch(blobs.map { it.copy(data = it.data.copyOf()) }))
+
+    /** Rejects further sends, and waits until those so far have a result. */
+    suspend fun close() {
+        val lastEntry = synchronized(entries) {
+            isClosed = true
+            entries.lastOrNull()
+        } ?: return
         client.resume()
-        lastSend.receipt.join()
+        lastEntry.result.join()
     }
 
-    private suspend fun submitSends() {
+    private suspend fun <T> runEntry(entry: Entry<T>): T {
+        val isFirst = synchronized(entries) {
+            if (isClosed) throw SorrelException.Permanent(ErrorKind.CLOSED, "the client is closed")
+            entries.add(entry) && entries.size == 1
+        }
+        if (isFirst) {
+            // Other callers depend on it, and this one may be cancelled, or block or close its dispatcher.
+            CoroutineScope(Dispatchers.IO).launch(start = CoroutineStart.UNDISPATCHED) { submitEntries() }
+        }
+        return entry.result.await()
+    }
+
+    private suspend fun submitEntries() {
         do {
-            val batch = listNextSends()
-            val results = runCatching { client.sendEach(batch.map { it.blob }) }
-            val hasMore = synchronized(sends) {
-                repeat(batch.size) { sends.removeFirst() }
-                sends.isNotEmpty()
-            }
-            results.fold({ completeSends(batch, it) }) { error ->
-                batch.forEach { it.receipt.completeExceptionally(error) }
-            }
+            val first = synchronized(entries) { entries.first() }
+            val hasMore = if (first is Batch) submitBatch(first) else submitSends(listNextSends())
         } while (hasMore)
     }
 
-    private fun listNextSends(): List<Send> = synchronized(sends) {
+    private suspend fun submitBatch(batch: Batch): Boolean {
+        val result = runCatching { client.submitBatch(batch.blobs) }
+        return removeEntries(1).also { batch.result.completeWith(result) }
+    }
+
+    private suspend fun submitSends(sends: List<Send>): Boolean {
+        val results = runCatching { client.sendEach(sends.map { it.blob }) }
+        val hasMore = removeEntries(sends.size)
+        results.fold({ completeSends(sends, it) }) { error ->
+            sends.forEach { it.result.completeExceptionally(error) }
+        }
+        return hasMore
+    }
+
+    /** Returns whether any entry remains. */
+    private fun removeEntries(entryCount: Int): Boolean = synchronized(entries) {
+        repeat(entryCount) { entries.removeFirst() }
+        entries.isNotEmpty()
+    }
+
+    private fun listNextSends(): List<Send> = synchronized(entries) {
         var totalBytes = 0L
-        val fittingSends = sends.asSequence().take(MAX_CALL_BLOBS).takeWhile {
+        val sends = entries.asSequence().take(MAX_CALL_BLOBS).takeWhile { it is Send }.filterIsInstance<Send>()
+        val fittingSends = sends.takeWhile {
             totalBytes += it.blob.data.size
             totalBytes <= MAX_CALL_BYTES
         }
         fittingSends.toList().ifEmpty { listOf(sends.first()) }
     }
 
-    private fun completeSends(batch: List<Send>, results: SendResults) {
+    private fun completeSends(sends: List<Send>, results: SendResults) {
         val receipts = results.receipts.iterator()
-        batch.forEachIndexed { index, send ->
+        sends.forEachIndexed { index, send ->
             when (val error = results.errors[index.toUInt()]) {
-                null -> send.receipt.complete(receipts.next())
-                else -> send.receipt.completeExceptionally(error)
+                null -> send.result.complete(receipts.next())
+                else -> send.result.completeExceptionally(error)
             }
         }
     }

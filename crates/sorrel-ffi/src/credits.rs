@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Weak};
 
+use crate::callback_gate::acquire_callback_permit;
+
 /// The app's way to its credit issuer.
 #[uniffi::export(with_foreign)]
 pub trait CreditSource: Send + Sync {
@@ -31,10 +33,14 @@ impl From<uniffi::UnexpectedUniFFICallbackError> for CreditSourceError {
 pub fn convert_source(source: &Arc<dyn CreditSource>) -> sorrel_client::CreditSource {
     let source = Arc::downgrade(source);
     sorrel_client::CreditSource::new(move |request| {
-        let source = Weak::upgrade(&source);
+        let source = Weak::clone(&source);
+        let fetch_tokens = move || {
+            let _permit = acquire_callback_permit()?;
+            Some(source.upgrade()?.fetch_tokens(request))
+        };
         async move {
-            let source = source.ok_or("the client is closed")?;
-            Ok(tokio::task::spawn_blocking(move || source.fetch_tokens(request)).await??)
+            let result = tokio::task::spawn_blocking(fetch_tokens).await?;
+            Ok(result.ok_or("the client is closed")??)
         }
     })
 }

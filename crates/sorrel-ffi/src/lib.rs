@@ -2,6 +2,7 @@
 //! guide. This crate only converts types: all behavior is the Rust client's.
 
 mod blob_data;
+mod callback_gate;
 mod client;
 mod credits;
 mod error;

@@ -9,6 +9,8 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Wake, Waker};
 use std::thread::{self, ThreadId};
 
+use crate::callback_gate::acquire_callback_permit;
+
 /// Runs `call`. Once this future has completed or is dropped, no other thread is waking it.
 pub async fn run_call<T>(call: impl Future<Output = T>) -> T {
     let guard = BarrierGuard(Arc::default());
@@ -41,6 +43,9 @@ impl Barrier {
 
 impl Wake for Barrier {
     fn wake(self: Arc<Self>) {
+        let Some(_permit) = acquire_callback_permit() else {
+            return;
+        };
         let thread_id = thread::current().id();
         let mut state = self.lock_state();
         let Some(foreign_waker) = state.foreign_waker.take() else {

@@ -5,6 +5,7 @@ import java.net.InetAddress
 import java.net.ServerSocket
 import java.net.URI
 import java.time.Duration
+import java.util.concurrent.Executors
 import kotlin.coroutines.EmptyCoroutineContext
 import kotlin.io.path.createTempDirectory
 import kotlin.test.*
@@ -31,6 +32,9 @@ fun main() {
         Group::sendsAfterResuming,
         Group::givesEachConcurrentSendItsOwnResult,
         Group::commitsPausedSendsAtShutdownBesideCancelledOne,
+        Group::numbersSendsAndBatchesInCallOrder,
+        Group::shutsDownOnBlockedDispatcherOfOpenSend,
+        Group::rejectsSendsThatFollowShutdown,
         Group::wakesOfflineDeviceAtItsPushEndpoint,
     )
     for (test in tests) {
@@ -189,6 +193,37 @@ private suspend fun Group.commitsPausedSendsAtShutdownBesideCancelledOne() = cor
     phone.shutdown()
     assertEquals(2UL, kept.await().seq)
     assertPermanent(ErrorKind.CLOSED) { phone.send(NOTE) }
+}
+
+private suspend fun Group.numbersSendsAndBatchesInCallOrder() = coroutineScope {
+    // The second send waits in the queue for the first, and the batch exceeds the client's queue.
+    phone.pause()
+    val calls = listOf(1, 1, 3000, 1).map { blobCount ->
+        async(start = CoroutineStart.UNDISPATCHED) {
+            if (blobCount == 1) listOf(phone.send(NOTE)) else phone.sendBatch(List(blobCount) { OutgoingBlob(NOTE) })
+        }
+    }
+    phone.resume()
+    assertEquals((1UL..3003UL).toList(), calls.awaitAll().flatten().map { it.seq })
+}
+
+private suspend fun Group.shutsDownOnBlockedDispatcherOfOpenSend() {
+    phone.pause()
+    Executors.newSingleThreadExecutor().asCoroutineDispatcher().use { mainThread ->
+        withContext(mainThread) {
+            val send = async(start = CoroutineStart.UNDISPATCHED) { phone.send(NOTE) }
+            runBlocking { withTimeout(TIMEOUT.toMillis() / 2) { phone.shutdown() } }
+            assertEquals(1UL, send.await().seq)
+        }
+    }
+}
+
+private suspend fun Group.rejectsSendsThatFollowShutdown() = coroutineScope {
+    phone.pause()
+    val send = async(start = CoroutineStart.UNDISPATCHED) { phone.send(NOTE) }
+    launch(start = CoroutineStart.UNDISPATCHED) { phone.shutdown() }
+    assertPermanent(ErrorKind.CLOSED) { phone.send(NOTE) }
+    assertEquals(1UL, send.await().seq)
 }
 
 private suspend fun Group.wakesOfflineDeviceAtItsPushEndpoint() {

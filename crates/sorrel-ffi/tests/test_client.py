@@ -148,6 +148,74 @@ async def test_commits_paused_sends_at_shutdown_beside_cancelled_one(tmp_path):
 
 
 @run_async
+async def test_numbers_sends_and_batches_in_call_order(tmp_path):
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
+    # The batch exceeds the client's queue, so its end is submitted after the next call has begun.
+    batch = [OutgoingBlob(data=b"note")] * 3000
+    calls = [client.send(b"first"), client.send_batch(batch), client.send(b"last")]
+    first, receipts, last = await asyncio.gather(*calls)
+
+    assert [receipt.seq for receipt in [first, *receipts, last]] == list(range(1, 3003))
+    await client.shutdown()
+
+
+@run_async
+async def test_shuts_down_while_tasks_keep_sending(tmp_path):
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
+    receipts = []
+
+    async def send_until_closed():
+        while True:
+            receipts.append(await client.send(b"note"))
+
+    # The second task starts during the first one's commit, so the two alternate.
+    tasks = []
+    for _ in range(2):
+        tasks.append(asyncio.create_task(send_until_closed()))
+        for _ in range(2):
+            await asyncio.sleep(0)
+    await client.shutdown()
+
+    for task in tasks:
+        await assert_fails(task, SorrelError.Permanent, ErrorKind.CLOSED)
+    assert [receipt.seq for receipt in receipts] == [1, 2]
+
+
+# Its event loop and its calls are still running when the main thread ends.
+EXITING_PROGRAM = """
+import asyncio, atexit, sys, threading
+
+loop = asyncio.new_event_loop()
+threading.Thread(target=loop.run_forever, daemon=True).start()
+
+def run_call(call):
+    return asyncio.run_coroutine_threadsafe(call, loop).result()
+
+# It runs after the handlers that the import registers.
+atexit.register(lambda: print(run_call(client.send(b"last", "key")).is_repeat))
+import sorrel
+
+async def repeat_call(call):
+    while True:
+        await call()
+
+client = run_call(sorrel.Client.create(sys.argv[1], sys.argv[2], sorrel.DeviceConfig(name="")))
+for call in [lambda: client.send(b"note"), client.get_status, client.flush]:
+    asyncio.run_coroutine_threadsafe(repeat_call(call), loop)
+run_call(client.send(b"note"))
+"""
+
+
+def test_exits_normally_while_calls_are_pending(tmp_path):
+    for index in range(10):
+        command = [sys.executable, "-c", EXITING_PROGRAM, tmp_path / str(index), RELAY_URL]
+        result = subprocess.run(
+            command, capture_output=True, text=True, timeout=TIMEOUT.total_seconds(), check=False
+        )
+        assert (result.returncode, result.stdout) == (0, "False\n"), result.stderr
+
+
+@run_async
 async def test_cancelled_waits_lose_no_event(tmp_path):
     async with create_pair(tmp_path) as (phone, _):
         stream = await phone.subscribe_events()

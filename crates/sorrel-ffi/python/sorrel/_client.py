@@ -13,7 +13,7 @@ from ._generated import sorrel as bindings
 MAX_CALL_BLOBS = 1024
 MAX_CALL_BYTES = 16 << 20
 
-# An `OutgoingBlob` and the future of its `SendReceipt`.
+# An `OutgoingBlob` and the future of its `SendReceipt`, or a batch with a list of each.
 Send = tuple[Any, asyncio.Future[Any]]
 
 
@@ -26,10 +26,12 @@ class Client(bindings.Client):  # type: ignore[misc]
     __doc__ = bindings.Client.__doc__
 
     _send_queues: dict[asyncio.AbstractEventLoop, "SendQueue"]
+    _is_closed: bool
 
     def __new__(cls) -> Self:
         client: Self = super().__new__(cls)
         client._send_queues = {}
+        client._is_closed = False
         return client
 
     async def send(self, data: bytes, key: str | None = None) -> Any:
@@ -42,18 +44,31 @@ class Client(bindings.Client):  # type: ignore[misc]
             data = memoryview(data).tobytes()
         if key is not None:
             str.encode(key)
+        return await self._queue_send(bindings.OutgoingBlob(data=data, key=key))
+
+    async def send_batch(self, blobs: list[Any]) -> Any:
+        """Sends `blobs` in order with shared commits, and returns their receipts.
+
+        It is not atomic: after an error, repeat it with the same keys.
+        """
+        return await self._queue_send(list(blobs))
+
+    def _queue_send(self, content: Any) -> asyncio.Future[Any]:
+        if self._is_closed:
+            kind = bindings.ErrorKind.CLOSED
+            raise bindings.SorrelError.Permanent(kind=kind, detail="the client is closed")
         loop = asyncio.get_running_loop()
-        receipt = loop.create_future()
-        send = (bindings.OutgoingBlob(data=data, key=key), receipt)
+        result = loop.create_future()
         queue = self._send_queues.get(loop)
         if queue is None or queue.task.done():
-            self._send_queues[loop] = SendQueue(self, send)
+            self._send_queues[loop] = SendQueue(self, (content, result))
         else:
-            queue.sends.append(send)
-        return await receipt
+            queue.sends.append((content, result))
+        return result
 
     async def shutdown(self) -> None:
         """Commits the calls made so far, disconnects and releases the directory."""
+        self._is_closed = True
         if queue := self._send_queues.get(asyncio.get_running_loop()):
             await self.resume()
             await asyncio.wait([queue.task])
@@ -71,21 +86,26 @@ class SendQueue:
 
     async def submit_sends(self) -> None:
         while self.sends:
-            blobs = self.list_next_blobs()
-            try:
-                results = await self.client.send_each(blobs)
-                errors, receipts = results.errors, iter(results.receipts)
-            except Exception as error:  # noqa: BLE001 (the senders raise it)
-                errors = dict.fromkeys(range(len(blobs)), error)
-            for index in range(len(blobs)):
+            for result in await self.submit_next_call():
                 _, future = self.sends.popleft()
-                receipt = None if index in errors else next(receipts)
                 if future.cancelled():
                     continue
-                if receipt is None:
-                    future.set_exception(errors[index])
+                if isinstance(result, Exception):
+                    future.set_exception(result)
                 else:
-                    future.set_result(receipt)
+                    future.set_result(result)
+
+    async def submit_next_call(self) -> list[Any]:
+        """Returns the result or the error of each leading send that the call has covered."""
+        blobs = self.list_next_blobs()
+        try:
+            if not blobs:
+                return [await super(Client, self.client).send_batch(self.sends[0][0])]
+            results = await self.client.send_each(blobs)
+        except Exception as error:  # noqa: BLE001 (the senders raise it)
+            return [error] * max(len(blobs), 1)
+        errors, receipts = results.errors, iter(results.receipts)
+        return [errors[index] if index in errors else next(receipts) for index in range(len(blobs))]
 
     def discard_queue(self, task: asyncio.Task[None]) -> None:
         """Sends remain only if the task was cancelled, as at the end of `asyncio.run`."""
@@ -95,9 +115,12 @@ class SendQueue:
             del self.client._send_queues[task.get_loop()]
 
     def list_next_blobs(self) -> list[Any]:
+        """Stops at a batch, which gets a call of its own."""
         blobs: list[Any] = []
         total_bytes = 0
         for blob, _ in self.sends:
+            if isinstance(blob, list):
+                break
             total_bytes += len(blob.data)
             if blobs and total_bytes > MAX_CALL_BYTES or len(blobs) == MAX_CALL_BLOBS:
                 break
