@@ -15,6 +15,6 @@ damage to a confirmed frame is followed by a valid header and reported as corrup
 | Write the marker without a second fsync | A power loss can take the marker, and the damage is hidden again. |
 
 **Cost.** A confirmation waits for two fsyncs instead of one. Under steady load the second is the next commit's, so their number stays the same. An isolated commit
-writes 4 KiB more. The format is unchanged. The loss of a frame together with all later ones is a rollback.
+writes 4 KiB more. The format is unchanged. The loss of a frame together with all later ones is a [rollback](bug-8.5-short-rollback-votes.md).
 
-**Test.** `no_damaged_log_block_silently_drops_a_durable_mutation` in `sorrel-store`.
+**Test.** `no_damaged_log_block_silently_drops_a_durable_mutation` in `sorrel-store`, `damaged_last_frame_hides_no_confirmed_cell` in the relay simulator, and its fault `damaged-log-tail`.

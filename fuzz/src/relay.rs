@@ -48,6 +48,7 @@ impl Relay {
         let options = NodeOptions {
             directory_id: 0,
             noted_position: None,
+            is_noted_position_lost: false,
             requires_control_group: false,
             node_id: NodeId(0),
             digest_key: DigestKey([3; 16]),

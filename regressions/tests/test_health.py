@@ -1,6 +1,8 @@
 """What an operator is told about a relay that does not work."""
 
 import shutil
+import signal
+import time
 
 import pytest
 from harness.cluster import Cluster
@@ -24,6 +26,27 @@ def test_node_with_hung_fsync_is_unhealthy(root, has_traffic, timeout_s):
     assert "node_ids=[0] cannot write to or read from their disks" in status["problems"]
     tracer.terminate()
     cluster.wait_until_healthy()
+
+
+def test_waiting_node_names_a_stalled_witness_which_can_be_declared_lost(root, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    cluster.stop_processes("node-1")
+    tracer = stall_fsync(cluster.processes["node-2"].pid)
+    # After this gap node-0 cannot confirm the start alone.
+    cluster.processes["node-0"].send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    cluster.processes["node-0"].send_signal(signal.SIGCONT)
+    cluster.start_processes("node-1")
+
+    expected = {
+        "node_ids=[1] do not vote until witnesses with node_ids=[2] confirm their start",
+        "node_ids=[2] cannot write to their disks",
+    }
+    assert wait_until(lambda: expected <= set(cluster.get_status()["problems"]), timeout_s)
+    cluster.run_command("recover", "--lost", 2)
+    assert phone.try_send(b"note", timeout_s)
+    tracer.terminate()
 
 
 @pytest.mark.known_issue("7.5")

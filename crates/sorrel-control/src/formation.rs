@@ -97,7 +97,8 @@ impl ControlPlane {
         seeds: &[Target],
         lost_ids: &BTreeSet<NodeId>,
     ) -> Result<(Reports, Arc<ClusterMap>), Refusal> {
-        let (reports, map) = self.client.survey_cluster(seeds.to_vec()).await;
+        let (mut reports, map) = self.client.survey_cluster(seeds.to_vec()).await;
+        exclude_unwritable_nodes(&mut reports, lost_ids);
         let map = map.ok_or(Refusal::Unavailable)?;
         match lost_ids.iter().find(|id| reports.contains_key(id)) {
             Some(node_id) => Err(Refusal::NotLost(*node_id)),
@@ -184,6 +185,11 @@ static NO_RECOVERY: Recovery = Recovery {
     lost_ids: BTreeSet::new(),
     members: Vec::new(),
 };
+
+/// Treats those of `lost_ids` that run but cannot write as silent. They can neither vote nor witness.
+pub fn exclude_unwritable_nodes(reports: &mut Reports, lost_ids: &BTreeSet<NodeId>) {
+    reports.retain(|node_id, report| report.is_writable || !lost_ids.contains(node_id));
+}
 
 /// Returns the change that records that a node's disk is gone for good.
 pub fn declare_lost(node_id: NodeId) -> MapChange {

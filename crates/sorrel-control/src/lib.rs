@@ -9,6 +9,7 @@ mod added_nodes;
 mod client;
 mod core_port;
 mod disk_check;
+mod duplicate_check;
 mod formation;
 mod gateway_loads;
 mod health;
@@ -39,6 +40,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use activity::GATEWAY_REPORT_LIFETIME;
 pub use added_nodes::save_added_nodes;
 pub use core_port::{CoreHandle, CorePort, CoreRequest, connect_core};
+pub use duplicate_check::check_address_is_unused;
 pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;
@@ -88,6 +90,19 @@ pub enum ControlError {
         key_epoch: u32,
         /// The key that gateways announce.
         required_epoch: u32,
+    },
+
+    /// This machine was replaced, and has returned at another address.
+    #[error(
+        "another process answers as node_id={} at this node's address={address}; if this machine \
+         was replaced, disable its node and erase its directory",
+        node_id.0
+    )]
+    DuplicateNode {
+        /// This node.
+        node_id: NodeId,
+        /// The address at which the others dial it.
+        address: String,
     },
 }
 
@@ -151,10 +166,11 @@ impl ControlPlane {
         tokio::select! {
             error = self.supervise_member() => error.into(),
             error = self.watch_relay_key() => error,
+            error = self.watch_address() => error,
             never = self.watch_disk() => match never {},
             never = self.watch_group() => match never {},
             never = self.added_nodes.follow_map(self.core.clone()) => match never {},
-            never = self.forward_proposals() => match never {},
+            error = self.forward_proposals() => error,
             never = self.send_periodic_requests() => match never {},
             never = self.manage_voters() => match never {},
             never = self.rebalance_shards() => match never {},

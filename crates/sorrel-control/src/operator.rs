@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::client::{
     CallError, Client, get_survey_interval, list_member_targets, list_targets, list_unknown_peers,
 };
-use super::formation::declare_lost;
+use super::formation::{declare_lost, exclude_unwritable_nodes};
 use super::health::find_key_problem;
 use super::protocol::{Outcomes, Recovery, Request, Response};
 use super::{ClusterStatus, Refusal};
@@ -155,7 +155,8 @@ impl Operator {
         removed_ids: &BTreeSet<NodeId>,
     ) -> Result<(), OperatorError> {
         let seeds = list_member_targets(&self.seeds);
-        let (reports, map) = self.client.survey_cluster(seeds.clone()).await;
+        let (mut reports, map) = self.client.survey_cluster(seeds.clone()).await;
+        exclude_unwritable_nodes(&mut reports, lost_ids);
         let map = map.ok_or(OperatorError::NoAnswer)?;
         let mut member_ids = list_unknown_peers(&map, &reports);
         member_ids.extend(map.list_nodes().map(|(node_id, _)| node_id));

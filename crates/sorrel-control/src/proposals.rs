@@ -7,20 +7,26 @@ use tokio::time::sleep;
 
 use super::planner::MAX_KEPT_PERCENT;
 use super::protocol::Request;
-use super::{ControlPlane, TICK_INTERVAL};
+use super::{ControlError, ControlPlane, TICK_INTERVAL};
 use sorrel_relay::map::MapChange;
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ControlPlane {
     /// Sends the core's proposals in batches. A failure is dropped, because the core repeats them.
-    pub(super) async fn forward_proposals(&self) -> Infallible {
+    /// It returns only if the node must stop.
+    pub(super) async fn forward_proposals(&self) -> ControlError {
         loop {
             let mut changes = Vec::new();
             for change in self.core.receive_proposals().await {
                 if !changes.contains(&change) {
                     changes.push(change);
                 }
+            }
+            if (changes.iter()).any(|change| matches!(change, MapChange::SetIncarnation { .. }))
+                && let Err(error) = self.check_address_is_own().await
+            {
+                return error;
             }
             if !changes.is_empty() {
                 self.send_to_leader(Request::Propose(changes)).await;

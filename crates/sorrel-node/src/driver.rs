@@ -18,6 +18,7 @@ use super::inbox::{Event, Inbox, InboxSender};
 use super::link_threads::LinkScheduler;
 use super::peer_links::PeerLinks;
 use super::tick_schedule::TickSchedule;
+use super::witness_warning::WitnessWarning;
 use sorrel_control::{CorePort, CoreRequest};
 use sorrel_relay::WINDOW_SIZE;
 use sorrel_relay::map::NodeState;
@@ -27,9 +28,6 @@ use sorrel_relay::{
 };
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Nodes that start together reach each other within this time.
-const WITNESS_WARNING_DELAY: Duration = Duration::from_secs(3);
 
 /// How long a stopping node keeps answering the writes that it has accepted.
 const DRAIN_PERIOD: Duration = Duration::from_millis(200);
@@ -68,6 +66,7 @@ pub struct Driver<S> {
     node: Node<S>,
     node_id: NodeId,
     has_logged_removal: bool,
+    witness_warning: WitnessWarning,
     origin: Instant,
     inbox: Inbox,
     store_signal: Arc<StoreSignal>,
@@ -116,6 +115,7 @@ impl<S: Store + 'static> Driver<S> {
             node,
             node_id: config.node_id,
             has_logged_removal: false,
+            witness_warning: WitnessWarning::default(),
             origin: Instant::now(),
             inbox,
             store_signal,
@@ -315,6 +315,7 @@ impl<S: Store + 'static> Driver<S> {
             if let Some(previous) = self.status.send_replace(Some(status.clone())) {
                 log_changes(&previous, &status);
             }
+            self.witness_warning.log_wait(now, &status);
             self.log_removal();
         }
     }
@@ -359,22 +360,6 @@ fn log_changes(previous: &NodeStatus, status: &NodeStatus) {
     }
     if status.space_level != previous.space_level {
         tracing::warn!(space_level = ?status.space_level, "space level changed");
-    }
-    let list_absent_witnesses = |status: &NodeStatus| -> Vec<u32> {
-        let silent_peers = status.silent_peers.iter();
-        silent_peers
-            .filter(|(id, silence)| {
-                *silence >= WITNESS_WARNING_DELAY && status.awaited_witnesses.contains(id)
-            })
-            .map(|(node_id, _)| node_id.0)
-            .collect()
-    };
-    let node_ids = list_absent_witnesses(status);
-    if !node_ids.is_empty() && node_ids != list_absent_witnesses(previous) {
-        tracing::warn!(
-            ?node_ids,
-            "not voting until witnesses confirm that the disk was not rolled back; start these nodes, or declare them lost with `sorrel cluster recover`"
-        );
     }
     let get_counts = |status: &NodeStatus| {
         let silent_peer_count = status.silent_peers.len();

@@ -15,6 +15,7 @@ mod peer_links;
 mod position_file;
 mod startup;
 mod tick_schedule;
+mod witness_warning;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub async fn serve_node(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {
     let credentials = check_node_config(config)?;
+    let connector = LinkConnector::new(&credentials.tls)?;
+    sorrel_control::check_address_is_unused(config, &connector).await?;
     // Binding first keeps a second process with this configuration away from the data directory.
     let listener = Arc::new(bind_listener(config.listen_address)?);
     serve_store(config, &credentials, &listener, shutdown).await

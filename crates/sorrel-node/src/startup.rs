@@ -13,7 +13,8 @@ use sorrel_store::{
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::keys::derive_bytes;
 
-use super::{NodeError, position_file};
+use super::NodeError;
+use super::position_file::{self, PositionNote};
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::{Node, NodeConfig, NodeOptions};
 
@@ -71,6 +72,11 @@ pub fn open_node(
     }
     // The options include the birth time of the directory, which the store may have just created.
     let options = build_options(config, secrets)?;
+    if options.is_noted_position_lost {
+        tracing::warn!(
+            "log-position is damaged or unreadable; every other replica must check this disk"
+        );
+    }
     let noted_incarnation = options.noted_position.map(|(incarnation, _)| incarnation);
     let node = Node::new(options, map, store, rand::random(), Duration::ZERO)?;
     if noted_incarnation.is_some_and(|noted| noted != node.get_status().incarnation) {
@@ -87,12 +93,17 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
         cell_count => Ok(cell_count),
     };
     to_cells("store_memory", config.store_memory)?;
+    let note = position_file::read_position(&config.credentials_directory)?;
     Ok(NodeOptions {
         node_id: config.node_id,
         directory_id: read_birth_time(&config.data_directory)
             .unwrap_or_default()
             .as_nanos() as u64,
-        noted_position: position_file::read_position(&config.credentials_directory)?,
+        noted_position: match note {
+            PositionNote::Intact(incarnation, position) => Some((incarnation, position)),
+            PositionNote::Absent | PositionNote::Lost => None,
+        },
+        is_noted_position_lost: note == PositionNote::Lost,
         requires_control_group: true,
         digest_key: derive_digest_key(secrets),
         mailbox_quota_cells: to_cells("mailbox_quota", config.mailbox_quota)?,

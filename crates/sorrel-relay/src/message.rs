@@ -157,7 +157,8 @@ pub struct DiskHistory {
 pub struct WitnessRequest {
     /// What to record.
     pub history: DiskHistory,
-    /// The disk's unconfirmed starts in order. The last is that of the sending process.
+    /// The disk's unconfirmed starts in order. The last is that of the sending process. Empty if the
+    /// request only reports the position of a vote, and needs no receipt.
     pub starts: Vec<ProcessStart>,
 }
 
@@ -415,6 +416,16 @@ impl PeerMessage {
                 }
             ),
             _ => false,
+        }
+    }
+}
+
+impl Heartbeat {
+    /// Returns the start of the sending process.
+    pub fn get_start(&self) -> ProcessStart {
+        ProcessStart {
+            boot_id: self.history.boot_id,
+            position: self.start_position,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod deployment;
+mod duplicates;
 
 use std::time::Duration;
 

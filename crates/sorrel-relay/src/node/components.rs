@@ -305,6 +305,8 @@ impl Components {
                 knows_every_start,
             } => context.handle_witness_receipt(node_id, history, knows_every_start)?,
             PeerMessage::Heartbeat(heartbeat) => {
+                let incarnation = heartbeat.history.incarnation;
+                context.check_witness_disk(node_id, incarnation, &[heartbeat.get_start()])?;
                 match heartbeats::handle_heartbeat(context, node_id, &heartbeat) {
                     HeartbeatOutcome::Nothing => {}
                     HeartbeatOutcome::NewWitness => context.verify_shards()?,

@@ -10,8 +10,7 @@ use crate::message::{Heartbeat, SpaceLevel};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The interval while this node writes. A rollback of less than this may go unnoticed, and is then
-/// repaired by anti-entropy alone.
+/// The interval while this node writes. It also saves the positions that peers have reported.
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(300);
 
 /// What the last round of heartbeats said.
@@ -70,8 +69,8 @@ pub fn handle_heartbeat(
     let needs_answer = !peer.is_heard() || heartbeat.map_version < version;
     peer.record_heartbeat(context.now, is_intact, heartbeat.is_receiving);
     if is_intact && is_neighbor {
-        peer.contact
-            .record_heartbeat(context.now, heartbeat.history.position > LogPosition(0));
+        let is_start_confirmed = heartbeat.history.position > LogPosition(0);
+        (peer.contact).record_heartbeat(context.now, is_start_confirmed, heartbeat.is_receiving);
     }
     peer.map_version = Some(heartbeat.map_version);
     peer.space_level = heartbeat.space_level;

@@ -21,6 +21,8 @@ pub struct NodeOptions {
     pub directory_id: u64,
     /// A [`NodeStatus::log_position`] of an earlier process, kept outside the data directory.
     pub noted_position: Option<(Incarnation, LogPosition)>,
+    /// That note exists but cannot be read, so the disk is checked like a copied one.
+    pub is_noted_position_lost: bool,
     /// The node votes in no shard until its map names a control group. The configured first map may
     /// describe a cluster that is running elsewhere.
     pub requires_control_group: bool,
@@ -152,6 +154,9 @@ pub struct NodeStatus {
     pub witness_count: usize,
     /// The witnesses that have not recorded this start, while that keeps the node from voting.
     pub awaited_witnesses: Vec<NodeId>,
+    /// The replicas that have not checked its disk, while that keeps it from voting. For its log only.
+    #[serde(skip)]
+    pub awaited_replicas: Vec<NodeId>,
     /// How full it is.
     pub space_level: SpaceLevel,
     /// The used share of its disk or of its capacity, whichever is larger. It determines `space_level`.

@@ -84,7 +84,10 @@ impl<S: Store + 'static> Node<S> {
         let map = stored_map
             .filter(|map| !initial_map.is_newer_than(map))
             .unwrap_or(initial_map);
-        let identity = Identity::load(&mut store, options.directory_id, rng.random(), now)?;
+        let mut identity = Identity::load(&mut store, options.directory_id, rng.random(), now)?;
+        if options.is_noted_position_lost {
+            identity.require_verification(&mut store)?;
+        }
         let corrupt_cells = CorruptCells::load(&store)?;
         let mut state = State {
             options,
@@ -97,6 +100,7 @@ impl<S: Store + 'static> Node<S> {
             map_position: Default::default(),
             durable_position: Default::default(),
             witnesses: Witnesses::load(&mut store, identity.get_start())?,
+            position_reports: Default::default(),
             identity,
             corrupt_cells,
             cold_reads: Default::default(),
@@ -198,6 +202,7 @@ impl<S: Store + 'static> Node<S> {
             silent_peers: context.peers.list_silent_neighbors(context.now),
             witness_count: context.count_witnesses(),
             awaited_witnesses: context.list_awaited_witnesses(),
+            awaited_replicas: context.list_awaited_replicas(),
             space_level: context.space.get_level(),
             used_percent: context.space.get_used_percent(),
             cell_count: usage.cell_count,

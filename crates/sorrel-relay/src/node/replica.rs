@@ -29,8 +29,8 @@ pub fn handle_write(
     };
     if is_promise {
         // A duplicate or a probe may refer to a write that is not durable yet, so they wait too.
-        let position = context.store.get_applied_position();
-        context.send_when_durable(position, coordinator_id, message);
+        let shard = context.get_shard(&write.mailbox_id);
+        context.send_durable_vote(shard, coordinator_id, message);
     } else {
         context.send_message(coordinator_id, message);
     }

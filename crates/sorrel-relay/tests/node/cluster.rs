@@ -25,6 +25,9 @@ pub const GATEWAY: GatewayId = GatewayId(0);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const RETENTION: Duration = Duration::from_secs(10);
 
+/// After this time the others no longer need a stopped node as a witness.
+pub const WITNESS_EXCLUSION_DELAY: Duration = Duration::from_millis(4250);
+
 const STEP: Duration = Duration::from_millis(2);
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -41,7 +44,10 @@ pub struct Cluster {
     pub blocked: BTreeSet<(u32, u32)>,
     /// These nodes do not run, their inputs wait, and a dial to one of them never ends.
     pub paused: BTreeSet<u32>,
-    /// These nodes handle at most that many peer messages per step. The others wait.
+    /// A proxy refuses the dials to these nodes.
+    pub refusing: BTreeSet<u32>,
+    /// These nodes handle at most that many peer messages per step, besides reports of a position,
+    /// which cost no work. The others wait.
     pub message_limits: BTreeMap<u32, usize>,
     /// The nodes that have told the gateway that they lag.
     pub lagging: BTreeSet<u32>,
@@ -85,6 +91,7 @@ pub fn build_options() -> NodeOptions {
         node_id: NodeId(0),
         directory_id: 0,
         noted_position: None,
+        is_noted_position_lost: false,
         requires_control_group: false,
         digest_key: DigestKey([3; 16]),
         mailbox_quota_cells: 1 << 16,
@@ -156,6 +163,7 @@ impl Cluster {
             is_control_up: true,
             blocked: BTreeSet::new(),
             paused: BTreeSet::new(),
+            refusing: BTreeSet::new(),
             message_limits: BTreeMap::new(),
             lagging: BTreeSet::new(),
             drop_filter: |_| false,
@@ -211,6 +219,18 @@ impl Cluster {
         let mut store = self.nodes.remove(&index).unwrap().into_store();
         store.crash(0);
         store
+    }
+
+    /// Closes the node's links, and refuses the dials to it.
+    pub fn refuse_connections(&mut self, index: u32) {
+        self.refusing.insert(index);
+        for peer in self.nodes.keys().copied().collect::<Vec<_>>() {
+            if self.links.remove(&get_link(index, peer)) {
+                for (target, source) in [(peer, index), (index, peer)] {
+                    (self.in_flight).push((target, Input::PeerDisconnected(NodeId(source))));
+                }
+            }
+        }
     }
 
     pub fn block_link(&mut self, left: u32, right: u32) {
@@ -395,8 +415,16 @@ impl Cluster {
         for (index, input) in std::mem::take(&mut self.in_flight) {
             let limit =
                 (message_limits.get_mut(&index)).filter(|_| matches!(input, Input::Peer(..)));
-            let is_delayed =
-                limit.is_some_and(|limit| std::mem::replace(limit, limit.saturating_sub(1)) == 0);
+            let cost = match &input {
+                Input::Peer(_, PeerMessage::WitnessRequest(request))
+                    if request.starts.is_empty() =>
+                {
+                    0
+                }
+                _ => 1,
+            };
+            let is_delayed = limit
+                .is_some_and(|limit| std::mem::replace(limit, limit.saturating_sub(cost)) == 0);
             if is_delayed || self.paused.contains(&index) {
                 self.in_flight.push((index, input));
             } else if let Some(node) = self.nodes.get_mut(&index) {
@@ -434,6 +462,9 @@ impl Cluster {
                 }
             }
             Action::Connect(peer_id @ NodeId(peer), _) => {
+                if self.refusing.contains(&peer) {
+                    return self.in_flight.push((index, Input::PeerRefused(peer_id)));
+                }
                 if self.paused.contains(&peer) {
                     return;
                 }

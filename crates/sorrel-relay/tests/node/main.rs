@@ -15,6 +15,7 @@ mod pods;
 mod quota;
 mod records;
 mod repair;
+mod rollbacks;
 mod seals;
 mod session;
 mod slots;

@@ -169,6 +169,7 @@ fn copied_directory_waits_for_every_witness() {
     for is_outdated in [true, false] {
         let mut cluster = Cluster::start_three();
         let store_2 = cluster.kill_node(2);
+        cluster.run_for(WITNESS_EXCLUSION_DELAY);
         let mut copy = cluster.kill_node(1);
         cluster.start_node(1, copy.clone());
         cluster.store_cells(0, MAILBOX, 0..10);

@@ -16,25 +16,25 @@ enum Step {
     Writes,
 }
 
-fn start_settled(node_count: u32, shard_count: u32) -> Cluster {
+pub fn start_settled(node_count: u32, shard_count: u32) -> Cluster {
     let mut cluster = Cluster::start(&build_config(node_count, 3, shard_count), |_| {});
     cluster.run_for(2 * SECOND);
     cluster
 }
 
-fn restart_node(cluster: &mut Cluster, index: u32) {
+pub fn restart_node(cluster: &mut Cluster, index: u32) {
     let store = cluster.kill_node(index);
     cluster.start_node(index, store);
     cluster.run_for(2 * SECOND);
 }
 
-fn take_snapshot(cluster: &mut Cluster, index: u32) -> MemoryStore {
+pub fn take_snapshot(cluster: &mut Cluster, index: u32) -> MemoryStore {
     let mut snapshot = cluster.get_node(index).get_store().clone();
     snapshot.crash(0);
     snapshot
 }
 
-fn is_voting(cluster: &Cluster, index: u32) -> bool {
+pub fn is_voting(cluster: &Cluster, index: u32) -> bool {
     cluster.get_status(index).voting_shard_count == 1
 }
 
@@ -126,7 +126,7 @@ fn nodes_restart_while_another_replica_stays_down() {
     let mut cluster = start_settled(3, 1);
     for down_index in 0..3 {
         let store = cluster.kill_node(down_index);
-        cluster.run_for(SECOND / 4);
+        cluster.run_for(WITNESS_EXCLUSION_DELAY);
         let others = [1, 2].map(|distance| (down_index + distance) % 3);
         for index in others {
             restart_node(&mut cluster, index);
@@ -205,7 +205,7 @@ fn nodes_that_stopped_one_by_one_restart_without_any_one_of_them() {
             let mut cluster = Cluster::start(&build_config(node_count, replica_count, 8), |_| {});
             let mut stores = Vec::new();
             for index in 0..node_count {
-                cluster.run_for(SECOND / 2);
+                cluster.run_for(5 * SECOND);
                 stores.push((index, cluster.kill_node(index)));
             }
             stores.remove(down_index as usize);
@@ -258,7 +258,7 @@ fn crash_between_two_receipts_is_no_rollback() {
 fn witness_is_not_replaced_while_it_is_down() {
     let mut cluster = start_settled(3, 1);
     let store_2 = cluster.kill_node(2);
-    cluster.run_for(SECOND);
+    cluster.run_for(WITNESS_EXCLUSION_DELAY);
     cluster.kill_node(1);
     cluster.start_node(2, store_2);
     cluster.run_for(5 * SECOND);

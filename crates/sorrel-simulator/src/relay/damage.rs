@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use sorrel_store::fs::FileSystem;
+use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
 use sorrel_store::{LostData, Store, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
 use sorrel_wire::MailboxId;
@@ -101,6 +101,37 @@ impl Cluster {
             }
         }
         damaged_ids
+    }
+
+    /// Kills the process, and flips a bit in the last log block that recovery needs.
+    pub fn damage_log_tail(&mut self, node_id: NodeId) {
+        self.kill_node(node_id);
+        let Some(disk) = self.hosts.get(&node_id).map(|host| host.disk.clone()) else {
+            return;
+        };
+        let mut recover_position = |flipped_byte: Option<(&str, usize)>| {
+            let copy = disk.recover_after_power_loss(0);
+            copy.set_capacity(None);
+            if let Some((name, offset)) = flipped_byte {
+                copy.flip_bit(name, offset);
+            }
+            let store = open_store(&mut self.world, copy, ManualExecutor::default()).ok()?;
+            let has_log_gap = LostData::load(&store).ok()?.has_log_gap;
+            Some((store.get_applied_position(), has_log_gap))
+        };
+        let expected = recover_position(None);
+        let files = disk.read_files().into_iter();
+        let mut logs = files.filter(|(name, _)| name.starts_with("log-"));
+        let last_byte = logs.find_map(|(name, bytes)| {
+            let offsets = Vec::from_iter((BLOCK_BYTES / 2..bytes.len()).step_by(BLOCK_BYTES));
+            let used_count = offsets
+                .partition_point(|offset| recover_position(Some((&name, *offset))) != expected);
+            Some((name, offsets[used_count.checked_sub(1)?]))
+        });
+        if let Some((name, offset)) = last_byte {
+            (self.world).print_line(format_args!("flip {node_id:?} {name} at {offset}"));
+            self.get_faulty_disk(node_id).flip_bit(&name, offset);
+        }
     }
 
     fn select_byte(

@@ -168,6 +168,7 @@ impl ClusterOptions {
             // Snapshots are taken below the file system, where nothing marks them.
             directory_id: 0,
             noted_position,
+            is_noted_position_lost: false,
             // The simulator orders the changes of the map itself.
             requires_control_group: false,
             digest_key: DIGEST_KEY,

@@ -1,5 +1,7 @@
 //! Seeded random schedules: a cluster shape, a set of fault kinds, and rounds of faults under load.
 
+mod restarts;
+
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -8,7 +10,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use enum_map::Enum;
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom};
 use sorrel_relay::ControlConfig;
 use sorrel_relay::map::MapChange;
 use sorrel_wire::frame::NodeId;
@@ -96,7 +98,20 @@ pub enum FaultKind {
     ScatteredDamage,
     /// The same, and a shard of a damaged node moves.
     DamagedMove,
+    /// A bit flips in the last log frame with records, whose writes other replicas have just missed.
+    DamagedLogTail,
+    /// All nodes stop one by one, and one returns later than the others.
+    SequentialShutdown,
+    /// A hidden rollback, in which a witness of the hidden start loses its disk.
+    ErasedWitness,
 }
+
+/// A seed selects these from a stream of their own.
+const RESTART_FAULT_KINDS: [FaultKind; 3] = [
+    FaultKind::DamagedLogTail,
+    FaultKind::SequentialShutdown,
+    FaultKind::ErasedWitness,
+];
 
 /// The kinds that affect a majority of the disks. Few schedules have them, because no disk may be
 /// lost after such damage, and none with real devices, whose cells the damage could take everywhere.
@@ -197,8 +212,14 @@ impl Schedule {
         let mut fault_kinds = options.fault_kinds.clone();
         while fault_kinds.is_empty() {
             let kinds = FaultKind::value_variants().iter();
-            let kinds = kinds.filter(|kind| !MAJORITY_FAULT_KINDS.contains(kind));
+            let kinds = kinds.filter(|kind| {
+                !MAJORITY_FAULT_KINDS.contains(kind) && !RESTART_FAULT_KINDS.contains(kind)
+            });
             fault_kinds.extend(kinds.filter(|_| rng.random()));
+        }
+        if options.fault_kinds.is_empty() {
+            let mut rng = derive_rng(options.seed, "relay restart faults", 0);
+            fault_kinds.extend(RESTART_FAULT_KINDS.into_iter().filter(|_| rng.random()));
         }
         let cluster = Cluster::start(cluster_options)?;
         (cluster.world).print_line(format_args!("{cluster_options:?} {fault_kinds:?}"));
@@ -355,7 +376,10 @@ impl Schedule {
             FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback | FaultKind::Destruction => {
                 return None;
             }
-            FaultKind::HiddenRollback => self.start_hidden_rollback(node_id),
+            FaultKind::HiddenRollback => self.start_hidden_rollback(node_id, false),
+            FaultKind::ErasedWitness => self.start_hidden_rollback(node_id, true),
+            FaultKind::DamagedLogTail => self.start_log_tail_damage(node_id),
+            FaultKind::SequentialShutdown => self.start_sequential_shutdown(node_id),
             FaultKind::GatewayKill => self.interrupt_gateway(Cluster::kill_gateway),
             FaultKind::GatewayShutdown => self.interrupt_gateway(Cluster::shut_down_gateway),
             FaultKind::GatewayPause => self.interrupt_gateway(Cluster::pause_gateway),
@@ -408,41 +432,6 @@ impl Schedule {
             }
         }
         damaged_ids.choose(&mut self.cluster.world.rng).copied()
-    }
-
-    /// Stops a minority before or after the snapshot. At the rollback it returns, and others stop.
-    fn start_hidden_rollback(&mut self, node_id: NodeId) {
-        let cluster = &mut self.cluster;
-        let mut others: Vec<_> = cluster
-            .hosts
-            .keys()
-            .copied()
-            .filter(|id| *id != node_id)
-            .collect();
-        others.shuffle(&mut cluster.world.rng);
-        let minority_count = cluster.world.options.replica_count / 2;
-        let mut minorities = others.chunks(minority_count).map(<[_]>::to_vec);
-        let lagging = minorities.next().unwrap_or_default();
-        let current = minorities.next().unwrap_or_default();
-        lagging.iter().for_each(|id| cluster.kill_node(*id));
-        let restart = move |schedule: &mut Self| {
-            let cluster = &mut schedule.cluster;
-            if !cluster.hosts.contains_key(&node_id) {
-                return;
-            }
-            cluster.cut_power(node_id);
-            let snapshot = cluster.take_snapshot(node_id);
-            cluster.start_node(node_id);
-            schedule.schedule_step(SECOND..5 * SECOND, move |schedule| {
-                let cluster = &mut schedule.cluster;
-                if cluster.has_loss_budget(node_id) {
-                    cluster.roll_back_disk(node_id, &snapshot);
-                }
-                (lagging.iter().chain([&node_id])).for_each(|id| cluster.start_node(*id));
-                (current.iter()).for_each(|id| schedule.interrupt_node(*id, Cluster::kill_node));
-            });
-        };
-        self.schedule_step(SECOND / 100..SECOND, restart);
     }
 
     fn interrupt_node(&mut self, node_id: NodeId, stop_node: fn(&mut Cluster, NodeId)) {

@@ -177,7 +177,7 @@ fn reports_tombstones_that_do_not_expire() -> TestResult {
 
 #[test]
 fn reports_a_false_rollback_detection() -> TestResult {
-    assert_false_rollback_is_reported(start_cluster()?, B);
+    assert_false_rollback_is_reported::<1>(start_cluster()?);
 
     let mut cluster = start_cluster()?;
     let added_id = cluster.add_node();
@@ -186,13 +186,16 @@ fn reports_a_false_rollback_detection() -> TestResult {
         cluster.get_status(added_id).voting_shard_count > 0
     })?;
     cluster.wait_until_healthy()?;
-    assert_false_rollback_is_reported(cluster, added_id);
+    assert_eq!(added_id, NodeId(3));
+    assert_false_rollback_is_reported::<3>(cluster);
     Ok(())
 }
 
-fn assert_false_rollback_is_reported(mut cluster: Cluster, node_id: NodeId) {
-    cluster.set_message_filter(Some(|_, _, message| {
+fn assert_false_rollback_is_reported<const NODE_INDEX: u32>(mut cluster: Cluster) {
+    let node_id = NodeId(NODE_INDEX);
+    cluster.set_message_filter(Some(|_, to, message| {
         if let PeerMessage::Heartbeat(heartbeat) = message
+            && to == NodeId(NODE_INDEX)
             && let Some(history) = &mut heartbeat.observed_history
         {
             history.position.0 += 1000;
@@ -217,7 +220,9 @@ fn assert_undetected_loss_is_found(fault_kinds: &[FaultKind]) {
                         heartbeat.observed_history = None;
                         heartbeat.start_position.0 = u64::MAX;
                     }
-                    PeerMessage::WitnessRequest(request) => request.starts.clear(),
+                    PeerMessage::WitnessRequest(request) => {
+                        (request.starts.iter_mut()).for_each(|start| start.position.0 = u64::MAX);
+                    }
                     _ => {}
                 }
                 true

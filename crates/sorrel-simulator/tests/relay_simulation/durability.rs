@@ -163,7 +163,7 @@ fn detects_a_rollback_to_a_later_snapshot_after_one_to_an_earlier_snapshot() -> 
 }
 
 /// Rolls `B` back within one start, past cells that only `A` and `B` have, and subscribes before `C`
-/// can fetch them. No heartbeat reports the position of those writes.
+/// can fetch them. No message reports the position of those writes.
 fn subscribe_after_hidden_rollback(has_position_file: bool) -> TestResult {
     let mut cluster = Cluster::start(ClusterOptions {
         has_position_file,
@@ -173,6 +173,7 @@ fn subscribe_after_hidden_rollback(has_position_file: bool) -> TestResult {
     let snapshot = cluster.take_snapshot(B);
     cluster.set_message_filter(Some(|_, to, message| match message {
         PeerMessage::Heartbeat(_) | PeerMessage::SyncRequest(_) => false,
+        PeerMessage::WitnessRequest(_) => false,
         PeerMessage::Write { .. } => to != C,
         _ => true,
     }));

@@ -9,6 +9,7 @@ mod gateways;
 mod imports;
 mod record_checks;
 mod repair;
+mod restarts;
 mod schedules;
 
 use sorrel_simulator::relay::{Cluster, ClusterOptions, MailboxIndex, Violation};

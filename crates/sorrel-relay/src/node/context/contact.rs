@@ -14,17 +14,11 @@ pub struct Contact {
     /// Heartbeats that follow a gap may have waited in a buffer, so they count only from then on.
     fresh_from: Duration,
     knows_every_start: bool,
-    has_refused: bool,
 }
 
 impl Contact {
     pub fn knows_every_start(&self, now: Duration) -> bool {
         self.knows_every_start && !self.has_gap(now)
-    }
-
-    /// Returns whether the peer was stopped at some time since this process started.
-    pub fn has_refused(&self) -> bool {
-        self.has_refused
     }
 
     /// A handshake takes a round trip, so nothing on a new link is old.
@@ -33,15 +27,22 @@ impl Contact {
         self.fresh_from = now;
     }
 
-    /// A process whose start is confirmed continues the disk's true history.
-    pub fn record_heartbeat(&mut self, now: Duration, is_start_confirmed: bool) {
+    /// A process whose start is confirmed continues the disk's true history. If it does not hear this
+    /// node, it may drop it as a witness.
+    pub fn record_heartbeat(
+        &mut self,
+        now: Duration,
+        is_start_confirmed: bool,
+        is_receiving: bool,
+    ) {
         self.record_event(now);
-        self.knows_every_start |= is_start_confirmed && now >= self.fresh_from;
+        if is_start_confirmed {
+            self.knows_every_start = is_receiving && now >= self.fresh_from;
+        }
     }
 
     pub fn record_refusal(&mut self, now: Duration) {
         self.record_event(now);
-        self.has_refused = true;
     }
 
     fn record_event(&mut self, now: Duration) {

@@ -45,7 +45,7 @@ pub(in crate::node) struct Record {
     incarnation: Incarnation,
     /// [`NodeOptions::directory_id`](crate::node::NodeOptions::directory_id) when this was written.
     directory_id: u64,
-    /// Where the log ended when the disk was found empty or copied, until every witness has
+    /// Where the log ended when the disk was found empty or copied, or its note was lost, until every witness has
     /// confirmed that it lacks nothing. What it has written since must not hide a rollback.
     unverified_position: Option<LogPosition>,
 }
@@ -83,6 +83,13 @@ impl Identity {
             observed: load_value(store, OBSERVED_KEY)?.unwrap_or_default(),
             is_observed_saved: true,
         })
+    }
+
+    /// Treats the disk like a copy, also after further restarts.
+    pub fn require_verification(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        (self.record.unverified_position).get_or_insert(self.start.position);
+        self.record_position = save_value(store, RECORD_KEY, &self.record)?;
+        Ok(())
     }
 
     pub fn get_incarnation(&self) -> Incarnation {
@@ -136,10 +143,7 @@ impl Identity {
         is_neighbor: bool,
     ) -> bool {
         let history = heartbeat.history;
-        let starts = [ProcessStart {
-            boot_id: history.boot_id,
-            position: heartbeat.start_position,
-        }];
+        let starts = [heartbeat.get_start()];
         let observed = self.find_observed_history(node_id);
         let is_intact = registered == Some(history.incarnation)
             && !observed
@@ -219,8 +223,14 @@ impl Context {
     /// Returns whether `heartbeat` proves that this node's disk has lost durable writes.
     pub fn is_contradicted_by(&self, heartbeat: &Heartbeat) -> bool {
         let incarnation = self.identity.get_incarnation();
-        (heartbeat.observed_history)
-            .is_some_and(|observed| is_rollback(observed, incarnation, self.list_starts()))
+        let own = self.identity.get_history(self.durable_position);
+        heartbeat.observed_history.is_some_and(|observed| {
+            // A snapshot with the process's memory continues under the same `boot_id`.
+            let is_own_process =
+                (observed.incarnation, observed.boot_id) == (incarnation, own.boot_id);
+            is_rollback(observed, incarnation, self.list_starts())
+                || (is_own_process && observed.position > own.position)
+        })
     }
 
     /// Returns whether the map has this disk's incarnation.
@@ -286,24 +296,41 @@ impl Context {
             && shards.all(|(shard, entry)| self.is_voter(shard) || entry.joining.contains(&node_id))
     }
 
-    /// Besides a confirmed start, an empty or copied disk needs every other replica's check. A used
-    /// one needs a majority, and briefly waits for the replicas not known to be down.
+    /// Returns the replicas whose check keeps this node from voting in a shard.
+    pub fn list_awaited_replicas(&self) -> Vec<NodeId> {
+        let shards = self.list_own_shards();
+        let waiting = shards.filter(|(shard, entry)| {
+            !self.is_voter(*shard)
+                && !entry.joining.contains(&self.get_node_id())
+                && !self.is_checked_by_replicas(entry)
+        });
+        let node_ids = waiting.flat_map(|(_, entry)| self.list_unchecked_replicas(entry));
+        Vec::from_iter(BTreeSet::from_iter(
+            node_ids.filter(|id| !self.map.is_lost(*id)),
+        ))
+    }
+
+    fn list_unchecked_replicas(&self, entry: &ShardEntry) -> impl Iterator<Item = NodeId> {
+        let replicas = entry.replicas.iter().copied();
+        replicas.filter(|id| *id != self.get_node_id() && !self.identity.checked_peers.contains(id))
+    }
+
+    /// An empty or copied disk needs the check of every other replica that is not declared lost. A
+    /// used one needs a majority, and briefly waits for the replicas not known to be down.
+    fn is_checked_by_replicas(&self, entry: &ShardEntry) -> bool {
+        let list_missing = || self.list_unchecked_replicas(entry);
+        let is_waiting = self.now < self.identity.start_time + WITNESS_TIMEOUT
+            && list_missing().any(|node_id| !self.peers.is_down(node_id));
+        list_missing().all(|node_id| self.map.is_lost(node_id))
+            || (self.identity.is_verified()
+                && list_missing().count() < entry.get_quorum_size()
+                && !is_waiting)
+    }
+
     fn has_enough_witnesses(&self, entry: &ShardEntry) -> bool {
-        let identity = &self.identity;
-        let list_missing = || {
-            let others = entry
-                .replicas
-                .iter()
-                .filter(|id| **id != self.get_node_id());
-            others.filter(|node_id| !identity.checked_peers.contains(node_id))
-        };
-        let missing_count = list_missing().count();
-        let is_waiting = self.now < identity.start_time + WITNESS_TIMEOUT
-            && list_missing().any(|node_id| !self.peers.is_down(*node_id));
-        let is_checked = missing_count == 0
-            || (identity.is_verified() && missing_count < entry.get_quorum_size() && !is_waiting);
         // A single replica has nothing to rejoin from.
-        is_checked && (self.witnesses.is_start_confirmed() || entry.replicas.len() == 1)
+        self.is_checked_by_replicas(entry)
+            && (self.witnesses.is_start_confirmed() || entry.replicas.len() == 1)
     }
 }
 

@@ -8,6 +8,7 @@ pub mod identity;
 pub mod lag;
 mod pause_peak;
 mod peers;
+mod position_reports;
 pub mod releases;
 mod scheduler;
 pub mod space;
@@ -32,6 +33,7 @@ use self::corrupt_cells::CorruptCells;
 use self::identity::Identity;
 use self::lag::Lag;
 use self::peers::Peers;
+use self::position_reports::PositionReports;
 use self::releases::ReleaseCounts;
 use self::scheduler::WeightedScheduler;
 use self::space::Space;
@@ -62,6 +64,7 @@ pub struct State<S: ?Sized> {
     pub durable_position: LogPosition,
     pub identity: Identity,
     pub witnesses: Witnesses,
+    pub position_reports: PositionReports,
     /// Per shard, whether this node holds everything that it has voted for.
     pub is_source: Vec<bool>,
     pub corrupt_cells: CorruptCells,
@@ -265,7 +268,9 @@ impl Context {
     pub fn release_deferred(&mut self) -> Result<(), StoreError> {
         self.sync_deferred();
         let durable_position = self.store.poll_durable_position()?;
-        self.durable_position = durable_position;
+        if std::mem::replace(&mut self.durable_position, durable_position) < durable_position {
+            self.send_position_reports();
+        }
         while let Some((_, node_id, message)) = self
             .deferred
             .pop_front_if(|(position, ..)| *position <= durable_position)

@@ -85,8 +85,8 @@ impl Peers {
         self.get_live_since(node_id).is_some()
     }
 
-    pub fn has_refused(&self, node_id: NodeId) -> bool {
-        (self.peers.get(&node_id)).is_some_and(|peer| peer.contact.has_refused())
+    pub fn get_silent_since(&self, node_id: NodeId) -> Duration {
+        (self.peers.get(&node_id)).map_or(Duration::ZERO, |peer| peer.silent_since)
     }
 
     pub fn is_down(&self, node_id: NodeId) -> bool {

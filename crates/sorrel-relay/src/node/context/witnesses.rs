@@ -6,7 +6,9 @@
 //! minimum size. Half of the old set records each change, so a snapshot from before the change is
 //! exposed too.
 //!
-//! Exactly half are enough if one of them [knows every start](super::contact) of the node.
+//! Exactly half are enough if one of them [knows every start](super::contact) of the node. A witness
+//! whose own disk was lost may have been the only one in both starts, so it does not count as
+//! knowing the first.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,11 +20,16 @@ use sorrel_wire::frame::NodeId;
 use super::Context;
 use super::contact::MAX_CONTACT_GAP;
 use super::identity::{WITNESS_TIMEOUT, is_rollback};
-use crate::map::NodeState;
+use crate::map::{Incarnation, NodeState};
 use crate::message::{DiskHistory, PeerMessage, ProcessStart, WitnessRequest};
 use crate::node::metadata::{load_value, save_value};
 
 const RECORD_KEY: &str = "relay/witnesses";
+const UNRELIABLE_KEY: &str = "relay/unreliable-witnesses";
+
+/// A witness that has not been in contact for this long knows that it has had a gap. Its last event
+/// may have waited in a buffer for up to one gap.
+const EXCLUSION_DELAY: Duration = MAX_CONTACT_GAP.saturating_mul(2);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -37,6 +44,9 @@ pub struct Witnesses {
     receipts: BTreeSet<NodeId>,
     /// One of them knows every start of this node.
     has_informed_receipt: bool,
+    /// The nodes whose disks were found erased or rolled back during the unconfirmed starts.
+    unreliable_ids: BTreeSet<NodeId>,
+    first_request_at: Option<Duration>,
     next_request_at: Duration,
 }
 
@@ -63,6 +73,8 @@ impl Witnesses {
             record,
             receipts: BTreeSet::new(),
             has_informed_receipt: false,
+            unreliable_ids: load_value(store, UNRELIABLE_KEY)?.unwrap_or_default(),
+            first_request_at: None,
             next_request_at: Duration::ZERO,
         })
     }
@@ -103,6 +115,7 @@ impl Context {
             return;
         }
         witnesses.next_request_at = self.now + RETRY_INTERVAL;
+        witnesses.first_request_at.get_or_insert(self.now);
         let request = WitnessRequest {
             history,
             starts: self.list_starts().to_vec(),
@@ -110,6 +123,28 @@ impl Context {
         for node_id in self.list_missing_receipts() {
             self.send_message(node_id, PeerMessage::WitnessRequest(request.clone().into()));
         }
+    }
+
+    /// Notes a peer whose disk does not continue the history that this disk remembers. Call it before
+    /// that memory is replaced.
+    pub fn check_witness_disk(
+        &mut self,
+        node_id: NodeId,
+        incarnation: Incarnation,
+        starts: &[ProcessStart],
+    ) -> Result<(), StoreError> {
+        let observed = self.identity.find_observed_history(node_id);
+        let has_lost_data = observed.is_some_and(|seen| {
+            seen.incarnation != incarnation || is_rollback(seen, incarnation, starts)
+        });
+        let witnesses = &mut self.witnesses;
+        if has_lost_data
+            && !witnesses.is_start_confirmed()
+            && witnesses.unreliable_ids.insert(node_id)
+        {
+            save_value(&mut self.store, UNRELIABLE_KEY, &witnesses.unreliable_ids)?;
+        }
+        Ok(())
     }
 
     /// Answers with a receipt once the history is durable here, or else with a heartbeat, which has
@@ -120,12 +155,15 @@ impl Context {
         request: &WitnessRequest,
     ) -> Result<(), StoreError> {
         let history = request.history;
+        self.check_witness_disk(node_id, history.incarnation, &request.starts)?;
         let registered = self.map.find_node(node_id).map(|node| node.incarnation);
         let observed = self.identity.find_observed_history(node_id);
         if registered != Some(history.incarnation)
             || observed.is_some_and(|seen| is_rollback(seen, history.incarnation, &request.starts))
         {
             self.send_heartbeat(node_id);
+        } else if request.starts.is_empty() {
+            self.identity.record_history(node_id, history);
         } else if !self.is_deferred_queue_full() {
             self.identity.record_history(node_id, history);
             self.identity.save_observed(&mut self.store)?;
@@ -155,7 +193,10 @@ impl Context {
     ) -> Result<(), StoreError> {
         let current = self.identity.get_history(history.position);
         let pending_position = self.witnesses.pending_position;
-        if history == current && pending_position.is_some_and(|pending| pending <= history.position)
+        // Only the sender's heartbeat shows whether it has lost its own data.
+        if history == current
+            && pending_position.is_some_and(|pending| pending <= history.position)
+            && self.peers.get_peer(node_id).is_heard()
         {
             self.witnesses.receipts.insert(node_id);
             self.witnesses.has_informed_receipt |= knows_every_start;
@@ -165,22 +206,16 @@ impl Context {
 
     /// Ends the pending start or change if it has enough receipts.
     pub fn confirm_witness_record(&mut self) -> Result<(), StoreError> {
-        let Witnesses {
-            record, receipts, ..
-        } = &self.witnesses;
-        let has_majority = |members, is_half_enough| {
-            let members = self.resolve_members(members);
-            let doubled_count = 2 * members.intersection(receipts).count();
-            doubled_count + usize::from(is_half_enough) > members.len() || members.is_empty()
-        };
+        let record = &self.witnesses.record;
         let is_start = !self.witnesses.is_start_confirmed();
         if is_start {
             let is_half_enough = self.can_start_with_half();
             let mut sets = std::iter::once(&record.members).chain(&record.next_members);
-            if !sets.all(|members| has_majority(members, is_half_enough)) {
+            if !sets.all(|set| self.is_recorded_by(set, is_half_enough) && self.is_checked_by(set))
+            {
                 return Ok(());
             }
-        } else if record.next_members.is_none() || !has_majority(&record.members, true) {
+        } else if record.next_members.is_none() || !self.is_recorded_by(&record.members, true) {
             return Ok(());
         }
         let record = &mut self.witnesses.record;
@@ -197,27 +232,51 @@ impl Context {
         Ok(())
     }
 
-    /// No missing witness may go on believing that it knows every start. So each must have stopped, or
-    /// have had a gap in its contact while this process listened.
+    /// Returns whether so many of `members` have the pending record that every later start meets one.
+    fn is_recorded_by(&self, members: &BTreeSet<NodeId>, is_half_enough: bool) -> bool {
+        let members = self.resolve_members(members);
+        let doubled_count = 2 * members.intersection(&self.witnesses.receipts).count();
+        doubled_count + usize::from(is_half_enough) > members.len() || members.is_empty()
+    }
+
+    /// Returns whether the receipts include one of a node that remembers each earlier start, if any
+    /// does. Members that are lost, removed or unreliable may have recorded one.
+    fn is_checked_by(&self, members: &BTreeSet<NodeId>) -> bool {
+        let (witnesses, remaining) = (&self.witnesses, self.resolve_members(members));
+        let answered = remaining.intersection(&witnesses.receipts);
+        let reliable = answered.filter(|node_id| !witnesses.unreliable_ids.contains(node_id));
+        witnesses.has_informed_receipt
+            || remaining.is_subset(&witnesses.receipts)
+            || 2 * reliable.count() > members.len().max(remaining.len())
+    }
+
+    /// No missing witness may go on believing that it knows every start. That it refuses this node's
+    /// dials is not enough, because a proxy can do that for a running node.
     fn can_start_with_half(&self) -> bool {
         self.witnesses.has_informed_receipt
-            && (self.now >= self.identity.get_start_time() + 2 * MAX_CONTACT_GAP
-                || (self.list_missing_receipts().iter()).all(|id| self.peers.has_refused(*id)))
+            && (self.witnesses.first_request_at)
+                .is_some_and(|time| self.now >= time + EXCLUSION_DELAY)
     }
 
     /// Starts a change if the witnesses are not the live neighbors, and as many silent ones as the
     /// minimum size needs.
     pub fn select_witnesses(&mut self) -> Result<(), StoreError> {
+        let record = &self.witnesses.record;
+        let current = record.next_members.as_ref().unwrap_or(&record.members);
+        // A witness that is dropped sooner could miss a start, and still believe that it knows all.
+        let is_kept = |node_id: &NodeId| {
+            self.peers.is_live(*node_id)
+                || (record.members.contains(node_id)
+                    && self.now < self.peers.get_silent_since(*node_id) + EXCLUSION_DELAY)
+        };
         let neighbors = self.peers.list_neighbors().into_iter();
         let (live, mut silent): (Vec<_>, _) =
-            (neighbors.filter(|id| self.can_return(*id))).partition(|id| self.peers.is_live(*id));
+            (neighbors.filter(|id| self.can_return(*id))).partition(is_kept);
         let is_connecting = self.now < self.identity.get_start_time() + WITNESS_TIMEOUT
             && silent.iter().any(|node_id| !self.peers.is_down(*node_id));
         if !self.witnesses.is_start_confirmed() || is_connecting || live.is_empty() {
             return Ok(());
         }
-        let record = &self.witnesses.record;
-        let current = record.next_members.as_ref().unwrap_or(&record.members);
         let size = compute_min_size(live.len() + silent.len()).max(live.len());
         silent.sort_by_key(|node_id| !current.contains(node_id));
         let selected: BTreeSet<_> = live.into_iter().chain(silent).take(size).collect();
@@ -236,7 +295,10 @@ impl Context {
 
     fn save_witness_record(&mut self) -> Result<(), StoreError> {
         let witnesses = &mut self.witnesses;
-        let position = save_value(&mut self.store, RECORD_KEY, &witnesses.record)?;
+        let mut position = save_value(&mut self.store, RECORD_KEY, &witnesses.record)?;
+        if !std::mem::take(&mut witnesses.unreliable_ids).is_empty() {
+            position = self.store.set_metadata(UNRELIABLE_KEY.as_bytes(), None)?;
+        }
         witnesses.pending_position = witnesses.record.next_members.as_ref().map(|_| position);
         witnesses.receipts.clear();
         witnesses.next_request_at = self.now;

@@ -72,7 +72,10 @@ pub fn handle_request(
     };
     if !context.is_deferred_queue_full() {
         let message = PeerMessage::SyncResponse(response.into());
-        context.send_when_durable(position, requester_id, message);
+        match request.query {
+            SyncQuery::Seal(..) => context.send_durable_vote(request.shard, requester_id, message),
+            _ => context.send_when_durable(position, requester_id, message),
+        }
     }
     Ok(())
 }

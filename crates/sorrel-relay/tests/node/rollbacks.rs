@@ -1,0 +1,202 @@
+//! Rollbacks beside a second fault: a lost witness, a short start, or a partition.
+
+use sorrel_relay::Input;
+use sorrel_relay::map::{Incarnation, MapChange};
+use sorrel_relay::message::PeerMessage;
+use sorrel_wire::codec;
+use sorrel_wire::frame::NodeId;
+
+use crate::cluster::*;
+use crate::witnesses::{is_voting, restart_node, start_settled, take_snapshot};
+
+fn declare_lost(cluster: &mut Cluster, index: u32) {
+    cluster.commit_change(&MapChange::SetIncarnation {
+        node_id: NodeId(index),
+        incarnation: Incarnation::LOST,
+    });
+}
+
+/// Returns whether one of `indexes` reports `caught_up` without `cell_count` cells.
+fn has_incomplete_read(cluster: &mut Cluster, indexes: &[u32], cell_count: usize) -> bool {
+    cluster.run_for(10 * SECOND);
+    let tags = Vec::from_iter(
+        indexes
+            .iter()
+            .map(|index| cluster.subscribe(*index, MAILBOX, 100)),
+    );
+    cluster.run_for(5 * SECOND);
+    (tags.into_iter())
+        .any(|tag| cluster.is_caught_up(tag) && cluster.list_pushed_ids(tag).len() < cell_count)
+}
+
+/// Only nodes 0 and 4 have recorded the start that node 1 is rolled back past.
+#[test]
+fn witness_that_lost_its_disk_does_not_confirm_a_rollback() {
+    for is_declared_lost in [false, true] {
+        let mut cluster = Cluster::start(&build_config(5, 5, 1), |_| {});
+        cluster.run_for(2 * SECOND);
+        let snapshot = cluster.kill_node(1);
+        let stores = [2, 3].map(|index| (index, cluster.kill_node(index)));
+        cluster.start_node(1, snapshot.clone());
+        cluster.wait_until(|cluster| is_voting(cluster, 1));
+        cluster.store_cells(0, MAILBOX, 0..10);
+        let [_, _, store_4] = [0, 1, 4].map(|index| cluster.kill_node(index));
+
+        cluster.start_node(1, snapshot);
+        stores
+            .into_iter()
+            .for_each(|(index, store)| cluster.start_node(index, store));
+        match is_declared_lost {
+            true => declare_lost(&mut cluster, 0),
+            false => cluster.start_empty_node(0),
+        }
+        for _ in 0..2 {
+            assert!(!has_incomplete_read(&mut cluster, &[1, 2, 3], 10));
+            assert_eq!(cluster.get_status(1).awaited_witnesses, [NodeId(4)]);
+            restart_node(&mut cluster, 1);
+        }
+
+        cluster.start_node(4, store_4);
+        cluster.wait_until(|cluster| cluster.get_status(1).incarnation != Incarnation::INITIAL);
+        cluster.wait_until(|cluster| (1..5).all(|index| is_voting(cluster, index)));
+        assert_eq!(cluster.read_mailbox(1), build_ids(0..10));
+    }
+}
+
+/// Node 2 is paused for less than a gap, and its proxy refuses connections.
+#[test]
+fn short_start_does_not_vote_unseen_by_a_witness() {
+    for is_running_at_pause in [false, true] {
+        let mut cluster = start_settled(3, 1);
+        let snapshot = take_snapshot(&mut cluster, 0);
+        let mut store = (!is_running_at_pause).then(|| cluster.kill_node(0));
+        cluster.paused.insert(2);
+        cluster.refuse_connections(2);
+        cluster.run_for(SECOND / 4);
+        let store = store.take().unwrap_or_else(|| cluster.kill_node(0));
+        cluster.start_node(0, store);
+        cluster.run_for(SECOND / 2);
+        let tag = cluster.start_append(1, MAILBOX, 0..10);
+        cluster.run_for(SECOND / 2);
+        let cell_count = 10 * cluster.list_events(tag).len();
+        _ = [0, 1].map(|index| cluster.kill_node(index));
+
+        cluster.paused.clear();
+        cluster.refusing.clear();
+        cluster.run_for(SECOND);
+        cluster.start_node(0, snapshot);
+        assert!(!has_incomplete_read(&mut cluster, &[0, 2], cell_count));
+        assert!(is_voting(&cluster, 0));
+    }
+}
+
+/// Confirms cells on the first two replicas, rolls the second back past them at once, and leaves it
+/// with the third. `interrupt` keeps the cells from the third.
+fn read_after_short_rollback(node_count: u32, interrupt: fn(&mut Cluster, [u32; 3])) -> bool {
+    let mut cluster = start_settled(node_count, 1);
+    let replicas = &cluster.map.get_shard(SHARD).replicas;
+    let indexes @ [current, rolled_back, lagging] = [0, 1, 2].map(|index| replicas[index].0);
+    interrupt(&mut cluster, indexes);
+    // This write triggers a heartbeat, so that the next one does not.
+    cluster.store_cells(current, build_mailbox_id(1), 0..1);
+    cluster.run_for(SECOND / 100);
+    let snapshot = take_snapshot(&mut cluster, rolled_back);
+    cluster.store_cells(current, MAILBOX, 0..10);
+    _ = [current, rolled_back].map(|index| cluster.kill_node(index));
+    cluster.blocked.clear();
+    cluster.start_node(rolled_back, snapshot);
+    has_incomplete_read(&mut cluster, &[rolled_back, lagging], 10)
+}
+
+#[test]
+fn replica_that_missed_a_write_exposes_a_rollback_past_its_vote() {
+    assert!(!read_after_short_rollback(
+        3,
+        |cluster, [current, _, lagging]| {
+            cluster.block_link(current, lagging);
+        }
+    ));
+}
+
+#[test]
+fn other_witnesses_expose_a_rollback_past_a_vote_while_a_replica_is_cut_off() {
+    assert!(!read_after_short_rollback(5, |cluster, [.., lagging]| {
+        cluster.isolate_node(lagging);
+        cluster.run_for(10 * SECOND);
+    }));
+}
+
+/// The two remaining nodes cannot tell this from two crashes just before the write.
+#[test]
+#[should_panic(expected = "known issue: a short rollback")]
+fn short_rollback_is_exposed_although_the_third_replica_was_just_cut_off() {
+    let is_incomplete =
+        read_after_short_rollback(3, |cluster, [.., lagging]| cluster.isolate_node(lagging));
+    assert!(
+        !is_incomplete,
+        "known issue: a short rollback that no answering node has seen hides confirmed cells"
+    );
+}
+
+#[test]
+fn process_that_is_behind_its_own_reports_rejoins() {
+    let mut cluster = start_settled(3, 1);
+    cluster.recorded = Some(Vec::new());
+    cluster.run_for(2 * SECOND);
+    let mut recorded = cluster.recorded.take().unwrap().into_iter().rev();
+    let heartbeat = recorded.find_map(|(from, to, bytes)| match codec::decode(&bytes) {
+        Ok(PeerMessage::Heartbeat(heartbeat)) if (from, to) == (1, 0) => Some(heartbeat),
+        _ => None,
+    });
+    // This is what node 0 would hear after a restore of its memory and disk.
+    let mut heartbeat = heartbeat.unwrap();
+    heartbeat.observed_history.as_mut().unwrap().position.0 += 1;
+    let (now, input) = (
+        cluster.now,
+        Input::Peer(NodeId(1), PeerMessage::Heartbeat(heartbeat)),
+    );
+    cluster.get_node(0).handle_input(now, input).unwrap();
+    assert!(!is_voting(&cluster, 0));
+    cluster.wait_until_healthy();
+    assert_ne!(cluster.get_status(0).incarnation, Incarnation::INITIAL);
+}
+
+/// Node 0 cannot tell this from a start of node 1 with node 2 alone, followed by a rollback.
+#[test]
+#[should_panic(expected = "known issue: two of three")]
+fn two_of_three_nodes_vote_after_a_reboot_during_which_the_third_died() {
+    let mut cluster = start_settled(3, 1);
+    cluster.isolate_node(1);
+    let store = cluster.kill_node(1);
+    cluster.run_for(5 * SECOND);
+    cluster.kill_node(2);
+    cluster.blocked.clear();
+    cluster.start_node(1, store);
+    cluster.run_for(60 * SECOND);
+    assert!(
+        is_voting(&cluster, 1),
+        "known issue: two of three nodes confirm nothing until the third is declared lost"
+    );
+}
+
+#[test]
+fn unverified_disk_names_a_missing_replica_and_votes_once_that_is_declared_lost() {
+    for (is_copy, restarts_again) in [(true, false), (false, false), (false, true)] {
+        let mut cluster = start_settled(3, 1);
+        cluster.kill_node(2);
+        cluster.run_for(10 * SECOND);
+        cluster.options.directory_id = is_copy.into();
+        cluster.options.is_noted_position_lost = !is_copy;
+        restart_node(&mut cluster, 0);
+        assert_eq!(cluster.get_status(0).awaited_replicas, [NodeId(2)]);
+        if restarts_again {
+            cluster.options.is_noted_position_lost = false;
+            restart_node(&mut cluster, 0);
+        }
+        assert!(!is_voting(&cluster, 0), "is_copy={is_copy}");
+        declare_lost(&mut cluster, 2);
+        cluster.wait_until(|cluster| is_voting(cluster, 0));
+        assert_eq!(cluster.get_status(0).awaited_replicas, []);
+        cluster.store_cells(0, MAILBOX, 0..1);
+    }
+}
