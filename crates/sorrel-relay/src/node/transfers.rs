@@ -73,15 +73,16 @@ impl Transfers {
     /// disk is not registered waits, because registering it changes the epochs.
     pub fn handle_map_change(&mut self, context: &mut Context) -> Result<(), StoreError> {
         let mut previous = std::mem::take(&mut self.transfers);
-        if !context.is_registered() {
-            return Ok(());
-        }
         let map = context.map.clone();
         for (shard, entry) in map.list_shards() {
             let Some(purpose) = find_purpose(entry, context.get_node_id()) else {
                 context.store.finish_import(shard);
                 continue;
             };
+            // A removed node never registers, but must end its imports to offer those shards.
+            if !context.is_registered() {
+                continue;
+            }
             let transfer = previous.remove(&shard);
             let is_after_copy = (transfer.as_ref())
                 .is_some_and(|transfer| transfer.purpose != purpose && purpose == Purpose::Join);

@@ -3,6 +3,7 @@
 use sorrel_relay::Input;
 use sorrel_relay::map::{Incarnation, MapChange};
 use sorrel_relay::message::PeerMessage;
+use sorrel_store::{ImportState, Store};
 use sorrel_wire::codec;
 use sorrel_wire::frame::NodeId;
 
@@ -199,4 +200,27 @@ fn unverified_disk_names_a_missing_replica_and_votes_once_that_is_declared_lost(
         assert_eq!(cluster.get_status(0).awaited_replicas, []);
         cluster.store_cells(0, MAILBOX, 0..1);
     }
+}
+
+/// An open import rejects every pull, so the replicas could never accept this node's offer.
+#[test]
+fn unregistered_node_ends_the_import_of_a_cancelled_move() {
+    let mut cluster = start_settled(3, 1);
+    cluster.store_cells(0, MAILBOX, 0..10);
+    cluster.add_node(3);
+    cluster.drop_filter = |message| matches!(message, PeerMessage::SyncResponse(_));
+    let (shard, from, to) = (SHARD, NodeId(2), NodeId(3));
+    cluster.commit_change(&MapChange::StartMove { shard, from, to });
+    cluster.run_for(SECOND);
+    let get_state = |cluster: &mut Cluster| cluster.get_node(3).get_store().get_import_state(SHARD);
+    assert_ne!(get_state(&mut cluster), ImportState::Inactive);
+
+    cluster.is_control_up = false;
+    declare_lost(&mut cluster, 3);
+    _ = cluster
+        .map
+        .apply_change(&MapChange::CancelMove { shard, to });
+    cluster.add_node(4);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_state(&mut cluster), ImportState::Inactive);
 }
