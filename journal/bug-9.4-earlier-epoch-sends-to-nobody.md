@@ -1,13 +1,28 @@
 # 9.4 After relay data loss, a removed device or a backup from an earlier epoch gets `sent` for blobs that reach nobody
 
-Open.
+## Found by
+A model that tested recorded histories.
 
-**Found by** a model that tested recorded histories.
+## Symptom
+Neither was told of the later epochs in 90 to 120 s.
 
-**Symptom.** Neither was told of the later epochs in 90 to 120 s.
+## Cause
+Seals and entries were repeated only for a peer that was known to be behind. A confirmed copy counted as `sent` although the seal that would have
+refused it was lost.
 
-**Cause**, read from the source. `replay_log` repeats seals and entries only for a peer that is known to be behind (`components/probes.rs`).
+## Fix
+A device that has lost its mailbox repeats its whole log, and stores its progress. It reports no blob as `sent` until every member has answered in its
+epoch, which covers a removed device that connects before any member.
 
-**Attempt.** None yet.
+Two cases remain in which a device has no evidence of the wipe or of a later epoch: it has never had a token, or every member of its epoch is in that
+epoch too. It gets `sent` until a member repeats the log (docs/protocol.md, "Relay data loss").
 
-**Test.** `test_removed_device_gets_no_sent` in `regressions/tests/test_relay_data_loss.py`, an expected failure.
+## Cost
+After relay data loss, `sent` waits for every member, as `synced` does, and so `device send` fails while one is dormant. Uploads and delivery
+continue. Each device repeats one claim and the seals of each epoch that it knows.
+
+## Test
+`removed_device_that_connects_first_gets_no_sent_and_is_told_later` and `backup_from_an_earlier_epoch_rejoins_a_group_that_has_recovered` in
+`sorrel-simulator/tests/simulation/wipes.rs`.
+
+On real processes: `test_removed_device_gets_no_sent` in `regressions/tests/test_relay_data_loss.py`.

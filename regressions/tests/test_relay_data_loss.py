@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import (
     Session,
@@ -17,7 +16,6 @@ from harness.processes import map_in_parallel, wait_until
 NOTES = create_notes(5)
 
 
-@pytest.mark.known_issue("9.1")
 def test_device_without_a_token_in_its_epoch_is_not_falsely_synced(root, has_trigger):
     cluster = Cluster(root).start_all()
     link = SlowLink(round_trip_s=1)
@@ -42,7 +40,6 @@ def test_device_without_a_token_in_its_epoch_is_not_falsely_synced(root, has_tri
     map_in_parallel(lambda laptop: assert_complete_or_told(laptop, NOTES), laptops)
 
 
-@pytest.mark.known_issue("9.2")
 def test_device_that_joins_afterwards_is_not_falsely_synced(root, has_trigger):
     cluster = Cluster(root).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
@@ -57,7 +54,6 @@ def test_device_that_joins_afterwards_is_not_falsely_synced(root, has_trigger):
     assert_complete_or_told(desktop, NOTES)
 
 
-@pytest.mark.known_issue("9.3")
 def test_forced_removal_of_the_only_holder_causes_a_loss_report(root, has_trigger):
     cluster = Cluster(root).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
@@ -71,7 +67,6 @@ def test_forced_removal_of_the_only_holder_causes_a_loss_report(root, has_trigge
     assert_complete_or_told(laptop, NOTES)
 
 
-@pytest.mark.known_issue("9.4")
 def test_removed_device_gets_no_sent(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="8s")
@@ -89,7 +84,6 @@ def test_removed_device_gets_no_sent(root, has_trigger, timeout_s):
         assert not removed_session.list_events("sent")
 
 
-@pytest.mark.known_issue("9.5")
 def test_fork_is_reported_on_every_device_that_lacks_blobs(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     phone, laptop, tablet = create_group(cluster, "phone laptop tablet", release_after="8s")

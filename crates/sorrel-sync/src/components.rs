@@ -8,6 +8,7 @@ mod epochs;
 mod holdings;
 mod probes;
 mod receive;
+mod recovery;
 mod statuses;
 mod wake_ups;
 
@@ -33,6 +34,7 @@ use crate::membership::{Membership, is_epoch_usable};
 use crate::outbox::{Outbox, OutboxInputs};
 use crate::reader::Reader;
 use crate::reassembly::Reassembly;
+use crate::recovery::Recovery;
 use crate::repair::{Repair, RepairInputs};
 use crate::replay::Replay;
 use crate::roster::Roster;
@@ -51,6 +53,7 @@ pub(crate) struct Components {
     pub membership: Membership,
     pub changes: Changes,
     pub replay: Replay,
+    pub recovery: Recovery,
     pub reader: Reader,
     pub links: Links,
     pub reassembly: Reassembly,
@@ -224,7 +227,7 @@ impl Components {
         let Some(group) = self
             .group
             .clone()
-            .filter(|_| self.has_read_mailboxes(context))
+            .filter(|_| self.has_read_mailboxes(context) && !self.replay.is_recovering())
         else {
             return Ok(SyncState::Draining);
         };
@@ -265,6 +268,9 @@ impl Components {
                         .iterate_peer_ids()
                         .filter(|&id| head_requests.has_gap(id)),
                 );
+                if silent_ids.is_empty() {
+                    silent_ids.extend(self.iterate_awaited_recoveries());
+                }
                 silent_ids.sort();
                 silent_ids.dedup();
                 Ok(silent_ids)
@@ -310,6 +316,8 @@ impl Components {
         self.import.transfer(database, direction)?;
         self.roster.transfer(database, direction)?;
         self.changes.transfer(database, direction)?;
+        self.replay.transfer(database, direction)?;
+        self.recovery.transfer(database, direction)?;
         self.reader.transfer(database, direction)?;
         self.links.transfer(database, direction)?;
         self.reassembly.transfer(database, direction)?;
@@ -374,15 +382,21 @@ impl Components {
 
     fn apply_replies(&mut self, group: &Group, context: &mut Context) {
         self.outbox.apply_replies(&self.history, context);
-        if !self.changes.has_imported() {
-            self.outbox
-                .advance_states(group, &self.history, &mut self.reader);
-        }
+        self.advance_blob_states(group);
         self.transfers.apply_replies(context);
         self.releases
             .push_statuses(self.exchange.poll_uploads(context));
         if context.session.has_new_pressure() {
             context.timers.start(Timer::CustodyPlan, URGENT_PLAN_DELAY);
+        }
+    }
+
+    /// A device that has lost its mailbox may have lost the seal that ended its epoch. Until every
+    /// member has answered in that epoch, a confirmed copy may be in a mailbox that nobody reads.
+    fn advance_blob_states(&mut self, group: &Group) {
+        if !self.changes.has_imported() && !self.repair.is_mailbox_lost() {
+            self.outbox
+                .advance_states(group, &self.history, &mut self.reader);
         }
     }
 
@@ -394,13 +408,15 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult {
         self.links.erase_keys(group, context);
+        if is_new_drain {
+            self.request_fork_check();
+        }
+        self.replay
+            .drive(&mut self.roster, &self.identities, context)?;
         let has_inventory = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
         if group.iterate_peer_ids().all(has_inventory) {
             // The gaps that the last inventory has revealed are reported at once.
-            if self.repair.is_mailbox_lost() {
-                is_new_drain = true;
-                self.repair.set_mailbox_lost(false);
-            }
+            is_new_drain |= self.finish_recovery(group, context)?;
             self.history
                 .discard_unverifiable_orphans(group.own_id, &self.roster, context)?;
         }
@@ -410,6 +426,7 @@ impl Components {
             holders: &Holders::new(group.own_id, sources, &self.liveness, &self.changes),
             roster: &self.roster,
             liveness: &self.liveness,
+            recovery: &self.recovery,
             history: &mut self.history,
             exchange: &mut self.exchange,
         };
@@ -500,7 +517,10 @@ impl Components {
     }
 
     fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        // Once a group has a second member, its founder must be able to notice the loss of its mailbox.
         if self.changes.has_queued()
+            && !self.reader.has_unconfirmed_heads()
+            && !self.replay.is_recovering()
             && self
                 .membership
                 .is_settled(&self.roster, &self.identities, context)

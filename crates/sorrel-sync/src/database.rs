@@ -90,6 +90,9 @@ pub(crate) enum Singleton {
     Holdings = 50,
     SparedCopies = 51,
     UnreportedRejections = 52,
+    Recovery = 90,
+    ReplayEpoch = 91,
+    HeadsEpoch = 92,
 }
 
 impl From<Singleton> for Key {

@@ -62,6 +62,9 @@ const ALL_SINGLETONS: &[Singleton] = {
         Holdings,
         SparedCopies,
         UnreportedRejections,
+        Recovery,
+        ReplayEpoch,
+        HeadsEpoch,
     ]
 };
 
@@ -103,6 +106,8 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::UnreportedRejections => {
             Fixtures::assert_samples::<changes::UnreportedRejections>
         }
+        Singleton::Recovery => Fixtures::assert_samples::<recovery::StoredRecovery>,
+        Singleton::ReplayEpoch | Singleton::HeadsEpoch => Fixtures::assert_samples::<Option<u64>>,
         Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::CommonSeqs => Fixtures::assert_samples::<BTreeMap<RecordId, u64>>,

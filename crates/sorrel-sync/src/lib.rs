@@ -33,6 +33,7 @@ mod outgoing;
 mod reader;
 mod reassembly;
 mod record;
+mod recovery;
 mod repair;
 mod replay;
 mod request;

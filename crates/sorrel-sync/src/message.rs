@@ -128,7 +128,8 @@ pub(crate) struct Inventory {
     /// The sender knows all that was sent before this epoch. A new device does not, at first.
     /// If it is false, the recipient's statuses name its queued records too.
     pub has_heads: bool,
-    /// The epoch of its last loss of unknown size, which a new device then reports too.
+    /// The epoch of its last loss of unknown size, which a new device then reports too. Without
+    /// `has_heads`, the two highest values stand for [`HeadsState::Recovering`].
     pub lost_history_epoch: Option<u64>,
     /// For a recipient that needs the heads: the authors that have had a copy.
     pub copied_ids: Vec<DeviceId>,
@@ -138,6 +139,20 @@ pub(crate) struct Inventory {
     pub former_public_identities: Vec<PublicIdentity>,
     /// Wakes the sender, if it has a push endpoint.
     pub wake_ticket: Option<WakeTicket>,
+}
+
+/// What [`Inventory::has_heads`] and [`Inventory::lost_history_epoch`] say.
+#[derive(Clone, Copy)]
+pub(crate) enum HeadsState {
+    Complete {
+        lost_history_epoch: Option<u64>,
+    },
+    /// The sender had the heads, and has lost its mailbox. A device of 0.2.0 reads this as `Missing`.
+    Recovering {
+        /// It knows of all that the former members had sent, and has reported no loss of unknown size.
+        covers_former_members: bool,
+    },
+    Missing,
 }
 
 /// The sender's state, as far as it concerns the recipient.
@@ -156,6 +171,31 @@ pub(crate) struct Status {
     pub repair_answer: Option<RepairAnswer>,
     pub share_request: Option<RecordRange>,
     pub shares: Option<ShareBatch>,
+}
+
+impl HeadsState {
+    /// Returns the values of `has_heads` and `lost_history_epoch`.
+    pub fn encode_fields(self) -> (bool, Option<u64>) {
+        match self {
+            Self::Complete { lost_history_epoch } => (true, lost_history_epoch),
+            Self::Recovering {
+                covers_former_members,
+            } => (false, Some(u64::MAX - u64::from(covers_former_members))),
+            Self::Missing => (false, None),
+        }
+    }
+}
+
+impl Inventory {
+    pub fn decode_heads_state(&self) -> HeadsState {
+        match (self.has_heads, self.lost_history_epoch) {
+            (true, lost_history_epoch) => HeadsState::Complete { lost_history_epoch },
+            (false, Some(value)) if value >= u64::MAX - 1 => HeadsState::Recovering {
+                covers_former_members: value < u64::MAX,
+            },
+            (false, _) => HeadsState::Missing,
+        }
+    }
 }
 
 impl Status {

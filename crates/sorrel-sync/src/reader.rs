@@ -39,8 +39,13 @@ pub(crate) struct Reader {
     is_sync_requested: bool,
     /// The final drain of this epoch is being repeated.
     repeated_epoch: Option<u64>,
-    /// The open subscription has yet to report tokens, and one was confirmed before it opened.
-    expects_token: bool,
+    /// The epoch of [`Checkpoint::Heads`], until a token is confirmed.
+    heads_epoch: Cached<Option<u64>>,
+    /// The open subscription has yet to report tokens, and is to the mailbox of this checkpoint.
+    unchecked_checkpoint: Option<Checkpoint>,
+    /// Since the checkpoint was set or checked, each subscription has replaced one that was open. A
+    /// relay that loses its data ends every subscription.
+    is_continuous: bool,
     tokens: TokenSession,
     /// The head of the own stream at this process's last upload.
     uploaded_head_seq: Option<u64>,
@@ -68,12 +73,31 @@ pub(crate) struct Source {
     is_final: bool,
 }
 
+/// The mailbox whose contents prove that the relay has lost nothing since this device last knew of
+/// every blob. An empty mailbox of a later epoch proves nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Checkpoint {
+    /// The mailbox of this epoch has a confirmed token.
+    Token(u64),
+    /// The mailbox of this epoch has the status that brought the heads, or the token of its ack.
+    Heads(u64),
+}
+
+impl Checkpoint {
+    fn get_epoch(self) -> u64 {
+        let (Self::Token(epoch) | Self::Heads(epoch)) = self;
+        epoch
+    }
+}
+
 /// Stands for a token that is issued after the ticket.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket(u64);
 
 impl Reader {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.heads_epoch
+            .transfer(database, Singleton::HeadsEpoch, direction)?;
         self.stored.transfer(database, Singleton::Reader, direction)
     }
 
@@ -115,21 +139,34 @@ impl Reader {
         self.stored.token_epoch == Some(epoch)
     }
 
-    #[cfg(feature = "simulation")]
-    pub fn forget_confirmed_token(&mut self) {
-        self.stored.token_epoch = None;
+    /// Records that the mailbox of `epoch` has brought the heads, or that a group has begun in it.
+    pub fn record_heads(&mut self, epoch: u64) {
+        if self.stored.token_epoch.is_none() {
+            *self.heads_epoch = Some(epoch);
+            self.is_continuous = true;
+        }
     }
 
-    /// Returns whether the first push, in this commit, has shown that the relay has lost the mailbox.
-    pub fn take_mailbox_loss(&mut self) -> bool {
-        let checked = self.open.as_ref().filter(|open| open.1.is_checked());
-        let is_lost = checked.is_some_and(|(_, subscription)| {
-            std::mem::take(&mut self.expects_token) && !subscription.had_tokens()
-        });
-        if is_lost {
-            self.request_token();
-        }
-        is_lost
+    /// Returns whether the device has the heads, and has yet to have its first token confirmed.
+    pub fn has_unconfirmed_heads(&self) -> bool {
+        matches!(self.get_checkpoint(), Some(Checkpoint::Heads(_)))
+    }
+
+    /// For a device that waits for a member's heads again.
+    pub fn clear_checkpoint(&mut self) {
+        self.stored.token_epoch = None;
+        *self.heads_epoch = None;
+    }
+
+    /// Returns the checkpoint if the first push of its mailbox, in this commit, has had no token.
+    pub fn take_failed_checkpoint(&mut self) -> Option<Checkpoint> {
+        let (_, subscription) = self.open.as_ref().filter(|open| open.1.is_checked())?;
+        let checkpoint = self.unchecked_checkpoint.take()?;
+        self.is_continuous = true;
+        // Another process may have had a token confirmed since that push.
+        let is_replaced =
+            matches!(checkpoint, Checkpoint::Heads(_)) && self.get_checkpoint() != Some(checkpoint);
+        (!subscription.had_tokens() && !is_replaced).then_some(checkpoint)
     }
 
     /// Takes what the relay has pushed since the last commit.
@@ -184,6 +221,7 @@ impl Reader {
                 self.stored.reading_epoch = self.stored.reading_epoch.max(source.epoch + 1);
             }
         }
+        self.is_continuous &= (self.open.as_ref()).is_some_and(|open| open.1.is_open(context));
         let next_source = self.find_next_source(roster, identities, context);
         if let Some((source, subscription)) = &mut self.open {
             is_replaced |= Some(*source) != next_source;
@@ -212,7 +250,9 @@ impl Reader {
                 Subscription::open(owner, authorization, epoch, source.is_final, context);
             self.open = Some((source, subscription));
             let is_sync_requested = std::mem::take(&mut self.is_sync_requested);
-            self.expects_token = self.has_confirmed_token(source.epoch);
+            self.unchecked_checkpoint = self
+                .get_checkpoint()
+                .filter(|checkpoint| checkpoint.get_epoch() == source.epoch);
             let is_own = owner.device_id == identities.get_current_id();
             self.markers
                 .take_if(|markers| markers.source != source || !is_own || is_sync_requested);
@@ -260,6 +300,11 @@ impl Reader {
         markers.issue_marker(peer_id, head_seq, &mut self.tokens, context)
     }
 
+    fn get_checkpoint(&self) -> Option<Checkpoint> {
+        let token = self.stored.token_epoch.map(Checkpoint::Token);
+        token.or(self.heads_epoch.map(Checkpoint::Heads))
+    }
+
     fn are_markers_checked(&self) -> bool {
         self.markers.as_ref().is_none_or(Markers::is_checked)
     }
@@ -275,6 +320,9 @@ impl Reader {
             if are_confirmed(&responses) {
                 self.confirmed_ticket = *ticket;
                 self.stored.token_epoch = self.stored.token_epoch.max(Some(*epoch));
+                if self.heads_epoch.is_some() {
+                    *self.heads_epoch = None;
+                }
             }
             self.confirmation = None;
         }
@@ -291,7 +339,15 @@ impl Reader {
         identities: &Identities,
         context: &Context,
     ) -> Option<Source> {
-        let epoch = self.stored.reading_epoch.max(roster.get_first_epoch());
+        let mut epoch = self.stored.reading_epoch.max(roster.get_first_epoch());
+        // The first token of an epoch replaces the checkpoint, which must therefore be checked first.
+        if !self.is_continuous
+            && Some(epoch) == roster.get_epoch()
+            && is_epoch_usable(roster, identities, context)
+            && let Some(checkpoint) = self.get_checkpoint()
+        {
+            epoch = checkpoint.get_epoch();
+        }
         let is_final = epoch < roster.get_epoch()?;
         let is_readable = if is_final {
             roster.is_member(identities.get_current_id())

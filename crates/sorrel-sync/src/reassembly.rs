@@ -162,6 +162,7 @@ impl Reassembly {
         &mut self,
         id: MessageId,
         mut fragments: Fragments,
+        accepts_duplicate: bool,
         context: &mut Context,
     ) -> StorageResult<Option<Bytes>> {
         let (fragment_count, may_assemble) = (usize::from(id.fragment_count), id.fits(context));
@@ -169,7 +170,7 @@ impl Reassembly {
             return Ok(fragments.remove(&0));
         }
         let database = &mut context.database;
-        if self.completed.contains(id, database)? {
+        if !accepts_duplicate && self.completed.contains(id, database)? {
             return Ok(None);
         }
         let stored: Option<Partial> = match self.stored.partial_count {

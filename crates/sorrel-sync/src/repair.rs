@@ -22,6 +22,7 @@ use crate::identity::DeviceId;
 use crate::liveness::Liveness;
 use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
 use crate::record::RecordId;
+use crate::recovery::Recovery;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 use crate::time::{Backoff, Instant};
@@ -90,6 +91,7 @@ pub(crate) struct RepairInputs<'a> {
     pub roster: &'a Roster,
     pub holders: &'a Holders<'a>,
     pub liveness: &'a Liveness,
+    pub recovery: &'a Recovery,
     pub history: &'a mut History,
     pub exchange: &'a mut Exchange,
 }
@@ -214,6 +216,7 @@ impl Repair {
         context: &mut Context,
     ) -> StorageResult {
         if !inputs.history.has_heads()
+            && inputs.recovery.get_recovering_ids().is_empty()
             && inputs
                 .group
                 .iterate_peer_ids()

@@ -1,6 +1,8 @@
 //! Repeats the claims and seals that a dormant peer needs, after the relay may have lost them.
 //!
 //! The peer would otherwise find its old mailbox unsealed and empty, and stay in its epoch for good.
+//! So would a backup or a removed device, which no member knows to be behind. A device that has lost
+//! its mailbox therefore repeats its whole log.
 
 use std::collections::BTreeSet;
 
@@ -9,16 +11,21 @@ use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
 
 use crate::context::Context;
+use crate::database::{Cached, Database, Direction, Singleton};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::membership::get_slot_value;
 use crate::request::Requests;
-use crate::roster::{Epoch, Roster};
+use crate::roster::{Epoch, Roster, derive_fork_signal};
 use crate::storage::StorageResult;
 
-/// Ends with its process. The peer's next probe starts it again.
+/// A replay for a peer ends with its process. The peer's next probe starts it again.
 #[derive(Default)]
 pub(crate) struct Replay {
+    /// The first epoch whose beginning has not been repeated since the loss of the own mailbox. After
+    /// the current one, only the check of the fork signal is left.
+    recovery_epoch: Cached<Option<u64>>,
+    should_check_fork: bool,
     /// The next epoch whose beginning is repeated.
     next_epoch: Option<u64>,
     /// The relay has lost something. Until then each epoch is only checked.
@@ -34,10 +41,33 @@ enum Step {
     /// The claims of an entry, and of the invalid ones before it.
     Claim(Box<Epoch>, SlotValue),
     /// Its seals and its welcome.
-    Finish,
+    Finish(u64),
+    /// A probe for the seal of the fork signal.
+    CheckFork,
+    /// That seal. It precedes the report, on which the app may end the process.
+    SignalFork,
 }
 
 impl Replay {
+    pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.recovery_epoch
+            .transfer(database, Singleton::ReplayEpoch, direction)
+    }
+
+    /// Repeats the whole log, in this process or in later ones.
+    pub fn start_recovery(&mut self, roster: &Roster) {
+        *self.recovery_epoch = Some(roster.get_first_epoch() + 1);
+        self.step = None;
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovery_epoch.is_some()
+    }
+
+    pub fn request_fork_check(&mut self) {
+        self.should_check_fork = true;
+    }
+
     /// Repeats the log from the oldest epoch that `peer_id` may be in. Without `has_loss`, it starts
     /// at the first epoch whose seal is gone.
     pub fn start(
@@ -65,7 +95,7 @@ impl Replay {
         self.step.is_some()
     }
 
-    /// Marks the roster as forked if a slot has another valid entry.
+    /// Marks the roster as forked if a slot has another valid entry, or another device has found one.
     pub fn drive(
         &mut self,
         roster: &mut Roster,
@@ -77,28 +107,16 @@ impl Replay {
                 let Some(responses) = requests.poll(context) else {
                     return Ok(());
                 };
-                let step = self.step.take();
-                if let Some((Step::Check(number), _)) = step
-                    && !responses.iter().all(|response| {
-                        matches!(
-                            response,
-                            WriteResponse::Sealed | WriteResponse::Slot(Some(_))
-                        )
-                    })
-                {
-                    self.has_loss = true;
-                    self.next_epoch = self.next_epoch.min(Some(number));
-                }
-                if let Some((Step::Claim(epoch, expected), _)) = step {
-                    let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
-                    if has_other_entry(&epoch, &values, &expected, roster, identities, context)? {
-                        roster.mark_forked();
-                        self.next_epoch = None;
-                    } else {
-                        self.step = Some((Step::Finish, build_finish(&epoch, roster, context)?));
-                    }
-                }
+                let (step, _) = self.step.take().expect("a step is open");
+                self.finish_step(step, responses, roster, identities, context)?;
                 continue;
+            }
+            match *self.recovery_epoch {
+                Some(number) if Some(number) <= roster.get_epoch() => {
+                    (self.next_epoch, self.has_loss) = (Some(number), true);
+                }
+                Some(_) => self.should_check_fork = true,
+                None => {}
             }
             let Some(number) = self
                 .next_epoch
@@ -106,7 +124,12 @@ impl Replay {
                 .filter(|&number| Some(number) <= roster.get_epoch())
             else {
                 self.has_loss = false;
-                return Ok(());
+                if !std::mem::take(&mut self.should_check_fork) {
+                    return Ok(());
+                }
+                let cell_ids = Vec::new();
+                self.start_fork_step(Step::CheckFork, WriteOperation::Probe { cell_ids }, roster);
+                continue;
             };
             self.next_epoch = Some(number + 1);
             let previous = Epoch::load(number - 1, &mut context.database)?;
@@ -130,6 +153,7 @@ impl Replay {
                 continue;
             }
             let Some((attempt, entry)) = &epoch.entry else {
+                self.record_repeated_epoch(number);
                 continue;
             };
             let (mut requests, expected) =
@@ -144,6 +168,65 @@ impl Replay {
             let address = previous.get_slot(*attempt).get_address();
             requests.push(&address, WriteOperation::ClaimSlot(expected.clone()));
             self.step = Some((Step::Claim(Box::new(epoch), expected), requests));
+        }
+    }
+
+    fn finish_step(
+        &mut self,
+        step: Step,
+        responses: Vec<WriteResponse>,
+        roster: &mut Roster,
+        identities: &Identities,
+        context: &mut Context,
+    ) -> StorageResult {
+        let is_present = |response: &WriteResponse| {
+            matches!(
+                response,
+                WriteResponse::Sealed | WriteResponse::Slot(Some(_))
+            )
+        };
+        let are_present = responses.iter().all(is_present);
+        match step {
+            Step::Check(_) if are_present => {}
+            Step::Check(number) => {
+                self.has_loss = true;
+                self.next_epoch = self.next_epoch.min(Some(number));
+            }
+            Step::Claim(epoch, expected) => {
+                let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
+                if has_other_entry(&epoch, &values, &expected, roster, identities, context)? {
+                    self.start_fork_step(Step::SignalFork, WriteOperation::Seal, roster);
+                } else {
+                    let requests = build_finish(&epoch, roster, context)?;
+                    self.step = Some((Step::Finish(epoch.number), requests));
+                }
+            }
+            Step::Finish(number) => self.record_repeated_epoch(number),
+            // The relay has lost the signal too.
+            Step::CheckFork if !are_present && roster.is_forked() => {
+                self.start_fork_step(Step::SignalFork, WriteOperation::Seal, roster);
+            }
+            Step::CheckFork if !are_present => {
+                if *self.recovery_epoch > roster.get_epoch() {
+                    *self.recovery_epoch = None;
+                }
+            }
+            Step::CheckFork | Step::SignalFork => {
+                roster.mark_forked();
+                (self.next_epoch, *self.recovery_epoch) = (None, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_fork_step(&mut self, step: Step, operation: WriteOperation, roster: &Roster) {
+        let address = derive_fork_signal(roster.get_group_id());
+        self.step = Some((step, Requests::new(&address, operation)));
+    }
+
+    fn record_repeated_epoch(&mut self, number: u64) {
+        if *self.recovery_epoch == Some(number) {
+            *self.recovery_epoch = Some(number + 1);
         }
     }
 }

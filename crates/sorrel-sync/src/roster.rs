@@ -13,7 +13,7 @@ pub use self::entry::ChangeId;
 pub(crate) use self::entry::{
     Change, Entry, GroupId, Member, Members, SealedSecret, SealedWelcome, Welcome,
 };
-pub(crate) use self::slot::{Slot, WelcomeWrites, derive_welcome_signal_key};
+pub(crate) use self::slot::{Slot, WelcomeWrites, derive_fork_signal, derive_welcome_signal_key};
 use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::identities::Identities;
 use crate::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};

@@ -26,7 +26,7 @@ fn delivers_blob_once_when_fifteen_confirmations_are_lost() {
     simulation.set_presence(recipient, Presence::Online);
     simulation.run_for(MINUTE);
     simulation.set_presence(recipient, Presence::Asleep);
-    simulation.wipe_relay();
+    simulation.wipe_relay_unnoticed();
     simulation.run_for(30 * DAY);
     simulation.set_presence(sender, Presence::Online);
     wait_until_sent(&mut simulation, blob);

@@ -21,6 +21,7 @@ mod restores;
 mod schedules;
 mod traffic;
 mod wake_ups;
+mod wipes;
 
 use sorrel_simulator::device::{
     BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, RelayLimits, Simulation,

@@ -22,6 +22,7 @@ impl Components {
         self.outbox.start_stream(identity.device_id, &self.history);
         if is_founder {
             let welcome = Welcome::generate([identity.public_identity.clone()], &mut context.rng);
+            self.reader.record_heads(welcome.epoch);
             self.start_group(welcome, context)?;
         }
         Ok(())
@@ -45,6 +46,9 @@ impl Components {
         self.outbox
             .start_stream(self.identities.get_current_id(), &self.history);
         self.history.forget_heads();
+        // A member's heads cover a lost mailbox too. The original's tokens say nothing about this copy.
+        self.repair.set_mailbox_lost(false);
+        self.reader.clear_checkpoint();
         self.changes.mark_inherited_stale();
         self.links.restart_links(context);
         self.exchange.restart_counters();
@@ -155,6 +159,7 @@ impl Components {
         self.releases
             .push_statuses(self.exchange.enter_epoch(group, &mut context.timers));
         self.repair.enter_epoch();
+        self.recovery.enter_epoch();
         self.transfers.enter_epoch();
         self.shares.enter_epoch();
         self.wake_ups.enter_epoch(group);

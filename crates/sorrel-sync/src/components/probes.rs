@@ -49,23 +49,9 @@ impl Components {
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
             self.replay_log(peer_id, result.has_unknown_cell);
+            self.request_fork_check();
         }
         Ok(())
-    }
-
-    /// The relay has lost this device's mailbox, and probably those of its peers. Only each peer can
-    /// say what it had sent.
-    pub(super) fn recover_from_mailbox_loss(&mut self, context: &mut Context) {
-        // They may name older heads than the relay had.
-        self.exchange.discard_uploads();
-        context.session.discard_replies();
-        self.liveness.forget_inventories();
-        for peer_id in Vec::from_iter(self.liveness.iterate_peer_ids()) {
-            self.outbox.rewind(peer_id);
-            self.exchange.poll_fully(peer_id, &mut context.timers);
-            self.replay_log(peer_id, true);
-        }
-        self.repair.set_mailbox_lost(true);
     }
 
     /// Repeats the claims and seals that `peer_id` needs, if it may not know the current epoch.
@@ -83,6 +69,7 @@ impl Components {
         self.exchange.is_polled(peer_id)
             || self.liveness.is_behind(peer_id, group)
             || self.repair.awaits_inventory(peer_id, group, &self.liveness)
+            || self.iterate_awaited_recoveries().any(|id| id == peer_id)
             || self.links.is_exchanging(peer_id)
             || self.repair.awaits_answer(peer_id)
             || self.shares.get_request(peer_id).is_some()

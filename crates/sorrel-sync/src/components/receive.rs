@@ -37,8 +37,8 @@ impl Components {
         match self.reader.receive(&self.identities, context)? {
             Some((_, Delivery::ForeignToken)) => return self.continue_as_copy(context),
             Some((mailbox, Delivery::Cells(cells))) => {
-                if self.reader.take_mailbox_loss() {
-                    self.recover_from_mailbox_loss(context);
+                if let Some(checkpoint) = self.reader.take_failed_checkpoint() {
+                    self.handle_missing_token(checkpoint, context);
                 }
                 self.open_cells(&cells, mailbox, &mut arrivals, context);
                 source = Some(mailbox);
@@ -204,7 +204,11 @@ impl Components {
                     .store_records(std::mem::take(&mut records), &self.roster, context)?;
                 held_bytes = 0;
             }
-            let Some(content) = self.reassembly.merge_fragments(id, fragments, context)? else {
+            // The device may have discarded the heads that the first delivery had brought.
+            let accepts_duplicate = id.kind == MessageKind::Status && !self.history.has_heads();
+            let Some(content) =
+                (self.reassembly).merge_fragments(id, fragments, accepts_duplicate, context)?
+            else {
                 continue;
             };
             held_bytes += content.len();

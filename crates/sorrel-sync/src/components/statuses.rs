@@ -164,8 +164,12 @@ impl Components {
         if !self.is_peer(sender, source) || !is_current {
             return Ok(());
         }
-        if status.inventory.is_some() {
+        let heads_state = status.inventory.as_ref().map(Inventory::decode_heads_state);
+        if let Some(state) = heads_state {
             self.liveness.record_inventory(sender, source.epoch);
+            if self.repair.is_mailbox_lost() {
+                self.recovery.record_answer(sender, source.epoch, state);
+            }
             let echoes = self.list_echoes(&status.report, &mut context.database)?;
             self.exchange.set_echoes(sender, echoes, context);
         }
@@ -188,6 +192,9 @@ impl Components {
             context,
         );
         self.repair.apply_status(sender, &status, context);
+        if let Some(state) = heads_state {
+            self.recovery.record_peer_state(sender, state);
+        }
         self.apply_head_answer(sender, &status.report, context);
         self.transfers.apply_request(sender, status.repair_request);
         self.shares
@@ -230,10 +237,13 @@ impl Components {
                 self.repair.record_new_gaps(context);
             }
         }
-        if inventory.has_heads
-            && !self.history.has_heads()
-            && source.owner_id == self.identities.get_current_id()
-        {
+        if !inventory.has_heads || source.owner_id != self.identities.get_current_id() {
+            return Ok(());
+        }
+        if !self.history.has_heads() || self.reader.has_unconfirmed_heads() {
+            self.reader.record_heads(source.epoch);
+        }
+        if !self.history.has_heads() {
             self.history
                 .accept_heads(inventory.lost_history_epoch, &mut context.database)?;
             // The gaps that these heads reveal are reported, and requested, at once.
@@ -414,13 +424,11 @@ impl Components {
             .history
             .iterate_authors()
             .filter(|&author| needs_heads && self.history.has_copy(author, &self.roster));
+        let (has_heads, lost_history_epoch) =
+            self.compute_heads_state(peer_id, group).encode_fields();
         Ok(Inventory {
-            has_heads: self.history.has_heads()
-                && !self
-                    .reassembly
-                    .head_requests
-                    .is_asking(peer_id, group.epoch),
-            lost_history_epoch: self.history.get_lost_history_epoch(),
+            has_heads,
+            lost_history_epoch,
             copied_ids: copied_ids.collect(),
             unapplied,
             wake_ticket: self.registration.get_ticket().cloned(),

@@ -26,7 +26,7 @@ fn store_partials(
             };
             let fragments = (1..id.fragment_count).map(|index| (index, Bytes::new()));
             let reassembly = &mut components.reassembly;
-            let content = reassembly.merge_fragments(id, fragments.collect(), context);
+            let content = reassembly.merge_fragments(id, fragments.collect(), false, context);
             assert_eq!(content.unwrap(), None);
         }
     });

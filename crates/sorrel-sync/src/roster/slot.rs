@@ -9,7 +9,7 @@ use sorrel_wire::mailbox::WriteOperation;
 use sorrel_wire::slot::{SLOT_BYTES, SlotValue};
 use sorrel_wire::{ReadKey, WriteKey, codec};
 
-use super::Welcome;
+use super::{GroupId, Welcome};
 use crate::identity::{PublicIdentity, Secret};
 use crate::request::Requests;
 use crate::session::Address;
@@ -55,6 +55,12 @@ pub(crate) fn derive_welcome_signal_key(public_identity: &PublicIdentity) -> Rea
             .derive("welcome signal", &[])
             .0,
     )
+}
+
+/// Returns the mailbox whose seal tells every branch of the log of `group_id` that another exists.
+pub(crate) fn derive_fork_signal(group_id: GroupId) -> Address {
+    let read_key = ReadKey(derive_bytes("fork signal", &[&group_id.0]));
+    Address::new(read_key.derive_write_key(), None)
 }
 
 impl Slot {

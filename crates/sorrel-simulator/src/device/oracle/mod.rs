@@ -14,6 +14,7 @@ mod roster;
 #[cfg(test)]
 mod tests;
 mod violation;
+mod wipes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
@@ -105,8 +106,8 @@ struct Installation {
     epoch: Option<u64>,
     /// The last epoch in which it has reported `synced`.
     synced_epoch: Option<u64>,
-    /// It had reported `synced` in its epoch at each recent wipe of the relay, so it must notice them.
-    must_notice_wipe: bool,
+    /// See [`Oracle::is_in_undetectably_old_epoch`].
+    has_reported_in_old_epoch: bool,
     is_destroyed: bool,
     departure: Option<Departure>,
 }
@@ -140,8 +141,11 @@ pub(super) struct Oracle {
     blobs_by_record: HashMap<RecordId, BlobId>,
     /// The relay has lost confirmed writes since the group last converged. The invariants assume
     /// that it does not, so until then only the checks of inboxes and deletions apply, and that of
-    /// `synced` for a device that must notice a wipe.
+    /// `synced` after a wipe.
     has_recent_relay_loss: bool,
+    /// One of those losses has spared the tokens, so that no device could notice it.
+    has_partial_relay_loss: bool,
+    has_had_wipe: bool,
     /// Blobs below this index may have lost their cells in that way.
     first_intact_blob: usize,
 }
@@ -161,6 +165,8 @@ impl Oracle {
             blobs_by_seq: BTreeMap::new(),
             blobs_by_record: HashMap::new(),
             has_recent_relay_loss: false,
+            has_partial_relay_loss: false,
+            has_had_wipe: false,
             first_intact_blob: 0,
         }
     }
@@ -179,7 +185,7 @@ impl Oracle {
             inspector: None,
             epoch: None,
             synced_epoch: None,
-            must_notice_wipe: false,
+            has_reported_in_old_epoch: false,
             is_destroyed: false,
             departure: None,
         });
@@ -206,12 +212,8 @@ impl Oracle {
 
     /// Records that the relay has lost or damaged confirmed writes: all of them if `is_wipe`.
     pub fn record_relay_loss(&mut self, is_wipe: bool) {
-        for installation in &mut self.installations {
-            installation.must_notice_wipe = is_wipe
-                && (installation.must_notice_wipe || !self.has_recent_relay_loss)
-                && installation.epoch.is_some()
-                && installation.synced_epoch == installation.epoch;
-        }
+        self.has_partial_relay_loss |= !is_wipe;
+        self.has_had_wipe |= is_wipe;
         self.first_intact_blob = self.blobs.len();
         self.has_recent_relay_loss = true;
     }

@@ -21,12 +21,13 @@ impl Oracle {
         let outbox = &self.get_app(device).outbox;
         let blobs = std::iter::successors(Some(last_blob), |blob| self.blobs[blob.0].predecessor);
         let blobs: Vec<BlobId> = blobs.take_while(|blob| outbox[blob] < state).collect();
+        let is_checked = !self.is_in_undetectably_old_epoch(device);
         for blob in blobs.into_iter().rev() {
             let outbox = &mut self.installations[device.0].app.outbox;
-            if outbox.insert(blob, state) == Some(BlobState::Queued) {
+            if outbox.insert(blob, state) == Some(BlobState::Queued) && is_checked {
                 self.check_sent(device, blob)?;
             }
-            if state == BlobState::Delivered {
+            if state == BlobState::Delivered && is_checked {
                 self.check_delivered(device, blob)?;
             }
         }
@@ -41,7 +42,7 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let installation = &mut self.installations[device.0];
         installation.synced_epoch = installation.epoch;
-        if self.has_recent_relay_loss && (self.log.is_forked || !installation.must_notice_wipe) {
+        if self.is_exempt_from_epoch_checks(device) {
             return Ok(());
         }
         if let Some(removal) = self.log.get_removal(self.get_device_id(device)) {
@@ -68,7 +69,14 @@ impl Oracle {
             let sent = self.blobs[blob.0].sent;
             sent.is_some_and(|sent| sent.time < time && sent.uploader_id != device_id)
                 && !self.is_seen_or_lost(device, blob)
+                && !self.is_untraceable(blob)
         })
+    }
+
+    fn is_exempt_from_epoch_checks(&mut self, device: DeviceHandle) -> bool {
+        self.has_partial_relay_loss
+            || self.log.is_forked
+            || self.is_in_undetectably_old_epoch(device)
     }
 
     /// Returns the other devices that were members when the upload of `blob` began, and still are.
@@ -82,6 +90,7 @@ impl Oracle {
 
     fn check_sent(&mut self, device: DeviceHandle, blob_id: BlobId) -> Result<(), Violation> {
         let uploader_id = self.get_device_id(device);
+        let is_exempt = self.is_exempt_from_epoch_checks(device);
         let blob = &mut self.blobs[blob_id.0];
         let time = self.now;
         blob.sent.get_or_insert(SentReport { time, uploader_id });
@@ -94,7 +103,7 @@ impl Oracle {
             && blob
                 .sent
                 .is_some_and(|sent| sent.uploader_id == uploader_id)
-            && !self.has_recent_relay_loss
+            && !is_exempt
         {
             let blob = blob_id;
             return Err(Violation::SentAfterRemoval { device, blob });

@@ -111,7 +111,8 @@ impl Oracle {
     /// Only a relay that has lost its slots can fork the log.
     pub fn check_fork(&mut self, device: DeviceHandle) -> Result<(), Violation> {
         self.log.is_forked = true;
-        (self.has_recent_relay_loss.then_some(())).ok_or(Violation::FalseFork { device })
+        let has_lost_slots = self.has_recent_relay_loss || self.has_had_wipe;
+        (has_lost_slots.then_some(())).ok_or(Violation::FalseFork { device })
     }
 
     /// Returns the members of the epoch of `device`.
@@ -293,7 +294,9 @@ impl Oracle {
             match self.log.rosters.get(&epoch) {
                 None => self.check_new_roster(epoch, roster)?,
                 Some(known_roster) if *known_roster == roster => {}
-                Some(_) if self.has_recent_relay_loss => self.log.is_forked = true,
+                Some(_) if self.has_recent_relay_loss || self.has_had_wipe => {
+                    self.log.is_forked = true
+                }
                 Some(_) => return Err(Violation::RosterFork { device, epoch }),
             }
         }
@@ -356,7 +359,7 @@ impl Oracle {
         {
             if kind == (RosterRequest::Remove { is_forced: true })
                 || author_id == target_id
-                || self.has_recent_relay_loss
+                || self.has_partial_relay_loss
             {
                 return Ok(());
             }

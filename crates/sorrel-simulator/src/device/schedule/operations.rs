@@ -105,6 +105,16 @@ const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::SetProcessCount, 4),
 ];
 
+const RELAY_WIPE_WEIGHTS: &[(Operation, u32)] = &[
+    (Operation::WipeRelay, 4),
+    (Operation::Add, 3),
+    (Operation::Remove, 2),
+    (Operation::ForceRemoval, 1),
+    (Operation::Destroy, 1),
+    (Operation::TakeBackup, 4),
+    (Operation::Restore, 2),
+];
+
 const BACKLOG_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::SendBacklog, 6),
     (Operation::SendLargeBlob, 3),
@@ -118,7 +128,7 @@ impl Operation {
         let profile_weights = match profile {
             Profile::Delivery => &[(Self::Destroy, 1)][..],
             Profile::Lifecycle | Profile::WakeUps | Profile::Backlog => LIFECYCLE_WEIGHTS,
-            Profile::RelayWipe => &[(Self::WipeRelay, 4), (Self::Add, 3)],
+            Profile::RelayWipe => RELAY_WIPE_WEIGHTS,
         };
         let mut weights = [FAULT_WEIGHTS, profile_weights].concat();
         weights.retain(|_| rng.random_ratio(2, 3));

@@ -1,0 +1,200 @@
+//! Devices after the relay has lost everything. The oracle checks each `synced` and `sent`.
+
+use std::time::Duration;
+
+use sorrel_simulator::device::{DAY, DeviceHandle, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
+
+use crate::{SMALL_BLOB_BYTES, send_until_sent, wait_until_synced, wake_and_converge};
+
+/// Covers each round trip between a device's connection and its first token in a new epoch.
+fn iterate_session_lengths() -> impl Iterator<Item = Duration> {
+    (1..30).map(|index| index * Duration::from_millis(20))
+}
+
+fn run_session(simulation: &mut Simulation, device: DeviceHandle, length: Duration) {
+    simulation.set_presence(device, Presence::Online);
+    simulation.run_for(length);
+    simulation.set_presence(device, Presence::Asleep);
+    simulation.restart(device);
+}
+
+fn count_unsized_losses(simulation: &mut Simulation, device: DeviceHandle) -> usize {
+    let entries = simulation.read_stored_inbox(device).into_iter();
+    entries
+        .filter(|entry| entry.content == InboxContent::LostHistory)
+        .count()
+}
+
+fn is_synced(simulation: &Simulation, device: DeviceHandle) -> bool {
+    matches!(simulation.get_sync_state(device), SyncState::Synced { .. })
+}
+
+/// The laptop has been interrupted after `length` in an epoch that is new to it. The phone is asleep.
+fn create_interrupted_laptop(
+    length: Duration,
+    is_new_device: bool,
+) -> (Simulation, [DeviceHandle; 2]) {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, old_laptop] = simulation.create_group();
+    simulation.set_presence(old_laptop, Presence::Asleep);
+    let new_laptop = simulation.add_dormant_device(phone);
+    simulation.run_for(SECOND);
+    simulation.set_presence(phone, Presence::Asleep);
+    let laptop = if is_new_device {
+        new_laptop
+    } else {
+        old_laptop
+    };
+    run_session(&mut simulation, laptop, length);
+    (simulation, [phone, laptop])
+}
+
+#[test]
+fn waits_after_a_wipe_that_precedes_its_first_token_in_an_epoch() {
+    for is_new_device in [false, true] {
+        for length in iterate_session_lengths() {
+            let (mut simulation, [phone, laptop]) =
+                create_interrupted_laptop(length, is_new_device);
+            simulation.set_presence(phone, Presence::Online);
+            let blobs = send_until_sent(&mut simulation, phone, 2);
+            simulation.set_presence(phone, Presence::Asleep);
+            simulation.wipe_relay();
+
+            simulation.set_presence(laptop, Presence::Online);
+            simulation.run_for(MINUTE);
+            assert!(!is_synced(&simulation, laptop), "length={length:?}");
+
+            wake_and_converge(&mut simulation);
+            assert_eq!(simulation.list_inbox(laptop), blobs);
+        }
+    }
+}
+
+#[test]
+fn waits_for_no_dormant_member_after_an_interruption_without_a_wipe() {
+    for is_new_device in [false, true] {
+        for length in iterate_session_lengths() {
+            let (mut simulation, [_, laptop]) = create_interrupted_laptop(length, is_new_device);
+            simulation.set_presence(laptop, Presence::Online);
+            simulation.run_for(5 * SECOND);
+            assert!(
+                is_synced(&simulation, laptop),
+                "length={length:?} is_new_device={is_new_device}"
+            );
+        }
+    }
+}
+
+/// The relay has lost two blobs of the phone, which is asleep. The laptop has noticed the wipe.
+fn create_waiting_laptop() -> (Simulation, [DeviceHandle; 2]) {
+    let mut simulation = Simulation::from_seed(2);
+    let [phone, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    send_until_sent(&mut simulation, phone, 2);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    (simulation, [phone, laptop])
+}
+
+#[test]
+fn new_device_waits_with_its_adder_and_reports_no_loss() {
+    let (mut simulation, [phone, laptop]) = create_waiting_laptop();
+    let desktop = simulation.add_dormant_device(laptop);
+    simulation.set_presence(desktop, Presence::Online);
+    simulation.run_for(MINUTE);
+    let result = simulation.remove_device(desktop, phone);
+    assert!(
+        matches!(result, Err(Rejection::MissingBlobs { .. })),
+        "{result:?}"
+    );
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(desktop).len(), 2);
+    assert_eq!(count_unsized_losses(&mut simulation, desktop), 0);
+}
+
+#[test]
+fn reports_a_loss_after_the_forced_removal_of_a_member_that_has_not_answered() {
+    let (mut simulation, [phone, laptop]) = create_waiting_laptop();
+    simulation.destroy(phone);
+    simulation.force_removal(laptop, phone);
+    wait_until_synced(&mut simulation, laptop);
+    assert_eq!(count_unsized_losses(&mut simulation, laptop), 1);
+}
+
+/// The phone has removed the laptop while that and the tablet were asleep. Then the relay was wiped.
+fn create_group_with_lost_removal() -> (Simulation, [DeviceHandle; 3]) {
+    let mut simulation = Simulation::from_seed(3);
+    let devices @ [phone, tablet, laptop] = simulation.create_group();
+    simulation.set_presences(&[tablet, laptop], Presence::Asleep);
+    simulation.remove_device(phone, laptop).unwrap();
+    wait_until_synced(&mut simulation, phone);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+    (simulation, devices)
+}
+
+#[test]
+fn reports_no_loss_for_a_removal_that_a_peer_had_completed_before_the_wipe() {
+    let (mut simulation, [phone, tablet, _]) = create_group_with_lost_removal();
+    simulation.set_presences(&[phone, tablet], Presence::Online);
+    wait_until_synced(&mut simulation, tablet);
+    assert_eq!(count_unsized_losses(&mut simulation, tablet), 0);
+}
+
+#[test]
+fn removed_device_that_connects_first_gets_no_sent_and_is_told_later() {
+    let (mut simulation, [phone, _, laptop]) = create_group_with_lost_removal();
+    simulation.set_presence(laptop, Presence::Online);
+    let blobs = simulation.send_blobs(laptop, 1, SMALL_BLOB_BYTES);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Queued);
+
+    simulation.set_presence(phone, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_sync_state(laptop), SyncState::Removed);
+}
+
+#[test]
+fn backup_from_an_earlier_epoch_rejoins_a_group_that_has_recovered() {
+    let mut simulation = Simulation::from_seed(4);
+    let [phone, laptop] = simulation.create_group();
+    let backup = simulation.take_backup(phone);
+    simulation.add_device(phone);
+    simulation.run_until_converged();
+    simulation.wipe_relay();
+    simulation.run_for(MINUTE);
+    simulation.destroy(phone);
+
+    let restored = simulation.restore_backup(&backup);
+    let blobs = simulation.send_blobs(restored, 1, SMALL_BLOB_BYTES);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+    assert!(is_synced(&simulation, restored));
+}
+
+#[test]
+fn reports_a_fork_on_every_device_of_both_branches() {
+    let mut simulation = Simulation::from_seed(5);
+    let [phone, laptop, tablet] = simulation.create_group();
+    simulation.set_presences(&[laptop, tablet], Presence::Asleep);
+    let watch = simulation.add_device(phone);
+    wait_until_synced(&mut simulation, watch);
+    simulation.set_presences(&[phone, watch], Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.set_presence(laptop, Presence::Online);
+    let desktop = simulation.add_dormant_device(laptop);
+
+    simulation.stop_faults();
+    simulation.run_sessions(2 * DAY, 2);
+    for device in [phone, laptop, tablet, watch, desktop] {
+        assert_eq!(
+            simulation.get_sync_state(device),
+            SyncState::Forked,
+            "{device:?}"
+        );
+    }
+}
