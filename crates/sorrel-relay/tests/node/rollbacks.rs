@@ -3,7 +3,7 @@
 use sorrel_relay::Input;
 use sorrel_relay::map::{Incarnation, MapChange};
 use sorrel_relay::message::PeerMessage;
-use sorrel_store::{ImportState, Store};
+use sorrel_store::{CellKey, ImportState, MailboxContents, ShardPage, Store};
 use sorrel_wire::codec;
 use sorrel_wire::frame::NodeId;
 
@@ -212,6 +212,17 @@ fn unregistered_node_ends_the_import_of_a_cancelled_move() {
     let (shard, from, to) = (SHARD, NodeId(2), NodeId(3));
     cluster.commit_change(&MapChange::StartMove { shard, from, to });
     cluster.run_for(SECOND);
+    // An empty shard would be deleted, which ends its import too.
+    let page = ShardPage {
+        mailboxes: vec![MailboxContents {
+            mailbox_id: MAILBOX,
+            record: None,
+            cells: build_cells(0..1),
+        }],
+        next_key: Some(CellKey::from_mailbox_start(build_mailbox_id(1))),
+    };
+    let store = cluster.get_node(3).get_store_mut();
+    store.import_page(shard, page).unwrap();
     let get_state = |cluster: &mut Cluster| cluster.get_node(3).get_store().get_import_state(SHARD);
     assert_ne!(get_state(&mut cluster), ImportState::Inactive);
 
