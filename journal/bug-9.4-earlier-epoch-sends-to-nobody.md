@@ -26,3 +26,6 @@ continue. Each device repeats one claim and the seals of each epoch that it know
 `sorrel-simulator/tests/simulation/wipes.rs`.
 
 On real processes: `test_removed_device_gets_no_sent` in `regressions/tests/test_relay_data_loss.py`.
+
+The remaining case without a token is an expected failure: `device_that_was_removed_before_its_first_token_gets_no_sent`. A fix was not tried. Such a
+device could read its welcome slot on each connection until it has a token.

@@ -198,3 +198,24 @@ fn reports_a_fork_on_every_device_of_both_branches() {
         );
     }
 }
+
+/// A known issue: such a device cannot tell a wipe from a new mailbox. The oracle reports it.
+#[test]
+#[should_panic(expected = "sent after removal")]
+fn device_that_was_removed_before_its_first_token_gets_no_sent() {
+    for length in iterate_session_lengths() {
+        let (mut simulation, [phone, laptop]) = create_interrupted_laptop(length, true);
+        simulation.set_presence(phone, Presence::Online);
+        simulation.force_removal(phone, laptop);
+        simulation.set_presence(phone, Presence::Asleep);
+        if simulation.get_epoch(laptop).is_none() {
+            continue;
+        }
+        simulation.wipe_relay();
+
+        simulation.set_presence(laptop, Presence::Online);
+        let blobs = simulation.send_blobs(laptop, 1, SMALL_BLOB_BYTES);
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Queued);
+    }
+}
