@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use sorrel::cluster::LocalCluster;
-use sorrel_net::device::{GatewayConnector, MessageSocket};
-use sorrel_wire::frame::{DownstreamBody, Failure, Tag};
+use sorrel_net::device::{CloseReason, GatewayConnector, MessageSocket, SocketError};
+use sorrel_wire::frame::{DownstreamBody, DownstreamFrame, Failure, Tag};
 use sorrel_wire::mailbox::WriteResponse;
 use sorrel_wire::{Cell, CellId, MailboxId, ReadKey};
 
@@ -18,6 +18,9 @@ pub const MAILBOX_COUNT: usize = 24;
 
 pub struct Client {
     pub socket: MessageSocket,
+    /// The gateway has closed `socket`, so the next append reconnects.
+    is_closed: bool,
+    connector: GatewayConnector,
     mailboxes: Vec<Mailbox>,
     /// Per mailbox, the cells that were confirmed and not yet received.
     expected_cells: Vec<BTreeMap<CellId, Cell>>,
@@ -35,7 +38,8 @@ impl Client {
         cluster: &LocalCluster,
         is_allowed: impl Fn(&MailboxId) -> bool,
     ) -> Self {
-        let (socket, relay_key) = connect(&GatewayConnector::new(cluster.get_url().clone())).await;
+        let connector = GatewayConnector::new(cluster.get_url().clone());
+        let (socket, relay_key) = connect(&connector).await;
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let shard_key = cluster.load_shard_key().unwrap();
         let read_keys: Vec<_> = std::iter::repeat_with(|| ReadKey(rng.random()))
@@ -47,6 +51,8 @@ impl Client {
         let create_mailbox = |read_key| Mailbox::new(read_key, &relay_key, &mut rng);
         Self {
             socket,
+            is_closed: false,
+            connector,
             mailboxes: read_keys.into_iter().map(create_mailbox).collect(),
             expected_cells: vec![BTreeMap::new(); MAILBOX_COUNT],
             tag_count: 0,
@@ -54,13 +60,20 @@ impl Client {
         }
     }
 
+    /// A connection that the gateway closes or refuses during an outage is [`Failure::Unavailable`].
     pub async fn append(&mut self, index: usize) -> Result<(), Failure> {
+        if self.is_closed {
+            let connection = try_connect(&self.connector).await;
+            (self.socket, _) = connection.map_err(|_| Failure::Unavailable)?;
+        }
         let cell = generate_cells(1, &mut self.rng).remove(0);
         let tag = self.allocate_tag();
         let (frame, nonce) =
             self.mailboxes[index].seal_append(tag, vec![cell.clone()], &mut self.rng);
         send_frames(&mut self.socket, [frame]);
-        let mut frames = with_timeout(receive_frames(&mut self.socket)).await;
+        let result = with_timeout(try_receive_frames(&mut self.socket)).await;
+        self.is_closed = result.is_err();
+        let mut frames = result?;
         assert!(frames.len() == 1 && frames[0].tag == tag);
         match frames.remove(0).body {
             DownstreamBody::Response(sealed) => {
@@ -100,7 +113,7 @@ impl Client {
         let (frame, mut subscription) = mailbox.seal_subscribe(Tag(0), &mut self.rng);
         send_frames(&mut socket, [frame]);
         loop {
-            for frame in receive_frames(&mut socket).await {
+            for frame in try_receive_frames(&mut socket).await? {
                 let (push, _) = match frame.body {
                     DownstreamBody::Push(sealed) => {
                         mailbox.open_push(&mut subscription, sealed, &mut self.rng)
@@ -119,5 +132,16 @@ impl Client {
     fn allocate_tag(&mut self) -> Tag {
         self.tag_count += 1;
         Tag(self.tag_count)
+    }
+}
+
+/// Fails if the gateway has closed the connection because it cannot serve the mailboxes.
+async fn try_receive_frames(socket: &mut MessageSocket) -> Result<Vec<DownstreamFrame>, Failure> {
+    match socket.receive_message().await {
+        // A write to the closed connection can fail before the close reason is read.
+        Err(SocketError::ClosedByPeer(CloseReason::Rebalance) | SocketError::Io(_)) => {
+            Err(Failure::Unavailable)
+        }
+        result => Ok(decode_forwarded_frames(&result.unwrap())),
     }
 }

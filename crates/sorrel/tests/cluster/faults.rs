@@ -60,6 +60,29 @@ async fn confirms_nothing_without_a_majority_and_keeps_cells_across_a_reopen() {
 }
 
 #[tokio::test]
+async fn confirms_again_after_an_outage_that_closes_the_connection() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = ClusterOptions {
+        node_count: 1,
+        ..ClusterOptions::new(EXECUTABLE)
+    };
+    let mut cluster = LocalCluster::start(&directory, options).await.unwrap();
+    let mut client = Client::connect(&cluster).await;
+    client.append_everywhere().await;
+    let (mut socket, _) = connect(&GatewayConnector::new(cluster.get_url().clone())).await;
+    cluster.kill(ProcessId::Node(0)).await.unwrap();
+    assert!(matches!(
+        with_timeout(socket.receive_message()).await,
+        Err(SocketError::ClosedByPeer(CloseReason::Rebalance))
+    ));
+    assert_eq!(client.append(0).await, Err(Failure::Unavailable));
+
+    cluster.restart(ProcessId::Node(0)).await.unwrap();
+    client.append_everywhere().await;
+    client.assert_delivery(&cluster).await;
+}
+
+#[tokio::test]
 async fn gateway_reloads_on_sighup_and_drains_on_sigterm() {
     let directory = tempfile::tempdir().unwrap();
     let options = ClusterOptions {

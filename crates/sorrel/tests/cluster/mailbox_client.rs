@@ -1,7 +1,11 @@
 //! A client of the mailbox protocol without the device protocol above it.
 
+use std::time::Duration;
+
 use rand::{CryptoRng, RngExt};
-use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector, MessageSocket};
+use sorrel_net::device::{
+    CloseReason, ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
+};
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
 use sorrel_wire::frame::*;
@@ -27,24 +31,35 @@ pub struct Subscription {
 
 /// Connects, waiting as long as the gateway asks for, and returns the verified relay key.
 pub async fn connect(connector: &GatewayConnector) -> (MessageSocket, RelayPublicKey) {
+    loop {
+        match try_connect(connector).await {
+            Ok(connection) => return connection,
+            Err(retry_after) => tokio::time::sleep(retry_after).await,
+        }
+    }
+}
+
+/// Connects once. If the gateway refuses, the error is the delay that it asks for.
+pub async fn try_connect(
+    connector: &GatewayConnector,
+) -> Result<(MessageSocket, RelayPublicKey), Duration> {
     let options = ConnectOptions {
-        timeout: std::time::Duration::from_secs(60),
+        timeout: Duration::from_secs(60),
         ..ConnectOptions::default()
     };
-    let mut socket = loop {
-        match connector.connect(options).await {
-            Err(ConnectError::Overloaded { retry_after }) => tokio::time::sleep(retry_after).await,
-            result => break result.unwrap(),
-        }
+    let mut socket = match connector.connect(options).await {
+        Err(ConnectError::Overloaded { retry_after }) => return Err(retry_after),
+        result => result.unwrap(),
     };
-    let message = socket.receive_message().await.unwrap();
+    let message = match socket.receive_message().await {
+        Err(SocketError::ClosedByPeer(CloseReason::Rebalance)) => return Err(Duration::ZERO),
+        result => result.unwrap(),
+    };
     let GatewayFrame::RelayKey(key) = codec::decode(&message).unwrap() else {
         panic!("the first frame is not the relay key");
     };
-    (
-        socket,
-        key.verify(&connector.get_url().verifying_key).unwrap(),
-    )
+    let relay_key = key.verify(&connector.get_url().verifying_key).unwrap();
+    Ok((socket, relay_key))
 }
 
 /// Queues `frames` as one message.
@@ -58,8 +73,11 @@ pub fn send_frames(socket: &mut MessageSocket, frames: impl IntoIterator<Item = 
 
 /// Returns the frames of the next message. Cancel safe.
 pub async fn receive_frames(socket: &mut MessageSocket) -> Vec<DownstreamFrame> {
-    let message = socket.receive_message().await.unwrap();
-    let frames = decode_frames(&message).map(|frame| match frame.unwrap() {
+    decode_forwarded_frames(&socket.receive_message().await.unwrap())
+}
+
+pub fn decode_forwarded_frames(message: &bytes::Bytes) -> Vec<DownstreamFrame> {
+    let frames = decode_frames(message).map(|frame| match frame.unwrap() {
         GatewayFrame::Forward(frame) => frame,
         frame => panic!("unexpected {frame:?}"),
     });
