@@ -1,9 +1,10 @@
-//! A list of the nodes that were added after `cluster create`, kept outside the data directory.
+//! A list of the nodes that were added or removed after `cluster create`, kept outside the data directory.
 //!
 //! The configuration lists only the founders. Without this file, founders with erased disks could not
 //! tell their first start from a cluster that is still running on added nodes behind a partition.
+//! Nor could they tell the outdated map of a removed node from the map of that cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,24 +22,38 @@ use sorrel_relay::{MemberConfig, NodeConfig};
 
 const FILE_NAME: &str = "added-nodes.toml";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Contents {
+    /// Includes removed founders. An ID is never dropped from it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    removed_node_ids: BTreeSet<NodeId>,
     nodes: Vec<MemberConfig>,
+}
+
+impl Contents {
+    /// Keeps the last entry for each ID, in ID order, without the nodes that either list has removed.
+    fn merge(&mut self, other: Self) {
+        self.removed_node_ids.extend(other.removed_node_ids);
+        let nodes = self.nodes.drain(..).chain(other.nodes);
+        let mut nodes = BTreeMap::from_iter(nodes.map(|node| (node.node_id, node)));
+        nodes.retain(|node_id, _| !self.removed_node_ids.contains(node_id));
+        self.nodes = nodes.into_values().collect();
+    }
 }
 
 pub struct AddedNodes {
     directory: PathBuf,
     founder_ids: Vec<NodeId>,
-    nodes: Mutex<Vec<MemberConfig>>,
+    contents: Mutex<Contents>,
 }
 
 impl AddedNodes {
     /// An unreadable file is an error only if `map` has no group, and so cannot stand in for it.
     pub fn load(config: &NodeConfig, map: &ClusterMap) -> Result<Self, ConfigError> {
         let directory = config.credentials_directory.clone();
-        let nodes = match load_added_nodes(&directory) {
-            Err(_) if map.find_group().is_some() => Vec::new(),
+        let contents = match load_contents(&directory) {
+            Err(_) if map.find_group().is_some() => Contents::default(),
             result => result?,
         };
         let founders = config.cluster.nodes.iter();
@@ -47,28 +62,35 @@ impl AddedNodes {
         Ok(Self {
             directory,
             founder_ids,
-            nodes: Mutex::new(nodes),
+            contents: Mutex::new(contents),
         })
     }
 
     /// Returns the added nodes that `map` has no entry for. They may hold a newer map.
     pub fn list_unknown_nodes(&self, map: &ClusterMap) -> Vec<MemberConfig> {
-        let nodes = self.nodes.lock().expect("not poisoned");
+        let nodes = &self.contents.lock().expect("not poisoned").nodes;
         let unknown_nodes = (nodes.iter()).filter(|node| map.find_node(node.node_id).is_none());
         unknown_nodes.cloned().collect()
     }
 
+    /// Returns whether `node_id` was removed and `map` lacks that removal, so that the node's own map
+    /// could replace `map`. Otherwise `map` is the newer one, and tells the node of its removal.
+    pub fn is_excluded(&self, node_id: NodeId, map: &ClusterMap) -> bool {
+        let contents = self.contents.lock().expect("not poisoned");
+        contents.removed_node_ids.contains(&node_id)
+            && (map.find_node(node_id)).is_none_or(|node| node.state != NodeState::Removed)
+    }
+
     /// Keeps the file up to date with the core's map. A failed write is repeated with the next map.
     pub async fn follow_map(&self, mut core: CoreHandle) -> Infallible {
-        let (mut saved_nodes, mut has_failed) = (None, false);
+        let (mut saved_contents, mut has_failed) = (None, false);
         loop {
-            let map = core.get_map();
-            let nodes = self.merge_map(&map);
-            if saved_nodes.as_ref() != Some(&nodes) {
-                let (directory, new_nodes) = (self.directory.clone(), nodes.clone());
-                let write = move || update_file(&directory, &new_nodes, &map);
+            let contents = self.merge_map(&core.get_map());
+            if saved_contents.as_ref() != Some(&contents) {
+                let (directory, new_contents) = (self.directory.clone(), contents.clone());
+                let write = move || update_file(&directory, new_contents);
                 match tokio::task::spawn_blocking(write).await {
-                    Ok(Ok(())) => (saved_nodes, has_failed) = (Some(nodes), false),
+                    Ok(Ok(())) => (saved_contents, has_failed) = (Some(contents), false),
                     Ok(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
                         tracing::warn!(%error, "cannot record the added nodes; copy {FILE_NAME} from the operator's directory");
                     }
@@ -80,7 +102,7 @@ impl AddedNodes {
         }
     }
 
-    fn merge_map(&self, map: &ClusterMap) -> Vec<MemberConfig> {
+    fn merge_map(&self, map: &ClusterMap) -> Contents {
         let listed_nodes = (map.list_nodes())
             .filter(|(node_id, _)| self.founder_ids.binary_search(node_id).is_err())
             .map(|(node_id, node)| MemberConfig {
@@ -88,42 +110,52 @@ impl AddedNodes {
                 address: node.address.clone(),
                 zone: node.zone.clone(),
             });
-        let mut nodes = self.nodes.lock().expect("not poisoned");
-        *nodes = merge_nodes(nodes.drain(..).chain(listed_nodes), map);
-        nodes.clone()
+        let mut contents = self.contents.lock().expect("not poisoned");
+        contents.merge(Contents {
+            removed_node_ids: map.list_removed_ids().collect(),
+            nodes: listed_nodes.collect(),
+        });
+        contents.clone()
     }
 }
 
-/// Replaces the list in a node's credentials `directory`, unless it equals `nodes`.
-pub fn save_added_nodes(directory: &Path, nodes: &[MemberConfig]) -> io::Result<()> {
-    if load_added_nodes(directory).is_ok_and(|stored_nodes| stored_nodes == nodes) {
+/// Replaces the added nodes in a node's credentials `directory`, and extends the removed ones.
+pub fn save_added_nodes(
+    directory: &Path,
+    nodes: &[MemberConfig],
+    removed_ids: &[NodeId],
+) -> io::Result<()> {
+    let stored_contents = load_contents(directory).unwrap_or_default();
+    let mut contents = Contents {
+        removed_node_ids: stored_contents.removed_node_ids,
+        nodes: nodes.to_vec(),
+    };
+    contents.removed_node_ids.extend(removed_ids);
+    save_contents(directory, &contents)
+}
+
+/// Writes nothing if the file has `contents` already.
+fn save_contents(directory: &Path, contents: &Contents) -> io::Result<()> {
+    if load_contents(directory).is_ok_and(|stored_contents| stored_contents == *contents) {
         return Ok(());
     }
-    let nodes = nodes.to_vec();
-    save_toml(&directory.join(FILE_NAME), &Contents { nodes })
+    save_toml(&directory.join(FILE_NAME), contents)
 }
 
-fn load_added_nodes(directory: &Path) -> Result<Vec<MemberConfig>, ConfigError> {
-    match load_toml::<Contents>(&directory.join(FILE_NAME)) {
+fn load_contents(directory: &Path) -> Result<Contents, ConfigError> {
+    match load_toml(&directory.join(FILE_NAME)) {
         Err(ConfigError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
-            Ok(Vec::new())
+            Ok(Contents::default())
         }
-        result => result.map(|contents| contents.nodes),
+        result => result,
     }
 }
 
-/// Keeps the entries that `cluster add-node` has written since the start, and an unreadable file.
-fn update_file(directory: &Path, nodes: &[MemberConfig], map: &ClusterMap) -> io::Result<()> {
-    let stored_nodes = load_added_nodes(directory).map_err(io::Error::other)?;
-    let nodes = stored_nodes.into_iter().chain(nodes.iter().cloned());
-    save_added_nodes(directory, &merge_nodes(nodes, map))
-}
-
-/// Returns the last entry for each ID, in ID order, without the nodes that `map` has removed.
-fn merge_nodes(nodes: impl Iterator<Item = MemberConfig>, map: &ClusterMap) -> Vec<MemberConfig> {
-    let mut nodes = BTreeMap::from_iter(nodes.map(|node| (node.node_id, node)));
-    nodes.retain(|id, _| (map.find_node(*id)).is_none_or(|node| node.state != NodeState::Removed));
-    nodes.into_values().collect()
+/// Keeps the entries that the operator's commands have written since the start, and an unreadable file.
+fn update_file(directory: &Path, new_contents: Contents) -> io::Result<()> {
+    let mut contents = load_contents(directory).map_err(io::Error::other)?;
+    contents.merge(new_contents);
+    save_contents(directory, &contents)
 }
 
 #[cfg(test)]
@@ -147,9 +179,9 @@ mod tests {
     fn reads_version_1_file() {
         let nodes = build_members(&[3, 4]);
         let directory = Fixtures::new("added-nodes", 1).copy_directory("credentials", |path| {
-            save_added_nodes(path, &nodes).unwrap();
+            save_added_nodes(path, &nodes, &[]).unwrap();
         });
-        assert_eq!(load_added_nodes(directory.path()).unwrap(), nodes);
+        assert_eq!(load_contents(directory.path()).unwrap().nodes, nodes);
     }
 
     #[test]
@@ -162,14 +194,28 @@ mod tests {
         for change in [addition, MapChange::SetNodeState { node_id, state }] {
             map.apply_change(&change).unwrap();
         }
-        save_added_nodes(directory, &build_members(&[3, 5])).unwrap();
+        save_added_nodes(directory, &build_members(&[3, 5]), &[NodeId(1)]).unwrap();
+        let added_nodes = AddedNodes {
+            directory: directory.to_owned(),
+            founder_ids: vec![NodeId(0)],
+            contents: Mutex::new(Contents {
+                nodes: build_members(&[4]),
+                ..Contents::default()
+            }),
+        };
 
-        update_file(directory, &build_members(&[4]), &map).unwrap();
+        update_file(directory, added_nodes.merge_map(&map)).unwrap();
 
-        assert_eq!(load_added_nodes(directory).unwrap(), build_members(&[4, 5]));
+        let expected = Contents {
+            removed_node_ids: [NodeId(1), node_id].into(),
+            nodes: build_members(&[4, 5]),
+        };
+        assert_eq!(load_contents(directory).unwrap(), expected);
+        save_added_nodes(directory, &expected.nodes, &[]).unwrap();
+        assert_eq!(load_contents(directory).unwrap(), expected);
         std::fs::write(directory.join(FILE_NAME), "format_version = 99").unwrap();
         assert_refusal(directory, "format_version", || {
-            update_file(directory, &[], &map)
+            update_file(directory, Contents::default())
         });
     }
 }

@@ -76,6 +76,10 @@ impl Client {
         }
     }
 
+    pub fn get_connector(&self) -> &LinkConnector {
+        &self.connector
+    }
+
     /// Sends `request` at most once. Cancel safe: the link of an abandoned request is closed.
     pub async fn call_node(
         &self,

@@ -111,7 +111,7 @@ pub struct ControlPlane {
     node_id: NodeId,
     config: ControlConfig,
     registration: Option<MemberConfig>,
-    added_nodes: AddedNodes,
+    added_nodes: Arc<AddedNodes>,
     key_epochs: Vec<u32>,
     state_file: raft::StateFile,
     core: CoreHandle,
@@ -141,11 +141,16 @@ impl ControlPlane {
     ) -> Result<Arc<Self>, ControlError> {
         let state_file = raft::StateFile::locate(&config.data_directory.join(STATE_FILE_NAME))?;
         let member = GroupStore::open(&state_file)?.map(|store| Arc::new(Member::new(store)));
+        let added_nodes = Arc::new(AddedNodes::load(config, &core.get_map())?);
+        let connector = connector.exclude_nodes({
+            let (added_nodes, core) = (Arc::clone(&added_nodes), core.clone());
+            move |node_id| added_nodes.is_excluded(node_id, &core.get_map())
+        });
         Ok(Arc::new(Self {
             node_id: config.node_id,
             config: config.control,
             registration: config.member.clone(),
-            added_nodes: AddedNodes::load(config, &core.get_map())?,
+            added_nodes,
             key_epochs: secrets.relay_keys.iter().map(|key| key.key_epoch).collect(),
             state_file,
             core,
@@ -182,6 +187,12 @@ impl ControlPlane {
         if let Some(member) = self.find_member() {
             member.stop().await;
         }
+    }
+
+    /// Returns the connector for all of this node's links. It excludes the removed nodes whose maps could
+    /// replace this node's. The caller must also refuse their incoming links.
+    pub fn get_connector(&self) -> &LinkConnector {
+        self.client.get_connector()
     }
 
     /// Returns this node's role in the control group.

@@ -17,6 +17,7 @@ mod startup;
 mod tick_schedule;
 mod witness_warning;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,7 +88,7 @@ async fn serve_store(
     let node = open_node(config, &credentials.secrets, notifier)?;
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = sorrel_control::connect_core(node.get_map());
-    let control = ControlPlane::open(config, &credentials.secrets, connector.clone(), core).await?;
+    let control = ControlPlane::open(config, &credentials.secrets, connector, core).await?;
     directory_watch.check_path()?;
     let link_threads = LinkThreads::start(config.worker_threads)?;
     let scheduler = link_threads.create_scheduler();
@@ -106,7 +107,7 @@ async fn serve_store(
     let (driver, handle) = Driver::new(
         node,
         config,
-        connector,
+        control.get_connector().clone(),
         store_signal,
         port,
         scheduler,
@@ -170,9 +171,21 @@ async fn accept_links(
 ) {
     let mut listener = LinkListener::new(&listener, acceptor, MAX_HANDSHAKE_COUNT);
     let mut links = JoinSet::new();
+    let mut logged_ids = BTreeSet::new();
     for link_number in 0.. {
         let link = listener.accept_link().await;
         while links.try_join_next().is_some() {}
+        if let role @ Role::Node(node_id) = link.get_peer_role()
+            && control.get_connector().is_excluded(role)
+        {
+            if logged_ids.insert(node_id) {
+                tracing::warn!(
+                    node_id = node_id.0,
+                    "refusing the links of a removed node; stop it and erase its directory"
+                );
+            }
+            continue;
+        }
         let (cache, handle, control) = (Arc::clone(&cache), handle.clone(), Arc::clone(&control));
         links.spawn(async move {
             match link.get_peer_role() {

@@ -61,6 +61,10 @@ pub enum LinkError {
     #[error("the peer's certificate states no role")]
     MissingRole,
 
+    /// The filter of [`LinkConnector::exclude_nodes`] matches the node.
+    #[error("links to this node are excluded")]
+    Excluded,
+
     /// The peer announced an oversize message.
     #[error("message_bytes={message_bytes} exceeds max_bytes={MAX_LINK_MESSAGE_BYTES}")]
     MessageTooLarge {
@@ -78,6 +82,7 @@ pub enum LinkError {
 pub struct LinkConnector {
     data: TlsConnector,
     control: TlsConnector,
+    is_excluded: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
 }
 
 /// Accepts links on a relay node. Cloning shares the TLS configuration.
@@ -107,7 +112,25 @@ impl LinkConnector {
         Ok(Self {
             data: Arc::new(config).into(),
             control: Arc::new(control_config).into(),
+            is_excluded: Arc::new(|_| false),
         })
+    }
+
+    /// Returns a connector that opens no link to a node while `is_excluded` returns true for its ID.
+    pub fn exclude_nodes(
+        self,
+        is_excluded: impl Fn(NodeId) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let is_excluded = Arc::new(is_excluded);
+        Self {
+            is_excluded,
+            ..self
+        }
+    }
+
+    /// Returns whether the filter of [`Self::exclude_nodes`] matches a peer with `role`.
+    pub fn is_excluded(&self, role: Role) -> bool {
+        matches!(role, Role::Node(node_id) if (self.is_excluded)(node_id))
     }
 
     /// Connects to `address`, and fails unless the certificate there states `node_id`.
@@ -116,12 +139,13 @@ impl LinkConnector {
         address: impl ToSocketAddrs,
         node_id: NodeId,
     ) -> Result<Link, LinkError> {
-        Self::open_link(&self.data, address, Role::Node(node_id)).await
+        self.open_link(&self.data, address, Role::Node(node_id))
+            .await
     }
 
     /// Connects to `address`, and fails unless the certificate there is a notifier's.
     pub async fn connect_notifier(&self, address: impl ToSocketAddrs) -> Result<Link, LinkError> {
-        Self::open_link(&self.data, address, Role::Notifier).await
+        self.open_link(&self.data, address, Role::Notifier).await
     }
 
     /// Like [`Self::connect`], but to the node's control plane.
@@ -130,14 +154,19 @@ impl LinkConnector {
         address: impl ToSocketAddrs,
         node_id: NodeId,
     ) -> Result<Link, LinkError> {
-        Self::open_link(&self.control, address, Role::Node(node_id)).await
+        self.open_link(&self.control, address, Role::Node(node_id))
+            .await
     }
 
     async fn open_link(
+        &self,
         connector: &TlsConnector,
         address: impl ToSocketAddrs,
         role: Role,
     ) -> Result<Link, LinkError> {
+        if self.is_excluded(role) {
+            return Err(LinkError::Excluded);
+        }
         Link::from_handshake(async {
             let stream = prepare_stream(TcpStream::connect(address).await?)?;
             let server_name = role.to_server_name();

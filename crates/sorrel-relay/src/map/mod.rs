@@ -160,6 +160,12 @@ impl ClusterMap {
         nodes.filter(|(_, node)| node.state != NodeState::Removed)
     }
 
+    /// Returns the IDs of the removed nodes, in ascending order.
+    pub fn list_removed_ids(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.nodes.iter();
+        nodes.filter_map(|(node_id, node)| (node.state == NodeState::Removed).then_some(*node_id))
+    }
+
     /// Returns the entry of `shard`.
     ///
     /// # Panics

@@ -198,7 +198,12 @@ impl Layout {
         nodes.retain(|node| (cluster.nodes.iter()).all(|founder| founder.node_id != node.node_id));
         write_in_parallel(&ids, |id| {
             let directory = self.get_credentials_directory(*id);
-            Ok(sorrel_control::save_added_nodes(&directory, &nodes)?)
+            let removed_ids = &self.summary.removed_node_ids;
+            Ok(sorrel_control::save_added_nodes(
+                &directory,
+                &nodes,
+                removed_ids,
+            )?)
         })
     }
 

@@ -223,3 +223,29 @@ async fn recover_ends_the_wait_for_a_removed_node_that_an_outdated_list_names() 
     wait_for_node_count(&cluster, 3).await;
     wait_until(async || fs::read(&path).unwrap() != outdated_list).await;
 }
+
+/// Node 0 would start the group, and node 3 has no entry in the first map.
+#[tokio::test]
+async fn removed_nodes_do_not_restore_their_map_after_all_other_disks_are_erased() {
+    let (directory, mut cluster, mut client) = start_cluster(3).await;
+    cluster.add_nodes(2).await.unwrap();
+    let status_before = wait_for_node_count(&cluster, 5).await;
+    for index in [3, 0] {
+        kill_nodes(&mut cluster, &[index]).await;
+        run_command("remove", directory.path(), &[&index.to_string()]).await;
+    }
+    kill_nodes(&mut cluster, &[1, 2, 4]).await;
+    start_nodes(&mut cluster, &[0, 3]).await;
+    wipe_nodes(&mut cluster, &[1, 2, 4]).await;
+
+    wait_until(async || {
+        let logs = [1, 2, 4].map(|index| read_log(&cluster, index)).concat();
+        let expected_line = "refusing the links of a removed node; stop it and erase its directory";
+        (["0", "3"].iter()).all(|id| logs.contains(&format!("{expected_line} node_id={id}")))
+    })
+    .await;
+    run_command("recover", directory.path(), &[]).await;
+    client.append_everywhere().await;
+    let status = cluster.get_status().await.unwrap();
+    assert_ne!(get_history(&status), get_history(&status_before));
+}
