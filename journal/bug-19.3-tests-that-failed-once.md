@@ -9,6 +9,6 @@ failed in 8 of 28 runs, and passed 28 of 28 on a repeat.
 
 **Cause.** Unknown.
 
-**Attempt.** None yet.
+**Attempt.** Eight runs of the first test under load passed.
 
 **Test.** The first two are ordinary tests. None can be an expected failure, since they almost always pass.

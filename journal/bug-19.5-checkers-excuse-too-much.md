@@ -10,6 +10,6 @@ Open in part.
 size after a removal or a copy. Raft is outside every deterministic test.
 
 **Attempt.** The schedules now include backlogs behind a partial upload, low-memory processes, wipes after a handover, and damage on a majority of replicas, and loss reports are checked
-for every `seq`. The exemptions above remain.
+for every `seq`. The exemption after a wipe is down to the two cases of 9.4. The others remain.
 
 **Test.** None yet.

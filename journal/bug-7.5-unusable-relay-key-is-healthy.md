@@ -25,4 +25,4 @@ second every mailbox ID with its address, and lets it forge confirmations. So th
 
 **Cost.** Four more bytes per request after a rotation. One link and one slot read per gateway every 15 s. `status` sends up to eight more requests.
 
-**Test.** `sorrel/tests/cluster/relay_key.rs`, all four.
+**Test.** `sorrel/tests/cluster/relay_key.rs`, all four. `test_relay_from_a_backup_before_a_key_rotation_resumes` in `regressions/tests` is an expected failure.

@@ -1,4 +1,4 @@
-# A node that is rolled back by milliseconds votes
+# 8.5 A node that is rolled back by milliseconds votes
 
 **Found by** a model that checked recorded histories on real processes. The bug is narrowed, and remains open.
 

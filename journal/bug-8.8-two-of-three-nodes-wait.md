@@ -1,4 +1,4 @@
-# Two running nodes of three confirm nothing after a reboot or a full stop
+# 8.8 Two running nodes of three confirm nothing after a reboot or a full stop
 
 **Found by** a model that checked recorded histories on real processes. The bug remains open.
 

@@ -1,4 +1,4 @@
-# A removed node's open import blocks a join
+# 20.32 A removed node's open import blocks a join
 
 **Found by** the relay simulator, with the fault `erased-witness` among others.
 
