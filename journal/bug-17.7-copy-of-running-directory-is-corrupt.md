@@ -8,6 +8,7 @@ Open.
 
 **Cause**, read from the source. The database and its log are copied at different times.
 
-**Attempt.** None yet.
+**Attempt.** The fix of 4.1 discards a log that does not belong to the database, which leaves 1 unusable copy of 48. A checkpoint
+during the copy of the database file itself still mixes two states. Opening that copy fails with a clear error.
 
 **Test.** `test_copy_of_a_running_directory_is_usable` in `regressions/tests/test_client_limits.py`, an expected failure.

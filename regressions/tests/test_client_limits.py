@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 import signal
 from datetime import timedelta
 
@@ -10,6 +9,7 @@ import pytest
 from harness.background_sync import sync_in_background
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes, decode_blobs, sync_devices
+from harness.faults import SlowLink
 from harness.processes import MIB, map_in_parallel, require
 
 TIME_LIMIT = timedelta(seconds=240)
@@ -83,16 +83,54 @@ def test_copy_of_a_running_directory_is_usable(root, has_trigger):
         session.require_event("sent", key=keys[-1])
         laptop_session.require_event("blob", seq=len(blobs))
 
-    # A checkpoint between two files leaves a log that does not belong to the copied database.
-    for index in range(20 if has_trigger else 1):
-        receive_blobs(2)
-        laptop_session.process.send_signal(signal.SIGSTOP)
-        copy = laptop.copy_directory(f"copy{index}")
-        laptop_session.process.send_signal(signal.SIGCONT)
-        if has_trigger:
-            receive_blobs(30)
-            shutil.copy(laptop.directory / "device.sqlite-wal", copy.directory)
+    receive_blobs(30)
+    earlier_bytes = (laptop.directory / "device.sqlite").stat().st_size
+    for _ in range(5):
+        receive_blobs(30)
+    laptop_session.process.send_signal(signal.SIGSTOP)
+    copy = laptop.copy_directory("copy")
+    laptop_session.process.send_signal(signal.SIGCONT)
+    database_path = copy.directory / "device.sqlite"
+    require(database_path.stat().st_size > earlier_bytes, "no checkpoint has run")
+    # As `tar` does, the copying program takes the size before it reads the contents.
+    if has_trigger:
+        os.truncate(database_path, earlier_bytes)
 
-        is_synced, inbox = copy.receive_inbox(60)
+    is_synced, inbox = copy.receive_inbox(60)
 
-        assert is_synced and decode_blobs(inbox) == blobs
+    assert is_synced and decode_blobs(inbox) == blobs
+
+
+async def flush_extension(phone, laptop, blob_bytes: int, timeout_s: float) -> str:
+    """Returns the result of a `flush` during which `laptop` sends a blob of `blob_bytes`."""
+    import sorrel
+
+    proxy = SlowLink(400_000, 0.05).url
+    options = sorrel.ClientOptions(is_online=False, is_low_memory=True, proxy=proxy)
+    client = await sorrel.Client.open(str(phone.directory), options)
+    flush = asyncio.create_task(client.flush(timedelta(seconds=timeout_s)))
+    await asyncio.sleep(2)
+    await asyncio.to_thread(laptop.send_blobs, [os.urandom(blob_bytes)])
+    require(not flush.done(), "the flush ended before the blob was sent")
+    try:
+        await flush
+        return "FLUSHED"
+    except sorrel.SorrelError.Retryable as error:
+        return str(error.kind.name)
+    finally:
+        await client.shutdown()
+
+
+def test_low_memory_flush_ends_when_large_blob_interrupts_answer(root, has_trigger, timeout_s):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(50_000) for _ in range(100)])
+    laptop.receive_inbox()
+    tablet = phone.add_device("tablet")
+    # The tablet asks the phone, the only member that it has heard of, for the history.
+    phone.receive_inbox()
+    tablet.receive_inbox(1)
+
+    blob_bytes = MIB * 5 // 4 if has_trigger else MIB * 3 // 4
+    result = asyncio.run(flush_extension(phone, laptop, blob_bytes, timeout_s))
+
+    assert result in ("FLUSHED", "LOW_MEMORY")
