@@ -74,6 +74,8 @@ pub struct SqliteStorage {
     is_read_only: Cell<bool>,
     /// The open transaction has its commit ID and the current schema.
     is_write_prepared: Cell<bool>,
+    /// The log is not known to begin after the state that the closed directory had.
+    may_continue_backup: Cell<bool>,
     /// A sync of the log failed, and no checkpoint has copied the whole log since.
     has_wal_sync_failed: bool,
     /// The connection's count of changed rows when other processes were last notified.
@@ -149,6 +151,7 @@ impl SqliteStorage {
             Ok(()) | Err(StorageError::Full) => {}
             Err(error) => return Err(error.into()),
         }
+        storage.may_continue_backup.set(storage.is_wal_empty());
         // Overwrites values that a killed process had erased. Durability does not depend on it.
         let _ = storage.query_value::<i64>("PRAGMA wal_checkpoint(PASSIVE)");
         Ok(storage)
@@ -186,8 +189,7 @@ impl SqliteStorage {
     /// Starts a write transaction that the next `begin` continues. Returns false if another process
     /// holds the lock beyond `timeout`. Any other failure is left for that `begin` to report.
     pub(crate) fn try_begin_write(&self, timeout: Duration) -> bool {
-        let write_lock = &self.write_lock;
-        !is_busy(&write_lock.begin_transaction(&self.connection, Some(timeout)))
+        !is_busy(&self.begin_write(Some(timeout)))
     }
 
     /// Returns the stored relay URL.
@@ -246,6 +248,7 @@ impl SqliteStorage {
             synced_data_version: None,
             is_read_only: Cell::new(false),
             is_write_prepared: Cell::new(false),
+            may_continue_backup: Cell::new(false),
             has_wal_sync_failed: false,
             announced_change_count: 0,
             wal_path,
@@ -294,7 +297,7 @@ impl SqliteStorage {
             if self.query_value::<u32>("PRAGMA user_version")? == 1 {
                 (self.connection.execute_batch(UPGRADE_FROM_VERSION_1)).map_err(convert_error)?;
             }
-            self.advance_commit_id()?;
+            self.advance_commit_id().map_err(convert_error)?;
             self.is_write_prepared.set(true);
         }
         Ok(())
@@ -305,7 +308,7 @@ impl SqliteStorage {
         &self,
         write: impl FnOnce() -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        (self.write_lock.begin_transaction(&self.connection, None)).map_err(convert_error)?;
+        self.begin_write(None).map_err(convert_error)?;
         let result = (self.prepare_write())
             .and_then(|()| write())
             .and_then(|()| self.execute("COMMIT", ()));
@@ -332,9 +335,7 @@ impl Storage for SqliteStorage {
     fn begin(&mut self) -> Result<bool, StorageError> {
         // `create`, `begin_read` and `try_begin_write` leave a transaction for the device.
         if self.connection.is_autocommit() {
-            self.write_lock
-                .begin_transaction(&self.connection, None)
-                .map_err(convert_error)?;
+            self.begin_write(None).map_err(convert_error)?;
         }
         let data_version = self
             .query_value("PRAGMA data_version")

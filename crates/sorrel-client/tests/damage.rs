@@ -83,6 +83,22 @@ fn opens_backup_that_was_copied_over_the_log_of_a_killed_process() {
 }
 
 #[test]
+fn opens_backup_that_was_copied_over_the_log_of_the_next_process() {
+    let directory = create_directory();
+    let (backup, expected_entries) = take_backup(directory.path(), 0..5);
+    let mut storage = open_storage(directory.path());
+    write_entries(&mut storage, 100..101, 500);
+    let killed = copy_open_directory(directory.path());
+
+    write_files(killed.path(), &backup);
+
+    assert_eq!(
+        list_entries(&mut open_storage(killed.path())),
+        expected_entries
+    );
+}
+
+#[test]
 fn opens_later_backup_over_the_log_of_an_earlier_restore() {
     let directory = create_directory();
     let (earlier_backup, _) = take_backup(directory.path(), 0..5);
@@ -133,13 +149,13 @@ fn opens_backup_over_a_log_without_commit_ids() {
 #[test]
 fn keeps_the_log_of_a_process_that_was_killed_before_during_or_after_a_checkpoint() {
     let directory = create_directory();
-    let (backup, _) = take_backup(directory.path(), 0..5);
+    take_backup(directory.path(), 0..5);
     let mut storage = open_storage(directory.path());
     write_entries(&mut storage, 5..40, 500);
     let expected_entries = list_entries(&mut storage);
     let mut files = read_files(directory.path());
     drop(storage);
-    let old_bytes = &backup[Path::new(DATABASE_NAME)];
+    let old_bytes = files[Path::new(DATABASE_NAME)].clone();
     let new_bytes = fs::read(directory.path().join(DATABASE_NAME)).unwrap();
 
     for copied_bytes in (0..=new_bytes.len()).step_by(4096) {
