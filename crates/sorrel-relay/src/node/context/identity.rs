@@ -27,7 +27,7 @@ pub struct Identity {
     record: Record,
     /// The log position that makes `record` durable.
     record_position: LogPosition,
-    /// This process has drawn the incarnation in `record`.
+    /// This process has drawn the incarnation in `record`, and no map has had it yet.
     has_drawn_incarnation: bool,
     start: ProcessStart,
     start_time: Duration,
@@ -273,6 +273,7 @@ impl Context {
         }
         self.confirm_witness_record()?;
         let is_registered = self.is_registered();
+        self.identity.has_drawn_incarnation &= !is_registered;
         let has_group = self.map.find_group().is_some() || !self.options.requires_control_group;
         for shard in &self.held_shards {
             let (index, entry) = (usize::from(shard.0), self.map.get_shard(*shard));
