@@ -1,5 +1,7 @@
 //! `cluster.toml`: the processes of a cluster, and its relay URL.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sorrel_net::RelayUrl;
@@ -154,8 +156,15 @@ impl Layout {
             }
         }
         self.summary.set_gateways(gateways);
-        let mut configs = self.load_gateway_configs()?.into_iter();
-        let notifier_address = configs.find_map(|(_, config)| config.notifier_address);
+        let configs = self.load_gateway_configs()?.into_iter();
+        let mut addresses =
+            BTreeSet::from_iter(configs.filter_map(|(_, config)| config.notifier_address));
+        ensure!(
+            addresses.len() <= 1,
+            "the gateways' files have different values of notifier_address: {addresses:?}; set the \
+             current one in each gateway-N/config.toml"
+        );
+        let notifier_address = addresses.pop_first();
         self.summary.notifier_address = notifier_address.map(|text| text.parse()).transpose()?;
         for id in self.list_process_ids() {
             self.load_addresses(id).with_context(|| match id {

@@ -1,0 +1,38 @@
+"""`refresh` must not give the running gateways the settings of a removed one."""
+
+import shutil
+import tomllib
+
+from harness.cluster import Cluster
+from harness.isolation import ROUTER_ADDRESS
+
+NEW_ADDRESS = f"{ROUTER_ADDRESS}:7600"
+
+
+def test_refresh_keeps_the_notifier_address_of_the_running_gateways(root, has_trigger):
+    cluster = Cluster(root, gateway_count=2)
+    cluster.run_command("add-notifier", f"{ROUTER_ADDRESS}:7500")
+    cluster.start_all()
+    backup = shutil.copytree(cluster.directory, root / "backup", ignore=lambda *_: ["data"])
+
+    # The notifier moves to another port, and gateway 0 is removed.
+    cluster.set_option(["notifier"], "listen_address", NEW_ADDRESS)
+    cluster.set_option(cluster.gateways, "notifier_address", NEW_ADDRESS)
+    cluster.reload_gateways()
+    names = [*cluster.nodes, *cluster.gateways, "notifier"]
+    if has_trigger:
+        cluster.stop_processes("gateway-0")
+        cluster.run_command("remove-gateway", 0)
+        names.remove("gateway-0")
+
+    # The restore of docs/operations.md.
+    for name in names:
+        source = cluster.directory / name
+        shutil.copytree(source, backup / name, ignore=lambda *_: ["data"], dirs_exist_ok=True)
+    cluster.directory = backup
+    result = cluster.run_command("refresh", check=not has_trigger)
+
+    config = tomllib.loads((backup / "gateway-1" / "config.toml").read_text())
+    assert config["notifier_address"] == NEW_ADDRESS
+    if result.returncode:
+        assert "notifier_address" in result.stderr
