@@ -136,7 +136,7 @@ pub enum Rejection {
 
     /// Only the device that is to leave, or be removed, is known to keep some blobs.
     #[error(
-        "only the departing device is known to keep blob_count={blob_count} blobs; let the other members sync with it first, or force the change"
+        "only this device, or the one to remove, is known to keep blob_count={blob_count} blobs; let the other members sync with it first, or force the change"
     )]
     ExclusiveBlobs {
         /// The number of those blobs.
