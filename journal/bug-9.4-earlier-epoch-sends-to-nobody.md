@@ -29,3 +29,14 @@ On real processes: `test_removed_device_gets_no_sent` in `regressions/tests/test
 
 The remaining case without a token is an expected failure: `device_that_was_removed_before_its_first_token_gets_no_sent`. A fix was not tried. Such a
 device could read its welcome slot on each connection until it has a token.
+
+## Oracle exemptions that are too wide
+A model read these in the source. Each is open, and can hide a fault from random schedules.
+
+| Exemption | Excess over the documented limit |
+|---|---|
+| `is_in_undetectably_old_epoch` | `has_had_wipe` is never reset, so it covers epochs that end after the wipe. It counts destroyed installations, and also skips `PrematureSent` and `check_delivered`. |
+| `is_untraceable` | A damaged cell enables it without a wipe. Any installation of the uploader that lacks the blob suffices, so it can excuse 9.3. |
+| `has_stranded_device` | One such device, even a removed one, excuses every convergence failure. The entry need not precede the wipe. |
+| `check_fork` | After any wipe it accepts `forked` without two different rosters, and ends the `synced`, `sent` and convergence checks. It misses false and one-sided forks (20.52). |
+| `has_partial_relay_loss` | It exempts every `synced` (20.51). |

@@ -1,0 +1,15 @@
+# 20.55 After relay data loss, the blobs of a sender that is restored from an older backup are lost without a report
+
+Open.
+
+**Found by** a model that tested the fixes of group 9.
+
+**Symptom.** A phone was backed up, and got `sent` for 5 blobs while a laptop slept. All disks were erased, and the backup replaced the phone. The laptop became
+`synced` with neither the blobs nor a loss report. 0.2.0 has the same fault.
+
+**Cause**, read from the source. The tokens and markers that reveal a restore are erased. The backup answers under the original's ID with its older head, which ends the laptop's
+recovery (`sorrel-sync/src/components/recovery.rs`).
+
+**Attempt.** None. The fixes of group 9 left this case as a limit: no remaining device or node has a record of those blobs.
+
+**Test.** `test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost` in `regressions/tests/test_undetected_data_loss.py`, an expected failure.

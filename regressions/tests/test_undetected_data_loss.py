@@ -1,0 +1,167 @@
+"""Relay data loss that devices miss: of some shards only, or with backups or old members."""
+
+import copy
+import time
+from itertools import compress
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import (
+    Device,
+    Session,
+    create_group,
+    create_groups,
+    create_notes,
+    decode_blobs,
+    select_events,
+    sync_devices,
+)
+from harness.processes import SETUP_TIMEOUT_S, map_in_parallel, require_condition, wait_until
+
+NOTES = create_notes(5)
+
+
+def has_notes_or_loss_report(inbox):
+    return decode_blobs(inbox) == NOTES or bool(select_events(inbox, "lost"))
+
+
+def is_falsely_synced(device, timeout_s):
+    is_synced, inbox = device.receive_inbox(timeout_s)
+    return is_synced and not has_notes_or_loss_report(inbox)
+
+
+@pytest.mark.known_issue("20.51")
+def test_device_is_not_falsely_synced_after_most_disks_are_erased(root, has_trigger):
+    cluster = Cluster(root, zones="aabbcc").start_all()
+    groups = create_groups(cluster, 14, size=5)
+
+    def send_in_new_epoch(group):
+        phone = group[0]
+        phone.add_device(f"{phone.name}-tablet")
+        phone.send_blobs(NOTES)
+
+    map_in_parallel(send_in_new_epoch, groups)
+    if has_trigger:
+        # Half of the shards survive, so a quarter of the devices keep only their older mailbox.
+        cluster.erase_nodes(*cluster.nodes[1:])
+        cluster.wait_until_healthy()
+
+    laptops = [device for group in groups for device in group[1:]]
+    results = map_in_parallel(lambda laptop: is_falsely_synced(laptop, 10), laptops)
+    assert not any(results), f"{sum(results)} of {len(results)} are synced without sent blobs"
+
+
+@pytest.mark.known_issue("20.52")
+def test_fork_is_reported_on_a_device_whose_mailbox_has_survived(root, has_trigger, timeout_s):
+    cluster = Cluster(root, zones="aabbcc").start_all()
+
+    def prepare_group(index):
+        phone, laptop = create_group(cluster, f"phone{index} laptop{index}", release_after="8s")
+        tablet = phone.add_device(f"tablet{index}")
+        phone.send_blobs(NOTES)
+        sync_devices([tablet, phone])
+        return phone, laptop, tablet
+
+    def has_missed_tablet(group):
+        """Connects the laptop alone, which claims the entry's slot if that is lost."""
+        group[1].receive_inbox(10)
+        return len(group[1].get_status()["members"]) == 2
+
+    groups = map_in_parallel(prepare_group, range(48))
+    if has_trigger:
+        # Half of the shards survive, and about a quarter of the groups fork.
+        cluster.erase_nodes(*cluster.nodes[1:])
+        cluster.wait_until_healthy()
+    affected_groups = compress(groups, map_in_parallel(has_missed_tablet, groups))
+    sessions = [[Session(device) for device in group] for group in affected_groups]
+
+    def list_partly_forked_groups():
+        """Lists the states of phone, laptop and tablet if only some of them are `forked`."""
+        states = ([session.get_sync_state() for session in group] for group in sessions)
+        return [group for group in states if 0 < group.count("forked") < len(group)]
+
+    if has_trigger:
+        require_condition(
+            lambda: any(s.get_sync_state() == "forked" for group in sessions for s in group),
+            "no device is `forked`",
+        )
+    # Members probe each other every 2 s, so the other forks are found within this delay.
+    time.sleep(15)
+
+    is_consistent = wait_until(lambda: not list_partly_forked_groups(), min(timeout_s, 20))
+    assert is_consistent, list_partly_forked_groups()
+
+
+@pytest.mark.known_issue("20.53")
+def test_forced_removal_causes_a_loss_report_beside_a_member_on_the_previous_release(
+    root, has_trigger, timeout_s, previous_release
+):
+    cluster = Cluster(root).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    tablet = Device(copy.copy(cluster), "tablet")
+    if has_trigger:
+        tablet.cluster.program = previous_release
+    phone.run_command("add", f"--timeout={SETUP_TIMEOUT_S}s", tablet.create_identity("link"))
+    for device in (tablet, laptop, phone) * 2:
+        device.run_command("recv", f"--timeout={SETUP_TIMEOUT_S}s")
+    phone.send_blobs(NOTES)
+    cluster.erase_all_nodes()
+    sync_devices([laptop])
+
+    laptop.remove_device(phone.get_id(), "--force")
+    sync_devices([tablet, laptop], 2)
+
+    Session(tablet)
+    assert has_notes_or_loss_report(laptop.receive_inbox(timeout_s)[1])
+
+
+@pytest.mark.known_issue("20.54")
+def test_backup_of_a_group_of_one_is_not_falsely_synced(root, has_trigger):
+    cluster = Cluster(root).start_all()
+    (phone,) = create_group(cluster, "phone")
+    backup = phone.copy_directory("backup")
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone])
+    laptop.send_blobs(NOTES)
+    if has_trigger:
+        cluster.erase_all_nodes()
+
+    # `recv` may fail, since no member is online.
+    assert not is_falsely_synced(backup, 60)
+
+
+@pytest.mark.known_issue("20.55")
+def test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    backup = phone.copy_directory("backup")
+    phone.send_blobs(NOTES)
+    if has_trigger:
+        cluster.erase_all_nodes()
+
+    with Session(backup), Session(laptop) as session:
+        session.require_event("synced")
+
+        assert wait_until(lambda: has_notes_or_loss_report(list(session.events)), timeout_s)
+
+
+@pytest.mark.known_issue("20.56")
+def test_dormant_device_rejoins_after_its_only_peer_was_replaced(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    old_phone, laptop = create_group(cluster, "old-phone laptop", release_after="8s")
+    new_phone = old_phone.add_device("new-phone")
+    with Session(old_phone):
+        new_phone.run_command("recv", f"--timeout={SETUP_TIMEOUT_S}s")
+    sync_devices([new_phone, old_phone, new_phone])
+    new_phone.remove_device(old_phone.get_id())
+    new_phone.send_blobs(NOTES)
+    if has_trigger:
+        cluster.erase_all_nodes()
+
+    with Session(new_phone), Session(laptop) as session:
+
+        def is_complete_or_forked():
+            return session.list_blobs() == NOTES or session.get_sync_state() == "forked"
+
+        is_resolved = wait_until(is_complete_or_forked, timeout_s)
+        assert is_resolved, f"sync_state={session.get_sync_state()}"
