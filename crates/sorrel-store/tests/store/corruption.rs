@@ -6,8 +6,8 @@ use rand::RngExt;
 use sorrel_store::executor::TaskQueue;
 use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
 use sorrel_store::{
-    CellKey, DigestKey, LogPosition, MailboxRange, StorageKey, Store, StoreConfig, StoreError,
-    StoreOptions, TieredStore,
+    CellKey, DigestKey, LogPosition, LostData, LostRange, MailboxRange, StorageKey, Store,
+    StoreConfig, StoreError, StoreOptions, TieredStore,
 };
 use sorrel_store_fakes::MemoryStore;
 
@@ -115,6 +115,54 @@ fn damaged_header_is_corruption_even_after_the_largest_backlog_of_commits() {
 
 #[test]
 fn no_bit_flip_causes_a_wrong_answer() {
+    let mut outcome_counts = [0; 3];
+    sweep_bit_flips(true, |node, model, location| {
+        match node.and_then(|mut node| count_corrupt_cells(&mut node.store, model, &[])) {
+            Ok(corrupt_count) => outcome_counts[0] += corrupt_count,
+            Err(StoreError::CorruptShard { .. }) => outcome_counts[1] += 1,
+            Err(StoreError::Corrupt { .. }) => outcome_counts[2] += 1,
+            Err(error) => panic!("{location}: {error}"),
+        }
+    });
+    assert!(
+        outcome_counts.iter().all(|count| *count > 0),
+        "{outcome_counts:?}"
+    );
+}
+
+#[test]
+fn no_bit_flip_causes_a_wrong_answer_or_an_unreported_loss_in_a_replicated_store() {
+    let (mut corrupt_count, mut repair_count, mut lost_range_count) = (0, 0, 0);
+    sweep_bit_flips(false, |node, model, location| {
+        let mut node = node.unwrap_or_else(|error| panic!("{location}: {error}"));
+        let mut check_cells = |node: &mut Node| {
+            let lost_data = LostData::load(&node.store)?;
+            // The log is empty after the checkpoint, so `has_log_gap` excuses no difference.
+            lost_range_count += lost_data.ranges.len();
+            count_corrupt_cells(&mut node.store, model, &lost_data.ranges)
+        };
+        let mut result = check_cells(&mut node);
+        if let Err(StoreError::CorruptShard { shard }) = result {
+            repair_count += 1;
+            node.store.start_repair(shard);
+            node.run_seconds(5);
+            result = check_cells(&mut node);
+        }
+        corrupt_count += result.unwrap_or_else(|error| panic!("{location}: {error}"));
+    });
+    let outcome_counts = [corrupt_count, repair_count, lost_range_count];
+    assert!(
+        outcome_counts.iter().all(|count| *count > 0),
+        "{outcome_counts:?}"
+    );
+}
+
+/// Flips one bit at a time, at 8 offsets of each file. Calls `check_store` with the result of opening
+/// the store, the expected contents, and the location of the bit.
+fn sweep_bit_flips(
+    is_only_replica: bool,
+    mut check_store: impl FnMut(Result<Node, StoreError>, &mut MemoryStore, &str),
+) {
     let mut simulation = Simulation::from_seed(5);
     simulation.run_operations(800).unwrap();
     simulation.node.store.write_checkpoint().unwrap();
@@ -126,10 +174,9 @@ fn no_bit_flip_causes_a_wrong_answer() {
         ..
     } = simulation;
     let options = StoreOptions {
-        is_only_replica: true,
+        is_only_replica,
         ..options
     };
-    let mut outcome_counts = [0; 3];
     for (name, contents) in node
         .disk
         .read_files()
@@ -142,32 +189,26 @@ fn no_bit_flip_causes_a_wrong_answer() {
         for offset in random_offsets.into_iter().chain([0, contents.len() - 1]) {
             let disk = node.disk.recover_after_power_loss(0);
             disk.flip_bit(&name, offset);
-            match Node::open(disk, options, 1)
-                .and_then(|mut node| count_corrupt_cells(&mut node.store, &mut model))
-            {
-                Ok(corrupt_count) => outcome_counts[0] += corrupt_count,
-                Err(StoreError::CorruptShard { .. }) => outcome_counts[1] += 1,
-                Err(StoreError::Corrupt { .. }) => outcome_counts[2] += 1,
-                Err(error) => panic!("file={name} offset={offset}: {error}"),
-            }
+            let location = format!("file={name} offset={offset}");
+            check_store(Node::open(disk, options, 1), &mut model, &location);
         }
     }
-    assert!(
-        outcome_counts.iter().all(|count| *count > 0),
-        "{outcome_counts:?}"
-    );
 }
 
-/// Checks that each cell of `model` is either read correctly or reported as corrupt.
+/// Checks that each cell of `model` is either read correctly or reported as corrupt. The sets of
+/// cells may differ only within `lost_ranges`.
 fn count_corrupt_cells(
     store: &mut TieredStore,
     model: &mut MemoryStore,
+    lost_ranges: &[LostRange],
 ) -> Result<usize, StoreError> {
-    let keys = model.list_cell_keys(MailboxRange::ALL, None, usize::MAX)?;
-    assert_eq!(
-        store.list_cell_keys(MailboxRange::ALL, None, usize::MAX)?,
-        keys
-    );
+    let is_lost =
+        |key: &CellKey| (lost_ranges.iter()).any(|lost| lost.range.contains(&key.mailbox_id));
+    let mut keys = model.list_cell_keys(MailboxRange::ALL, None, usize::MAX)?;
+    let mut stored_keys = store.list_cell_keys(MailboxRange::ALL, None, usize::MAX)?;
+    keys.retain(|key| !is_lost(key) || stored_keys.contains(key));
+    stored_keys.retain(|key| !is_lost(key) || keys.contains(key));
+    assert_eq!(stored_keys, keys);
     let mut corrupt_count = 0;
     for key in keys {
         let page = store.read_cells(&key.mailbox_id, &[key.cell_id])?;

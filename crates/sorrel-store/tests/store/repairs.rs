@@ -83,6 +83,8 @@ fn merge_keeps_the_cells_of_a_block_that_is_unreadable_for_a_while() {
 fn abandoned_block_of_bodies_damages_only_its_cells() {
     for cell_count in [20, 200] {
         let (mut node, name) = create_node_with_run(cell_count, StoreOptions::default());
+        let mailbox_id = create_mailbox_id(0);
+        let cell_ids = node.store.list_cell_ids(&mailbox_id, None, 999).unwrap();
         node.disk.fail_block_reads(&name, 10_000).unwrap();
         start_repair_after_scrub(&mut node);
         node.store.abandon_unreadable_blocks(get_shard());
@@ -94,6 +96,15 @@ fn abandoned_block_of_bodies_damages_only_its_cells() {
             count_readable_cells(&mut node),
             cell_count as usize - corrupt_count
         );
+        let page = node.store.read_cells(&mailbox_id, &cell_ids).unwrap();
+        assert_eq!(page.corrupt_cell_ids.len(), corrupt_count);
+        assert_eq!(page.cells.len(), cell_ids.len() - corrupt_count);
+
+        let [repaired_name]: [String; 1] = node.list_run_names().try_into().unwrap();
+        node.append_cells(0, 1000..1001).unwrap();
+        node.run_seconds(500);
+        assert!(!node.list_run_names().contains(&repaired_name));
+        assert_eq!(node.store.read_cells(&mailbox_id, &cell_ids).unwrap(), page);
     }
 }
 
