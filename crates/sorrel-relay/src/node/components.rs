@@ -262,7 +262,7 @@ impl Components {
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
             PeerMessage::SyncRequest(ref request) => {
-                if (self.handoffs).handle_offer(context, &mut self.pulls, node_id, request) {
+                if (self.handoffs).handle_offer(context, &mut self.pulls, node_id, request)? {
                     self.transfers.record_offer(request.shard, context.now);
                     return Ok(());
                 }

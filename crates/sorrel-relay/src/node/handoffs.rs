@@ -2,14 +2,18 @@
 //!
 //! An offer is a quorum read of the whole shard by a node that does not hold it, which no pull sends.
 //! The answer `Equal` says that this replica durably has every offered cell, or its tombstone.
+//!
+//! A conditional offer is a quorum read of a page of 0 bytes. A replica that knows of no
+//! [possible loss](super::loss_records) in the shard answers `Equal` without a pull.
 
 use std::collections::BTreeMap;
 
-use sorrel_store::{LogPosition, ShardId};
+use sorrel_store::{LogPosition, ShardId, StoreError};
 use sorrel_wire::frame::NodeId;
 
 use super::anti_entropy::build_shard_query;
 use super::context::Context;
+use super::loss_records::load_possible_losses;
 use super::sync::{PullOutcome, PullResult, Pulls, Purpose};
 use crate::map::Epoch;
 use crate::message::{PeerMessage, SyncAnswer, SyncQuery, SyncRequest, SyncResponse};
@@ -37,16 +41,23 @@ impl Handoffs {
         pulls: &mut Pulls,
         node_id: NodeId,
         request: &SyncRequest,
-    ) -> bool {
+    ) -> Result<bool, StoreError> {
         let (shard, layout) = (request.shard, context.map.get_layout());
-        let is_offer = request.is_quorum_read
-            && layout.check_shard(shard).is_ok()
-            && matches!(request.query, SyncQuery::Mailboxes(range, _) if range == layout.get_range(shard))
-            && !context.map.get_shard(shard).is_holder(node_id)
-            && context.map.get_shard(shard).epoch == request.epoch;
-        if !is_offer {
-            return false;
+        if !request.is_quorum_read || layout.check_shard(shard).is_err() {
+            return Ok(false);
         }
+        let (entry, shard_range) = (context.map.get_shard(shard), layout.get_range(shard));
+        let is_conditional = matches!(request.query, SyncQuery::Page { max_bytes: 0, .. })
+            && !entry.replicas.contains(&node_id);
+        let is_unconditional = !entry.is_holder(node_id)
+            && matches!(request.query, SyncQuery::Mailboxes(range, _) if range == shard_range);
+        if !(is_conditional || is_unconditional) || entry.epoch != request.epoch {
+            return Ok(false);
+        }
+        let can_skip_pull = is_conditional
+            && entry.has_source_quorum()
+            && !context.corrupt_cells.is_incomplete(shard_range)
+            && !load_possible_losses(&context.store)?.contains(&shard);
         let is_ready = (context.map.get_shard(shard).replicas).contains(&context.get_node_id())
             && context.is_registered()
             && context.witnesses.is_start_confirmed()
@@ -54,6 +65,9 @@ impl Handoffs {
         let mut answer = SyncAnswer::Rejected;
         match self.handoffs.get(&(shard, node_id)) {
             _ if !is_ready => {}
+            // A join can still find damage in a source.
+            _ if can_skip_pull && !entry.joining.is_empty() => {}
+            _ if can_skip_pull => answer = SyncAnswer::Equal,
             Some(Handoff::Pulling) => {}
             Some(&Handoff::Complete(epoch, position))
                 if epoch == request.epoch && position > context.durable_position => {}
@@ -75,7 +89,7 @@ impl Handoffs {
             mailbox: None,
         };
         context.send_message(node_id, PeerMessage::SyncResponse(response.into()));
-        true
+        Ok(true)
     }
 
     pub fn handle_outcome(&mut self, context: &mut Context, outcome: &PullOutcome) {

@@ -13,6 +13,7 @@ mod gossip;
 mod handoffs;
 mod heartbeats;
 mod interface;
+mod loss_records;
 mod metadata;
 mod prefetch;
 mod proposer;

@@ -10,6 +10,7 @@ use sorrel_wire::mailbox::MAX_BATCH_IDS;
 
 use super::anti_entropy::build_shard_query;
 use super::context::Context;
+use super::loss_records::record_possible_losses;
 use super::sync::{PullOutcome, PullResult, Pulls, Purpose};
 use crate::map::Epoch;
 use crate::message::SyncQuery;
@@ -78,6 +79,7 @@ impl Recoveries {
             peer_ids
                 .retain(|id| *id != context.get_node_id() && !recovery.pulled_peers.contains(id));
             if peer_ids.is_empty() {
+                record_possible_losses(&mut context.store, [shard])?;
                 context.forget_losses(shard)?;
                 continue;
             }

@@ -7,25 +7,35 @@
 //! Without that proof the node *offers* the shard, and deletes it once every replica has
 //! [pulled it](super::handoffs). It does not always offer, because after a long absence its copy has
 //! cells whose tombstones have expired.
+//!
+//! For the same reason the offer is *conditional* if so few epochs have passed that one of the replicas
+//! must have a [record](super::loss_records) of any loss. Only a replica with a record then pulls.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sorrel_store::{ShardId, Store, StoreError};
+use sorrel_store::{CellKey, ShardId, Store, StoreError};
+use sorrel_wire::CellId;
 use sorrel_wire::frame::NodeId;
 
 use super::anti_entropy::build_shard_query;
 use super::context::Context;
+use super::loss_records::{load_possible_losses, record_possible_losses};
 use super::metadata::{load_value, save_value};
 use crate::map::{ClusterMap, Epoch, Incarnation, ShardEntry};
-use crate::message::{PeerMessage, RequestId, SyncAnswer, SyncRequest, SyncResponse};
+use crate::message::{PeerMessage, RequestId, SyncAnswer, SyncQuery, SyncRequest, SyncResponse};
 
 const RETAINED_KEY: &str = "relay/retained";
 
 const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long the copy of a shard that moves back to this node waits for a conditional offer.
+const COPY_DELAY: Duration = Duration::from_secs(5);
+
 pub struct Retention {
+    /// It is not persisted, so after a restart every offer is unconditional.
+    conditional_shards: BTreeMap<ShardId, ConditionalShard>,
     shards: BTreeMap<ShardId, RetainedShard>,
     offers: BTreeMap<(ShardId, NodeId), Offer>,
     next_offer_at: Duration,
@@ -36,6 +46,13 @@ pub(super) struct RetainedShard {
     /// The holders that have lost a disk since this node was one, or had not rejoined by then.
     invalidated_ids: BTreeSet<NodeId>,
     must_offer: bool,
+}
+
+struct ConditionalShard {
+    /// The last epoch in which this node knew itself as a source.
+    source_epoch: Epoch,
+    /// The end of [`COPY_DELAY`], once this node has been the target of a move.
+    copy_deadline: Option<Duration>,
 }
 
 /// The offer of one shard to one replica. Every repetition has the same ID.
@@ -49,6 +66,7 @@ impl Retention {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         Ok(Self {
             shards: load_value(store, RETAINED_KEY)?.unwrap_or_default(),
+            conditional_shards: BTreeMap::new(),
             offers: BTreeMap::new(),
             next_offer_at: Duration::ZERO,
         })
@@ -62,6 +80,13 @@ impl Retention {
         map: &ClusterMap,
     ) -> Result<(), StoreError> {
         let (own_id, previous_shards) = (context.get_node_id(), self.shards.clone());
+        let entries = map
+            .list_shards()
+            .filter(|(_, entry)| !entry.has_source_quorum());
+        record_possible_losses(&mut context.store, entries.map(|(shard, _)| shard))?;
+        let possible_losses = load_possible_losses(&context.store)?;
+        let find_group_id = |map: &ClusterMap| map.find_group().map(|group| group.group_id);
+        let is_same_group = find_group_id(&context.map) == find_group_id(map);
         for (shard, entry) in map.list_shards() {
             let previous = context.map.get_shard(shard);
             let has_data = || context.summarize_shard(shard).cell_count > 0;
@@ -79,6 +104,13 @@ impl Retention {
             // A source that stays a holder without being a source may be dropped by a later map.
             if is_source(previous, own_id) && !is_source(entry, own_id) && has_data() {
                 self.shards.entry(shard).or_default();
+                if previous.joining.is_empty() && context.is_registered() {
+                    let conditional = ConditionalShard {
+                        source_epoch: previous.epoch,
+                        copy_deadline: None,
+                    };
+                    self.conditional_shards.insert(shard, conditional);
+                }
             }
             if let Some(retained) = self.shards.get_mut(&shard) {
                 let holders = previous.list_holders().chain(entry.list_holders());
@@ -87,10 +119,18 @@ impl Retention {
                         get_incarnation(&context.map, *id) != get_incarnation(map, *id)
                     }),
                 );
-                let find_group_id = |map: &ClusterMap| map.find_group().map(|group| group.group_id);
                 retained.must_offer |= retained.invalidated_ids.len() >= entry.get_quorum_size()
                     || retained.invalidated_ids.contains(&own_id)
-                    || find_group_id(&context.map) != find_group_id(map);
+                    || !is_same_group;
+                let max_epoch_count = retained.get_max_epoch_count(entry, own_id);
+                let is_recent = (self.conditional_shards.get(&shard)).is_some_and(|conditional| {
+                    entry.epoch.0 <= conditional.source_epoch.0 + max_epoch_count
+                });
+                let is_conditional =
+                    is_recent && is_same_group && !possible_losses.contains(&shard);
+                if !is_conditional && self.conditional_shards.remove(&shard).is_some() {
+                    self.offers.retain(|(other, _), _| *other != shard);
+                }
             }
         }
         self.save_changes(context, &previous_shards)
@@ -112,11 +152,22 @@ impl Retention {
                 let offer = self.offers.get(&(shard, *node_id));
                 offer.is_some_and(|offer| offer.is_confirmed && offer.epoch == entry.epoch)
             };
+            let is_copy_delayed = retained.must_offer
+                && entry.is_holder(own_id)
+                && !entry.replicas.contains(&own_id)
+                && context.summarize_shard(shard).cell_count > 0
+                && (self.conditional_shards.get_mut(&shard)).is_some_and(|conditional| {
+                    context.now
+                        < *conditional
+                            .copy_deadline
+                            .get_or_insert(context.now + COPY_DELAY)
+                });
+            let can_offer = !entry.is_holder(own_id) || is_copy_delayed;
             let can_delete = if is_source(entry, own_id) {
                 // As a voter, this node passes on by repair whatever it has kept.
                 self.shards.remove(&shard);
                 false
-            } else if entry.is_holder(own_id) {
+            } else if !can_offer {
                 // The copy starts from an empty shard, so that no removed cell returns.
                 !previous_map.get_shard(shard).is_holder(own_id)
                     && is_complete
@@ -129,10 +180,11 @@ impl Retention {
             if can_delete {
                 context.store.delete_shard(shard)?;
                 self.shards.remove(&shard);
-            } else if retained.must_offer && !entry.is_holder(own_id) {
+            } else if retained.must_offer && can_offer {
                 context.offered_shards.insert(shard);
             }
         }
+        (self.conditional_shards).retain(|shard, _| self.shards.contains_key(shard));
         (self.offers).retain(|(shard, _), _| context.offered_shards.contains(shard));
         self.save_changes(context, &previous_shards)
     }
@@ -161,7 +213,10 @@ impl Retention {
                         shard,
                         epoch: offer.epoch,
                         is_quorum_read: true,
-                        query: build_shard_query(context, shard),
+                        query: match self.conditional_shards.contains_key(&shard) {
+                            true => build_conditional_query(context, shard),
+                            false => build_shard_query(context, shard),
+                        },
                     };
                     context.send_message(node_id, PeerMessage::SyncRequest(request.into()));
                 }
@@ -188,6 +243,32 @@ impl Retention {
             save_value(&mut context.store, RETAINED_KEY, &self.shards)?;
         }
         Ok(())
+    }
+}
+
+impl RetainedShard {
+    /// Returns how many epochs may pass before every replica that has recorded a loss can be gone.
+    /// Each replacement and each new incarnation takes one.
+    fn get_max_epoch_count(&self, entry: &ShardEntry, own_id: NodeId) -> u64 {
+        if self.invalidated_ids.contains(&own_id) {
+            // Those of this node itself. No join has waited for it, so one damaged cell is a loss.
+            2
+        } else {
+            // After this node's replacement, a loss takes a majority of the disks. Then as many
+            // replicas must lose their records.
+            2 * entry.get_quorum_size() as u64
+        }
+    }
+}
+
+fn build_conditional_query(context: &Context, shard: ShardId) -> SyncQuery {
+    let first_key = CellKey {
+        mailbox_id: context.map.get_layout().get_range(shard).first,
+        cell_id: CellId([0; 16]),
+    };
+    SyncQuery::Page {
+        first_key,
+        max_bytes: 0,
     }
 }
 

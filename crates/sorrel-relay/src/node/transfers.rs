@@ -182,6 +182,7 @@ impl Transfers {
             for (shard, transfer) in idle {
                 if context.now < transfer.next_attempt_at
                     || context.corrupt_cells.isolated_shards.contains(shard)
+                    || context.offered_shards.contains(shard)
                 {
                     continue;
                 }

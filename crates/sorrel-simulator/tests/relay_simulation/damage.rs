@@ -302,6 +302,84 @@ fn node_that_returns_after_its_replacement_brings_back_no_removed_cell() -> Test
     Ok(())
 }
 
+/// Stores cells on `A` and `C` alone, and stops `C`.
+fn stop_one_of_two_holders() -> Result<(Cluster, Vec<CellIndex>), Violation> {
+    let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+    cluster.add_node();
+    cluster.wait_until_healthy()?;
+    cluster.kill_node(B);
+    let cells = store_in_runs(&mut cluster, 20)?;
+    cluster.kill_node(C);
+    Ok((cluster, cells))
+}
+
+fn replace_lost_node(cluster: &mut Cluster, node_id: NodeId) -> TestResult {
+    // The oracle allows a new incarnation, which the node draws on its return, only after damage.
+    cluster.get_faulty_disk(node_id);
+    cluster.submit_change(MapChange::SetIncarnation {
+        node_id,
+        incarnation: Incarnation::LOST,
+    });
+    cluster.wait_until("the lost node is replaced", |cluster| {
+        let map = cluster.get_map();
+        map.get_shard(SHARD).is_stable() && !map.get_shard(SHARD).is_holder(node_id)
+    })
+}
+
+#[test]
+fn lost_node_that_returns_brings_back_no_removed_cell() -> TestResult {
+    let (mut cluster, _) = stop_one_of_two_holders()?;
+    cluster.start_node(B);
+    replace_lost_node(&mut cluster, C)?;
+    cluster.drain_mailbox(A, MAILBOX)?;
+    cluster.wait_until("the tombstones expire", |cluster| {
+        [A, B, NodeId(3)].into_iter().all(|node_id| {
+            let status = cluster.get_status(node_id);
+            status.cell_count + status.tombstone_count == 0
+        })
+    })?;
+    cluster.start_node(C);
+    cluster.run_for(30 * SECOND)?;
+    assert_eq!(cluster.get_status(C).cell_count, 0);
+    assert_eq!(cluster.read_mailbox(A, MAILBOX)?, []);
+    Ok(())
+}
+
+#[test]
+fn lost_node_that_returns_restores_a_cell_whose_other_copy_was_damaged() -> TestResult {
+    let (mut cluster, expected) = stop_one_of_two_holders()?;
+    let (disk, name, _) = find_largest_run(&mut cluster, A);
+    disk.flip_bit(&name, 10_000);
+    cluster.start_node(B);
+    replace_lost_node(&mut cluster, C)?;
+    assert_eq!(cluster.get_status(A).cell_count, 19);
+    cluster.start_node(C);
+    cluster.run_for(30 * SECOND)?;
+    assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
+    Ok(())
+}
+
+#[test]
+fn replaced_node_that_returns_restores_what_all_replicas_have_lost() -> TestResult {
+    let (mut cluster, expected) = stop_one_of_two_holders()?;
+    cluster.start_node(B);
+    let (shard, from, to) = (SHARD, C, NodeId(3));
+    cluster.submit_change(MapChange::StartMove { shard, from, to });
+    cluster.run_for(30 * SECOND)?;
+    assert!(!cluster.get_map().get_shard(SHARD).is_holder(C));
+    // The erased nodes need a witness other than `C` to detect their loss.
+    cluster.add_node();
+    cluster.drain_node(C);
+    cluster.run_for(30 * SECOND)?;
+    [A, B, to].into_iter().for_each(|id| cluster.wipe_disk(id));
+    [A, B, to].into_iter().for_each(|id| cluster.start_node(id));
+    cluster.run_for(60 * SECOND)?;
+    cluster.start_node(C);
+    cluster.run_for(60 * SECOND)?;
+    assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
+    Ok(())
+}
+
 #[test]
 fn damaged_cell_that_was_acked_blocks_no_read_beside_a_dead_node() -> TestResult {
     let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
