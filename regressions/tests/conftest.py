@@ -18,7 +18,8 @@ def pytest_collection_modifyitems(config, items):
         marker = item.get_closest_marker("known_issue")
         if marker and not config.getoption("control"):
             reason = f"journal/bug-{marker.args[0]}-*.md"
-            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+            strict = not marker.kwargs.get("is_intermittent")
+            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=strict))
 
 
 @pytest.fixture
