@@ -15,7 +15,7 @@ A model that reviewed the code, one that tested the clients, and one that checke
 ## Fix
 
 Such a cursor is `UnknownCursor`; its hash is gone, so it cannot be told from a foreign one. `None` starts at the oldest entry that is left, and
-`Status::pruned_cursor` names that position. The notes app reports a loss once if inbox entries or own blobs that it lacks were pruned.
+`Status::pruned_cursor` names that position. The notes app [fails](bug-20.31-stale-notes-after-pruning.md) if inbox entries or own blobs that it lacks were pruned.
 
 ## Cost
 
@@ -24,4 +24,4 @@ The notes app does not fetch the pruned changes again.
 
 ## Test
 
-`client_api::rejects_a_cursor_that_precedes_pruned_entries` and `missing_changes::fails_once_for_changes_that_device_has_pruned`.
+`client_api::rejects_a_cursor_that_precedes_pruned_entries` and `missing_changes::fails_for_pruned_changes_until_loss_is_accepted`.

@@ -14,7 +14,7 @@ A change's ID covered only its path, parents and content. So the local change wa
 
 ## Fix
 
-A local change with content gets a random parent, which 0.2.0 takes for a version that never arrives. A copy of a known version of an existing note
+A local change with content gets an extra parent (random at first, the device ID since [20.30](bug-20.30-copy-of-earlier-version-conflicts.md)), which 0.2.0 takes for a version that never arrives. A copy of a known version of an existing note
 gets none. A run that times out records no new files, so that a copied directory is first compared with the group's versions.
 
 ## Cost

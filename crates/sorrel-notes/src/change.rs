@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use sorrel_client::DeviceId;
 
 /// Largest note. It leaves room for the rest of a change in one blob.
 pub const MAX_NOTE_BYTES: usize = 8 << 20;
@@ -23,9 +24,11 @@ pub fn hash_content(content: Option<&[u8]>) -> Option<ContentHash> {
 }
 
 /// Returns a parent that makes a change differ from an equal one that a peer has already replaced.
-pub fn generate_nonce() -> ChangeId {
-    let mut nonce: ChangeId = rand::random();
-    nonce[..NONCE_PREFIX.len()].copy_from_slice(&NONCE_PREFIX);
+/// It is the same for one `device_id`, so a backup of a directory repeats the original's change ID.
+pub fn generate_nonce(device_id: Option<DeviceId>) -> ChangeId {
+    let suffix = device_id.map_or_else(rand::random, |id| id.0);
+    let mut nonce = ChangeId::default();
+    nonce.copy_from_slice(&[NONCE_PREFIX, suffix].concat());
     nonce
 }
 

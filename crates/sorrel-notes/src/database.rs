@@ -14,7 +14,7 @@ const MAX_REPLACED_COUNT: u32 = 1024;
 const MAX_RESENT_REPLACED_COUNT: u32 = 131_072;
 
 /// The entry at index `n` upgrades the schema from version `n`.
-const MIGRATIONS: [&str; 2] = [SCHEMA_V1, SCHEMA_V2];
+const MIGRATIONS: [&str; 3] = [SCHEMA_V1, SCHEMA_V2, SCHEMA_V3];
 const SCHEMA_V1: &str = "
     -- Every known change. `encoded` is NULL once another change names it as a parent.
     CREATE TABLE IF NOT EXISTS changes (
@@ -39,6 +39,10 @@ const SCHEMA_V2: &str = "
     ) STRICT, WITHOUT ROWID;
     -- The device whose group has, or is being sent, every head.
     CREATE TABLE device (id INTEGER PRIMARY KEY, device_id TEXT NOT NULL) STRICT;
+";
+const SCHEMA_V3: &str = "
+    -- Has a row if the device has pruned changes that `changes` may lack, until --accept-loss.
+    CREATE TABLE pruning_loss (id INTEGER PRIMARY KEY) STRICT;
 ";
 
 /// What a file held when it was last read or written.
@@ -121,12 +125,6 @@ impl Database {
     pub fn has_version(&self, path: &NotePath, content_hash: ContentHash) -> Result<bool> {
         let query = "SELECT 1 FROM versions WHERE path = ? AND content_hash = ?";
         Ok((self.0.prepare_cached(query)?).exists(params![path.as_str(), content_hash])?)
-    }
-
-    pub fn has_change(&self, change: &Change) -> Result<bool> {
-        let mut statement =
-            (self.0).prepare_cached("SELECT 1 FROM changes WHERE path = ? AND id = ?")?;
-        Ok(statement.exists(params![change.path.as_str(), change.compute_id()?])?)
     }
 
     /// Returns the heads of `path`, ordered by ID.
@@ -216,9 +214,28 @@ impl Database {
         Ok(transaction.commit()?)
     }
 
+    pub fn load_device_id(&self) -> Result<Option<DeviceId>> {
+        let query = "SELECT device_id FROM device";
+        let text = self.0.query_row(query, [], |row| row.get::<_, String>(0));
+        Ok(text.optional()?.map(|text| text.parse()).transpose()?)
+    }
+
     pub fn is_bound_to_device(&self, device_id: DeviceId) -> Result<bool> {
-        let mut statement = self.0.prepare("SELECT 1 FROM device WHERE device_id = ?")?;
-        Ok(statement.exists([device_id.to_string()])?)
+        Ok(self.load_device_id()? == Some(device_id))
+    }
+
+    pub fn has_pruning_loss(&self) -> Result<bool> {
+        Ok(self.0.prepare("SELECT 1 FROM pruning_loss")?.exists([])?)
+    }
+
+    pub fn record_pruning_loss(&self) -> Result<()> {
+        self.0.execute("REPLACE INTO pruning_loss VALUES (0)", [])?;
+        Ok(())
+    }
+
+    pub fn clear_pruning_loss(&self) -> Result<()> {
+        self.0.execute("DELETE FROM pruning_loss", [])?;
+        Ok(())
     }
 
     /// Starts again at `cursor`, the beginning of this device's history, and queues every head, since

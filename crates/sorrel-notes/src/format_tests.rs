@@ -52,6 +52,7 @@ fn copy_stored_directory(version: u32) -> TempDir {
             .insert_local_change(&local, Some(MODIFIED_NS))
             .unwrap();
         database.save_own_blob_count(DEVICE_ID, 4).unwrap();
+        database.record_pruning_loss().unwrap();
     })
 }
 
@@ -97,12 +98,20 @@ fn opens_version_1_database() {
 }
 
 #[test]
-fn opens_version_2_database() {
-    let directory = copy_stored_directory(2);
-    let database = Database::open(&directory.path().join(FILE_NAME)).unwrap();
+fn opens_version_2_and_3_databases() {
+    for version in [2, 3] {
+        let directory = copy_stored_directory(version);
+        let database = Database::open(&directory.path().join(FILE_NAME)).unwrap();
+
+        assert_version_2_contents(&database);
+        assert_eq!(database.has_pruning_loss().unwrap(), version == 3);
+    }
+}
+
+fn assert_version_2_contents(database: &Database) {
     let [received, _, local] = list_changes();
 
-    assert_version_1_contents(&database);
+    assert_version_1_contents(database);
     assert!(database.is_bound_to_device(DEVICE_ID).unwrap());
     let received_hash = hash_content(received.content.as_deref()).unwrap();
     assert!(database.has_version(&received.path, received_hash).unwrap());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 
-use crate::change::{Change, ContentHash, NotePath, generate_nonce, hash_content};
+use crate::change::{Change, ContentHash, NotePath, hash_content};
 use crate::database::{FileState, Head, select_content};
 use crate::listing::Listing;
 use crate::notebook::Notebook;
@@ -160,6 +160,20 @@ impl Notebook {
             // The file is a copy from another device, or a crash preceded the saving of its state.
             return self.database.save_file_state(path, &current_state);
         }
+        if state.head_ids.is_empty()
+            && select_content(&heads).is_some()
+            && let Some(content_hash) = difference.new_hash
+            && self.database.has_version(path, content_hash)?
+        {
+            // A new file is a copy of an earlier version. It reflects no head, so `update_files`
+            // replaces it.
+            let state = FileState {
+                content_hash: Some(content_hash),
+                modified_ns: difference.modified_ns,
+                ..FileState::default()
+            };
+            return self.database.save_file_state(path, &state);
+        }
         self.preserve_replaced_version(difference, &state, &heads)?;
         // A file that appears where all heads are deletions replaces them.
         let is_recreated = state.head_ids.is_empty() && select_content(&heads).is_none();
@@ -173,10 +187,9 @@ impl Notebook {
             content,
         };
         // A peer may have made the same change and then deleted the note, which must not delete this
-        // file. Only a copy of a known version of an existing note counts as that version.
-        let is_copy = select_content(&heads).is_some() && self.database.has_change(&change)?;
-        if change.content.is_some() && !is_copy {
-            change.parents.push(generate_nonce());
+        // file.
+        if change.content.is_some() {
+            change.parents.push(self.nonce);
         }
         (self.database).insert_local_change(&change, difference.modified_ns)
     }

@@ -28,6 +28,7 @@ use sorrel_client::{
 
 use crate::change::Blob;
 use crate::database::Database;
+use crate::directory::STATE_DIRECTORY;
 use crate::local_changes::MissingNotePolicy;
 use crate::notebook::Notebook;
 
@@ -63,6 +64,10 @@ struct Arguments {
     /// Write the missing and the emptied notes again
     #[arg(long)]
     restore_missing: bool,
+
+    /// Stop failing for the changes that the device has pruned and this directory may lack
+    #[arg(long)]
+    accept_loss: bool,
 }
 
 impl Arguments {
@@ -111,8 +116,11 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
 
     let outcome = sync_device(client, arguments.timeout).await?;
     let known_own_count = notebook.database.load_last_own_blob_count()?;
-    let loss_count = receive_changes(client, &notebook.database).await?
-        + recover_own_changes(client, &notebook.database, known_own_count).await?;
+    let loss_count = receive_changes(client, &notebook.database).await?;
+    recover_own_changes(client, &notebook.database, known_own_count).await?;
+    if arguments.accept_loss {
+        notebook.database.clear_pruning_loss()?;
+    }
     // After receiving, so that each is compared with the group's version.
     let is_timed_out = matches!(outcome, SyncOutcome::TimedOut { .. });
     if !is_timed_out {
@@ -124,6 +132,12 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     }
 
     check_outcome(outcome)?;
+    ensure!(
+        !notebook.database.has_pruning_loss()?,
+        "lost: the device has pruned changes that this directory may lack. To get them, replace \
+         the directory with a copy of a peer's, including {STATE_DIRECTORY}. Then, or to continue \
+         without them, pass --accept-loss"
+    );
     ensure!(
         loss_count == 0,
         "some changes are lost; everything else is synced"
@@ -179,7 +193,8 @@ fn check_outcome(outcome: SyncOutcome) -> Result<()> {
 /// Each page is committed together with its cursor, so a crash neither skips nor repeats a change.
 /// Returns the number of loss reports.
 async fn receive_changes(client: &Client, database: &Database) -> Result<usize> {
-    let (mut cursor, mut loss_count) = find_start_cursor(client, database).await?;
+    let mut cursor = find_start_cursor(client, database).await?;
+    let mut loss_count = 0;
     loop {
         let page = client.read_inbox(Some(cursor), PAGE_BLOB_COUNT).await?;
         let Some(last) = page.last() else {
@@ -212,8 +227,8 @@ async fn receive_changes(client: &Client, database: &Database) -> Result<usize> 
     }
 }
 
-/// Returns the cursor after which the inbox is to be read, and the number of loss reports.
-async fn find_start_cursor(client: &Client, database: &Database) -> Result<(Cursor, usize)> {
+/// Returns the cursor after which the inbox is to be read, and records a loss by pruning.
+async fn find_start_cursor(client: &Client, database: &Database) -> Result<Cursor> {
     let cursor = database.load_cursor()?.unwrap_or_default();
     let is_valid = match client.read_inbox(Some(cursor), 0).await {
         Err(error) if matches!(error.get_device_error(), Some(DeviceError::UnknownCursor)) => false,
@@ -222,43 +237,34 @@ async fn find_start_cursor(client: &Client, database: &Database) -> Result<(Curs
     // It differs in a new group, and after a restore.
     let device_id = client.get_device_id();
     if is_valid && database.is_bound_to_device(device_id)? {
-        return Ok((cursor, 0));
+        return Ok(cursor);
     }
     // Known changes are ignored, so start again.
     let pruned_cursor = client.get_status().await?.pruned_cursor;
-    let has_loss = !is_valid && pruned_cursor.is_some();
-    if has_loss {
-        print_diagnostic("lost: the device has pruned changes that this directory may lack");
+    if !is_valid && pruned_cursor.is_some() {
+        database.record_pruning_loss()?;
     }
     let cursor = pruned_cursor.unwrap_or_default();
     database.bind_to_device(device_id, cursor)?;
-    Ok((cursor, has_loss.into()))
+    Ok(cursor)
 }
 
 /// Reads this device's own blobs if it has some that `database` did not count. Then the notes
-/// directory is new or a backup, which has the first `known_count`. Returns the number of loss reports.
-async fn recover_own_changes(
-    client: &Client,
-    database: &Database,
-    known_count: u64,
-) -> Result<usize> {
+/// directory is new or a backup, which has the first `known_count`. Records a loss by pruning.
+async fn recover_own_changes(client: &Client, database: &Database, known_count: u64) -> Result<()> {
     let device_id = client.get_device_id();
     let own_blob_count = client.get_status().await?.own_blob_count;
     if own_blob_count == database.load_own_blob_count(device_id)? {
-        return Ok(0);
+        return Ok(());
     }
     let (mut after, mut pruned_count) = (None, own_blob_count);
     loop {
         let page = client.read_own_blobs(after, PAGE_BLOB_COUNT).await?;
         let Some(last) = page.last() else {
-            let has_loss = pruned_count > known_count;
-            if has_loss {
-                print_diagnostic(
-                    "lost: the device has pruned own changes that this directory may lack",
-                );
+            if pruned_count > known_count {
+                database.record_pruning_loss()?;
             }
-            database.save_own_blob_count(device_id, own_blob_count)?;
-            return Ok(has_loss.into());
+            return database.save_own_blob_count(device_id, own_blob_count);
         };
         pruned_count = pruned_count.saturating_sub(page.len() as u64);
         after = Some(BlobId {

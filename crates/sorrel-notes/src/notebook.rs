@@ -5,13 +5,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::change::{NotePath, hash_content};
+use crate::change::{ChangeId, NotePath, generate_nonce, hash_content};
 use crate::database::{Database, FileState, select_content};
 use crate::directory::{NotesDirectory, STATE_DIRECTORY};
 
 pub struct Notebook {
     pub database: Database,
     pub directory: NotesDirectory,
+    /// The extra parent of local changes. It is derived before this run binds the directory to its
+    /// device, whose ID differs from the original's after a restore.
+    pub nonce: ChangeId,
     /// Files that failed in this run. They stop no other file, and the next run retries them.
     skipped_files: BTreeSet<PathBuf>,
 }
@@ -22,6 +25,7 @@ impl Notebook {
             NotesDirectory::open(path).with_context(|| format!("cannot open notes={path:?}"))?;
         let database = Database::open(&path.join(STATE_DIRECTORY).join("state.sqlite"))?;
         Ok(Self {
+            nonce: generate_nonce(database.load_device_id()?),
             database,
             directory,
             skipped_files: BTreeSet::new(),

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use sorrel_fixtures::{read_files, write_files};
+
 use crate::group::{Group, MAILBOX_QUOTA_BYTES};
 
 pub fn converges_in_new_group_with_device_that_is_behind(group: &Group) {
@@ -82,8 +84,50 @@ pub fn keeps_edit_that_equals_version_that_peer_has_deleted(group: &Group) {
     group.assert_converges_to(&[("todo.md", "done")]);
 }
 
-pub fn fails_once_for_changes_that_device_has_pruned(group: &Group) {
+pub fn updates_backup_whose_edit_was_synced_later(group: &Group) {
     let [phone, laptop, _] = &group.devices;
+    for version in ["1", "2"] {
+        group.converge();
+        phone.write_note("edited.md", version);
+        phone.write_note("deleted.md", version);
+    }
+    phone.write_note("new.md", "2");
+    let backup = read_files(&phone.notes);
+    group.converge();
+    laptop.write_note("edited.md", "3");
+    laptop.write_note("new.md", "3");
+    fs::remove_file(laptop.notes.join("deleted.md")).unwrap();
+    group.converge();
+
+    for has_failed_run in [false, true] {
+        fs::remove_dir_all(&phone.notes).unwrap();
+        write_files(&phone.notes, &backup);
+        if has_failed_run {
+            let output = phone.build_command().arg("--timeout=0s").output();
+            assert_eq!(output.unwrap().status.code(), Some(1));
+        }
+
+        group.assert_converges_to(&[("edited.md", "3"), ("new.md", "3")]);
+    }
+}
+
+pub fn updates_copies_of_earlier_versions(group: &Group) {
+    let [phone, laptop, tablet] = &group.devices;
+    for version in ["1", "2", "3"] {
+        phone.write_note("todo.md", version);
+        phone.sync_notes();
+    }
+
+    laptop.write_note("todo.md", "1");
+    fs::remove_dir_all(&tablet.notes).unwrap();
+    tablet.write_note("todo.md", "2");
+
+    group.assert_converges_to(&[("todo.md", "3")]);
+    assert!(laptop.read_trash("todo.md").contains("1"));
+}
+
+pub fn fails_for_pruned_changes_until_loss_is_accepted(group: &Group) {
+    let [phone, laptop, tablet] = &group.devices;
     phone.write_note("todo.md", "1");
     group.prune_devices(&[phone, laptop]);
 
@@ -91,8 +135,17 @@ pub fn fails_once_for_changes_that_device_has_pruned(group: &Group) {
     for device in [phone, laptop] {
         fs::remove_dir_all(&device.notes).unwrap();
         fs::create_dir(&device.notes).unwrap();
-        let errors = device.sync_with_failure();
-        assert!(errors.contains("lost: the device has pruned"), "{errors}");
+        for _ in 0..2 {
+            let errors = device.sync_with_failure();
+            assert!(errors.contains("lost: the device has pruned"), "{errors}");
+        }
+        device.sync_with_arguments(&["--accept-loss"]);
         device.sync_notes();
+
+        // The recovery that the error message describes.
+        fs::remove_dir_all(&device.notes).unwrap();
+        write_files(&device.notes, &read_files(&tablet.notes));
+        device.sync_with_arguments(&["--accept-loss"]);
     }
+    group.assert_converges_to(&[("todo.md", "1")]);
 }
