@@ -4,7 +4,7 @@ import os
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group, create_notes, sync_devices
+from harness.devices import Session, create_group, create_notes, select_events, sync_devices
 from harness.processes import MIB, require, require_condition, wait_until
 
 
@@ -144,3 +144,40 @@ def test_removal_releases_a_repair_answer_of_an_earlier_epoch(root, has_trigger,
     Session(phone), Session(tablet)
 
     assert wait_until(lambda: count_cells(cluster) <= 100, timeout_s)
+
+
+def test_synced_member_gets_blobs_of_a_restored_device_while_another_is_dormant(
+    root, has_trigger, timeout_s
+):
+    phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
+    old_id = phone.get_id()
+    phone.send_blobs(create_notes(5))
+    sync_devices([tablet, phone], 2)
+    if has_trigger:
+        restored = phone.copy_directory("restored")
+    phone.send_blobs(create_notes(5, "later"))
+    sync_devices([tablet, phone], 2)
+    if not has_trigger:
+        restored = phone.copy_directory("restored")
+        phone.run_command("recv")
+        tablet.send_blobs([b"makes the phone ack after the backup"])
+        sync_devices([phone, tablet], 2)
+
+    # The phone is destroyed, and its backup replaces it.
+    sync_devices([restored, tablet], 3)
+    require(restored.get_id() != old_id, "the restore is not detected")
+    restored.remove_device(old_id, "--force")
+    sync_devices([tablet, restored], 3)
+    restored.prune_inbox()
+    tablet.prune_inbox()
+    laptop = restored.add_device("laptop")
+    with Session(restored), Session(tablet):
+        require_condition(lambda: laptop.receive_inbox(5)[0], "the laptop is not synced")
+    losses = select_events(laptop.receive_inbox()[1], "lost", sender=old_id)
+    require([(e["first_seq"], e["last_seq"]) for e in losses] == [(1, 10)], f"losses={losses}")
+
+    # The tablet is dormant from here on.
+    session, sender_session = Session(laptop), Session(restored)
+    sender_session.require_event("sent", key=sender_session.send_blob(b"new note"))
+
+    assert wait_until(lambda: b"new note" in session.list_blobs(), timeout_s)
