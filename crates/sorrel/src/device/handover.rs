@@ -4,7 +4,9 @@ use anyhow::anyhow;
 use sorrel_client::{Client, ClientError, ConnectError, DeviceId, SyncPhase};
 
 use super::arguments::HandoverArguments;
-use super::syncing::{ProgressDisplay, describe_device, explain_missing_blobs, run_until_stall};
+use super::syncing::{
+    ProgressDisplay, describe_device, explain_missing_blobs, run_until_interrupt, run_until_stall,
+};
 use crate::output::print_line;
 
 pub async fn hand_over_blobs(arguments: HandoverArguments) -> anyhow::Result<()> {
@@ -12,7 +14,8 @@ pub async fn hand_over_blobs(arguments: HandoverArguments) -> anyhow::Result<()>
         let display = ProgressDisplay::start(client, None);
         let wait = client.wait_until_safe_to_wipe(arguments.to);
         let result = run_until_stall(client, arguments.timeout, ConnectError::is_permanent, wait);
-        let result = result.await;
+        // An exit by SIGINT would leave the handover in effect while another process stays connected.
+        let result = run_until_interrupt(result).await;
         drop(display);
         match result {
             Ok(()) => print_line("safe to wipe"),
