@@ -268,11 +268,15 @@ impl Database {
         Ok(count.optional()?.unwrap_or(0).try_into()?)
     }
 
-    /// Returns the count of the device that this database was last used with.
-    pub fn load_last_own_blob_count(&self) -> Result<u64> {
-        let query = "SELECT coalesce(max(count), 0) FROM own_blobs";
-        let count: i64 = self.0.query_row(query, [], |row| row.get(0))?;
-        Ok(count.try_into()?)
+    /// Returns the device that this database was last used with, and its count.
+    pub fn load_last_own_blob_count(&self) -> Result<Option<(DeviceId, u64)>> {
+        let query = "SELECT device_id, count FROM own_blobs ORDER BY count DESC LIMIT 1";
+        let row = self
+            .0
+            .query_row(query, [], |row| <(String, i64)>::try_from(row));
+        (row.optional()?)
+            .map(|(device_id, count)| Ok((device_id.parse()?, count.try_into()?)))
+            .transpose()
     }
 
     pub fn save_own_blob_count(&self, device_id: DeviceId, count: u64) -> Result<()> {

@@ -115,7 +115,7 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     notebook.record_differences(&edits);
 
     let outcome = sync_device(client, arguments.timeout).await?;
-    let known_own_count = notebook.database.load_last_own_blob_count()?;
+    let known_own_count = count_known_own_blobs(client, &notebook.database).await?;
     let loss_count = receive_changes(client, &notebook.database).await?;
     recover_own_changes(client, &notebook.database, known_own_count).await?;
     if arguments.accept_loss {
@@ -247,6 +247,17 @@ async fn find_start_cursor(client: &Client, database: &Database) -> Result<Curso
     let cursor = pruned_cursor.unwrap_or_default();
     database.bind_to_device(device_id, cursor)?;
     Ok(cursor)
+}
+
+/// Returns how many of this device's own blobs `database` covers. A count under another ID is valid
+/// only if this device is a restored copy of that one.
+async fn count_known_own_blobs(client: &Client, database: &Database) -> Result<u64> {
+    let Some((sender, count)) = database.load_last_own_blob_count()? else {
+        return Ok(0);
+    };
+    let is_own_id = sender == client.get_device_id()
+        || (client.get_blob_state(BlobId { sender, seq: 1 }).await?).is_some();
+    Ok(if is_own_id { count } else { 0 })
 }
 
 /// Reads this device's own blobs if it has some that `database` did not count. Then the notes

@@ -49,6 +49,7 @@ fn main() -> anyhow::Result<()> {
         missing_changes::keeps_edit_that_equals_version_that_peer_has_deleted,
         missing_changes::updates_backup_whose_edit_was_synced_later,
         missing_changes::updates_copies_of_earlier_versions,
+        missing_changes::fails_for_pruned_own_change_that_backup_from_another_device_lacks,
         missing_changes::fails_for_pruned_changes_until_loss_is_accepted,
         file_system::keeps_replaced_and_deleted_versions_in_trash,
         file_system::stops_at_mass_deletion,

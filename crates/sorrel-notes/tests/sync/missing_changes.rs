@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use sorrel_client::{Client, ClientOptions};
 use sorrel_fixtures::{read_files, write_files};
 
 use crate::group::{Group, MAILBOX_QUOTA_BYTES};
@@ -148,4 +149,26 @@ pub fn fails_for_pruned_changes_until_loss_is_accepted(group: &Group) {
         device.sync_with_arguments(&["--accept-loss"]);
     }
     group.assert_converges_to(&[("todo.md", "1")]);
+}
+
+pub fn fails_for_pruned_own_change_that_backup_from_another_device_lacks(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("first.md", "1");
+    phone.sync_notes();
+    let backup = read_files(&phone.notes);
+    laptop.write_note("later.md", "2");
+    group.converge();
+    group.converge();
+    group.runtime.block_on(async {
+        let opening = Client::open(&laptop.device, ClientOptions::default());
+        let client = opening.await.unwrap();
+        assert_eq!(client.prune(None).await.unwrap(), 1);
+        client.close().await;
+    });
+
+    fs::remove_dir_all(&laptop.notes).unwrap();
+    write_files(&laptop.notes, &backup);
+
+    let errors = laptop.sync_with_failure();
+    assert!(errors.contains("lost: the device has pruned"), "{errors}");
 }
