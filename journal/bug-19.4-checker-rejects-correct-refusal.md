@@ -7,7 +7,7 @@ the rule `failure` reported that.
 
 **Cause.** The rule knew no legitimate cause for a failed forced removal.
 
-**Fix.** That message is legitimate if the remover has never listed the target, and another removal names the target. For a listed target it is still a violation.
+**Fix.** That message is legitimate if another device removed the target before the remover joined (see 19.5). Otherwise it is still a violation.
 
 **Cost.** None.
 

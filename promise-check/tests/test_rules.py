@@ -116,6 +116,23 @@ RESTORE_B = [
     *(e.MembersListed(name, ["A", "B", "B2"]) for name in ("a", "b'")),
 ]
 RESTORE_LOSS = e.LossReported("b'", "loss", "A", 1, 1)
+RESTORE_A = [*PAIR, e.DeviceCopied("a'", "a"), kill_session("a"), e.CopyOpened("a'")]
+RUN_COPY = [start_session("a'"), e.MembersListed("a'", ["A", "B"])]
+WAIT_FOR_REPAIR = [WAKE[0], e.Waiting("b", 1), *WAKE[1:]]
+LOSE_COPIES = [
+    e.DeviceDestroyed("a"),
+    e.DeviceDestroyed("a'"),
+    *WAKE[:2],
+    replace(LOSS, device="b", first_seq=2),
+]
+START_REMOVAL = e.RemovalStarted("a", "B", is_forced=True)
+PENDING_REMOVAL = [START_REMOVAL, e.ChangeFailed("a", "remove", "B", "killed", is_pending=True)]
+REFUSAL = [
+    e.RemovalStarted("c", "B", is_forced=True),
+    e.ChangeFailed("c", "remove", "B", "B is not a member", is_pending=False),
+]
+SYNC_C = [start_session("c"), *HISTORY]
+REMOVE_B = [e.RemovalFinished("a", "B"), e.RemovalReported("b"), *list_members("a", "c")]
 
 CORRECT_HISTORIES: dict[str, Events] = {
     "a pair": [*COMPLETE_PAIR, e.Synced("b", 2), report_state("delivered", 1)],
@@ -169,6 +186,15 @@ CORRECT_HISTORIES: dict[str, Events] = {
         start_session("c"),
         receive_blob(1, "c"),
     ],
+    "a pending removal that had committed before the remover joined": [
+        *COMPLETE_PAIR,
+        *PENDING_REMOVAL,
+        ADD_C[0],
+        *REFUSAL,
+        *SYNC_C,
+        *REMOVE_B[1:],
+    ],
+    "eviction by a device and its running clone": [*PAIR, *COPY_A, *RUN_COPY, *WAIT_FOR_REPAIR],
     "a recovered blob": [
         *EVICTED,
         *destroy_devices("ab"),
@@ -189,6 +215,7 @@ EXEMPT_HISTORIES: dict[str, Events] = {
     "destruction": [*EVICTED, *destroy_devices("ab"), LOSS],
     "forced removal": [*EVICTED, *remove_devices("c", "ab", True), *list_members("c"), LOSS],
     "pruning": [*COMPLETE_PAIR, e.Pruned("a"), e.Pruned("b"), *ADD_C, LOSS],
+    "restore": [*PAIR, *COPY_A, *RUN_COPY, *LOSE_COPIES],
     "pruning and restore": [*RESTORE_B, e.Pruned("a"), RESTORE_LOSS],
     "forced removal, of unknown size": [
         *NEW_DEVICE,
@@ -315,6 +342,21 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
             e.ChangeFailed("a", "remove", "B", "B is not a member", is_pending=False),
         ],
     ),
+    *(
+        ("failure", [*COMPLETE_PAIR, *history])
+        for history in [
+            # The removal has only started.
+            [START_REMOVAL, ADD_C[0], *REFUSAL, *SYNC_C, *REMOVE_B],
+            # It starts after c has joined.
+            [ADD_C[0], START_REMOVAL, *REMOVE_B, *REFUSAL, *SYNC_C],
+            # It is pending, and commits after c has joined, or never.
+            [*PENDING_REMOVAL, ADD_C[0], *REFUSAL, ADD_C[1], *SYNC_C, *REMOVE_B[1:]],
+            [*PENDING_REMOVAL, ADD_C[0], *REFUSAL, *ADD_C[1:], *HISTORY],
+        ]
+    ),
+    # A destroyed original and its restored backup are one holder.
+    ("custody", [*RESTORE_A, e.DeviceDestroyed("a"), *RUN_COPY, *WAIT_FOR_REPAIR]),
+    ("loss", [*RESTORE_A, *RUN_COPY, *LOSE_COPIES, e.DeviceDestroyed("b")]),
     ("failure", [*COMPLETE_PAIR, e.ChangeFailed("a", "add", "C", "error", is_pending=False)]),
     ("removal", [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), receive_blob(2, "c")]),
     ("roster", [*COMPLETE_TRIO, *REMOVE_C, e.MembersListed("b", ["A", "B", "C"])]),

@@ -6,7 +6,7 @@ from .. import events
 from .departures import list_departure_losses
 from .losses import find_loss_cause
 from .rule import describe_blobs
-from .state import Blob, DeviceState, GroupState, get_lost_seqs
+from .state import Blob, DeviceState, GroupState, get_lost_seqs, has_two_holders
 
 
 def check_durability(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -31,12 +31,12 @@ def check_custody(group: GroupState, event: events.Event) -> Iterator[str]:
     for blob in _list_overdue_blobs(group, device):
         if device.device_id not in blob.recipient_ids or not is_next_blob(device, blob):
             continue
-        holder_names = {blob.author.name} | {
-            other.name
+        holders = {blob.author} | {
+            other
             for other in group.devices.values()
             if other is not device and other.was_online_since(blob.submit_time)
         }
-        if len(holder_names) < 2:
+        if not has_two_holders(holders):
             yield f"{device.name} is waiting for {blob}, which only its author can hold"
 
 

@@ -1,9 +1,12 @@
 """A device's files are private, and nothing fails or stalls without a cause."""
 
+import math
 from collections.abc import Iterator
 
 from .. import events
 from .state import DeviceState, GroupState
+
+EARLIER_REMOVAL = "earlier removal of the target"
 
 
 def check_device_files(group: GroupState, event: events.Event) -> Iterator[str]:
@@ -16,6 +19,8 @@ def check_failure(group: GroupState, event: events.Event) -> Iterator[str]:
     match event:
         case events.ProcessFailed():
             yield event.description
+        case events.GroupFinished():
+            yield from _list_false_refusals(group)
         case events.ErrorReported() | events.ChangeFailed() if not find_failure_cause(group, event):
             yield f"{event.device} failed without a cause: {event.message}"
 
@@ -36,7 +41,7 @@ def find_failure_cause(
     if event.is_pending:
         return "kill or timeout"
     if "is not a member" in event.message and _may_have_left_unseen(group, device, event.target_id):
-        return "earlier removal of the target"
+        return EARLIER_REMOVAL
     is_unforced = any(
         removal.remover is device and removal.target_id == event.target_id and not removal.is_forced
         for removal in group.removals
@@ -48,12 +53,36 @@ def find_failure_cause(
 
 
 def _may_have_left_unseen(group: GroupState, device: DeviceState, target_id: str) -> bool:
-    """A device does not know an ID that was removed before it joined."""
-    is_known = target_id in {*(device.listed_ids or []), *device.former_member_ids}
-    return not is_known and (
-        target_id in group.removal_times
-        or any(r.remover is not device and r.target_id == target_id for r in group.removals)
+    """A device does not know an ID that was removed before it joined.
+
+    A pending removal can commit without an event, so `_list_false_refusals` checks its outcome.
+    """
+    join_time = group.join_times.get(device.original_id, math.inf)
+    has_earlier_removal = group.removal_times.get(target_id, math.inf) < join_time or any(
+        removal.remover is not device
+        and removal.target_id == target_id
+        and removal.start_time < join_time
+        and (removal.is_pending or target_id in group.removal_times)
+        for removal in group.removals
     )
+    return has_earlier_removal and not _has_shared_roster(group, device, target_id)
+
+
+def _has_shared_roster(group: GroupState, device: DeviceState, target_id: str) -> bool:
+    return any({device.original_id, target_id} <= roster for roster in group.listed_rosters)
+
+
+def _list_false_refusals(group: GroupState) -> Iterator[str]:
+    """Lists each `is not a member` whose target was not removed, or only after the remover joined."""
+    member_ids = {
+        member_id
+        for device in group.list_remaining_devices()
+        for member_id in device.listed_ids or []
+    }
+    for device in group.devices.values():
+        for target_id in sorted(device.refused_target_ids):
+            if target_id in member_ids or _has_shared_roster(group, device, target_id):
+                yield f"{device.name} failed to remove {target_id} as a non-member, but it was a member"
 
 
 def check_progress(group: GroupState, event: events.Event) -> Iterator[str]:

@@ -3,7 +3,7 @@
 Only the destruction, restore or forced removal of all its holders, or pruning, may cause that.
 """
 
-from .state import Blob, DeviceState, GroupState
+from .state import Blob, DeviceState, GroupState, has_two_holders
 
 PRUNING = "pruning"
 
@@ -86,10 +86,10 @@ def _is_kept_for_recipient(group: GroupState, blob: Blob, holders: list[DeviceSt
     def has_failed(device: DeviceState) -> bool:
         return device.is_destroyed or group.may_be_removed(device) or group.is_copied(device)
 
-    failed_holder_names = {
-        device.name
+    failed_holders = {
+        device
         for device in group.devices.values()
         if (device is blob.author or device.was_online_since(blob.submit_time))
         and has_failed(device)
     }
-    return len(failed_holder_names) < 2 or not all(map(has_failed, holders))
+    return not has_two_holders(failed_holders) or not all(map(has_failed, holders))

@@ -2,7 +2,9 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import combinations
 
 from .. import events
 
@@ -79,6 +81,10 @@ class DeviceState:
     process_count: int = 0
     last_offline_time: float = -math.inf
     handover_start_time: float = -math.inf
+    copy_open_time: float = -math.inf
+    """When it was first opened, if it is a copy."""
+    refused_target_ids: set[str] = field(default_factory=set)
+    """The IDs that it could not remove, supposedly because they were removed before it joined."""
     departure: Departure | None = None
     is_backup: bool = False
     is_destroyed: bool = False
@@ -133,6 +139,7 @@ class Removal:
     remover: DeviceState
     target_id: str
     is_forced: bool
+    start_time: float
     is_pending: bool = False
 
 
@@ -150,6 +157,10 @@ class GroupState:
     blobs_by_digest: dict[str, list[Blob]] = field(default_factory=dict)
     added_ids: set[str] = field(default_factory=set)
     """Certainly added, and possibly removed since."""
+    join_times: dict[str, float] = field(default_factory=dict)
+    """When the creation or addition of each ID first returned."""
+    listed_rosters: set[frozenset[str]] = field(default_factory=set)
+    """Every member list that a device has shown."""
     removals: list[Removal] = field(default_factory=list)
     removal_times: dict[str, float] = field(default_factory=dict)
     """When each ID was first known to be removed."""
@@ -224,6 +235,25 @@ class GroupState:
             if self.may_have_sender(blob, event.sender_id)
             and (blob.seq is None or blob.seq in get_lost_seqs(event))
         ]
+
+
+def has_two_holders(devices: Iterable[DeviceState]) -> bool:
+    """Returns whether `devices` has two directories of which neither has replaced the other."""
+    ordered_devices = sorted(devices, key=lambda device: device.copy_open_time)
+    return not all(
+        _has_replaced(later, earlier) for earlier, later in combinations(ordered_devices, 2)
+    )
+
+
+def _has_replaced(later: DeviceState, earlier: DeviceState) -> bool:
+    """A copy replaces each directory of its device that has not run since the copy was opened."""
+    # No device can notice that `later` is a copy if only `earlier` has taken a new ID.
+    is_undetected = later.device_id in earlier.device_ids[:-1]
+    return (
+        later.original_id == earlier.original_id
+        and not is_undetected
+        and not earlier.was_online_since(later.copy_open_time)
+    )
 
 
 def get_lost_seqs(event: events.LossReported) -> range:

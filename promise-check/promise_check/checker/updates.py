@@ -5,6 +5,7 @@ import math
 from .. import events
 from ..history import Record
 from .departures import record_departure
+from .group_rules import EARLIER_REMOVAL, find_failure_cause
 from .losses import find_loss_cause, is_intact_holder, update_loss_cause
 from .state import Blob, DeviceState, GroupState, InboxEntry, Removal, Session, get_lost_seqs
 
@@ -30,6 +31,7 @@ def apply_record(group: GroupState, record: Record) -> None:
             group.devices[event.device].has_joined |= isinstance(event, events.DeviceCreated)
             if not isinstance(event, events.DeviceLinked):
                 group.added_ids.add(event.device_id)
+                group.join_times.setdefault(event.device_id, record.time)
         case events.DeviceCopied():
             group.devices[event.device] = _copy_device(group.devices[event.source], event.device)
         case events.DeviceEvent():
@@ -65,6 +67,7 @@ def _apply_directory_event(
     match event:
         case events.CopyOpened():
             device.is_backup = False
+            device.copy_open_time = time
             group.copied_ids.add(device.original_id)
         case events.DeviceDestroyed():
             device.is_destroyed = True
@@ -111,7 +114,7 @@ def _apply_roster_event(
 ) -> None:
     match event:
         case events.RemovalStarted() if not group.is_removed(device):
-            group.removals.append(Removal(device, event.target_id, event.is_forced))
+            group.removals.append(Removal(device, event.target_id, event.is_forced, time))
         case events.RemovalFinished():
             group.successful_removals.add((device.device_id, event.target_id))
             _commit_removal(group, event.target_id, time)
@@ -128,6 +131,7 @@ def _apply_roster_event(
             if device.device_id in event.member_ids:
                 device.former_member_ids |= set(device.listed_ids or []) - set(event.member_ids)
             device.listed_ids = event.member_ids
+            group.listed_rosters.add(frozenset(event.member_ids))
             for member_id in device.former_member_ids & group.list_targeted_ids():
                 _commit_removal(group, member_id, time)
         case events.RosterChanged():
@@ -156,6 +160,8 @@ def _apply_device_id(group: GroupState, device: DeviceState, device_id: str | No
 def _apply_failed_removal(
     group: GroupState, device: DeviceState, event: events.ChangeFailed
 ) -> None:
+    if find_failure_cause(group, event) == EARLIER_REMOVAL:
+        device.refused_target_ids.add(event.target_id)
     for removal in group.removals:
         is_attempt = removal.remover is device and removal.target_id == event.target_id
         if is_attempt and not removal.is_pending:

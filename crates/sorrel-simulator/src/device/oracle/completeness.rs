@@ -99,7 +99,10 @@ impl Oracle {
         let other_ids: Vec<DeviceId> = peers.map(|peer| peer.device_id).collect();
         let is_safe_to_wipe = status.exclusive_count == 0 && self.is_member(device);
         for &blob in retained_blobs.iter().filter(|_| is_safe_to_wipe) {
-            if !other_ids.iter().any(|id| self.has_received(*id, blob)) {
+            if !other_ids
+                .iter()
+                .any(|id| self.is_other_holder(device, *id, blob))
+            {
                 return Err(Violation::HiddenExclusiveBlob { device, blob });
             }
         }

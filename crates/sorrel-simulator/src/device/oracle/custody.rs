@@ -66,6 +66,25 @@ impl Oracle {
         Ok(())
     }
 
+    /// Returns whether `member_id` has received `blob` on a disk other than that of `device`, and
+    /// that disk has been seen since the last copy of its directory that `device` knows of joined.
+    pub(super) fn is_other_holder(
+        &mut self,
+        device: DeviceHandle,
+        member_id: DeviceId,
+        blob: BlobId,
+    ) -> bool {
+        // After a fork, `log` can have the rosters of another branch.
+        let epoch = self.get_epoch(device).filter(|_| !self.log.is_forked);
+        let copy_epoch = epoch.and_then(|epoch| self.find_last_copy_epoch(member_id, epoch));
+        let installations = self.identities[&member_id].installations.clone();
+        installations.into_iter().any(|(other, last_epoch)| {
+            other != device
+                && last_epoch >= copy_epoch
+                && (self.get_app(other).seen_blobs.contains(&blob) || self.holds_blob(other, blob))
+        })
+    }
+
     /// Returns up to two members of `epoch` that hold `blob`, on two disks. A destroyed holder counts,
     /// because it held the blob when it confirmed, unless a copy of it has joined since it was last seen.
     fn find_two_holders(&mut self, blob: BlobId, epoch: u64) -> Vec<DeviceId> {

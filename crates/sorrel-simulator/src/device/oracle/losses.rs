@@ -175,13 +175,20 @@ impl Oracle {
         holder_reason.or((blob.0 < self.first_intact_blob).then_some(LossReason::RelayLoss))
     }
 
+    /// Returns whether a confirmed copy of `blob` in its mailbox makes `device_id` a holder. That needs
+    /// a blob that became `sent` during the removal of its uploader, so the remover's drain can have missed it.
+    fn is_mailbox_holder(&self, device_id: DeviceId, blob: BlobId) -> bool {
+        let blob = &self.blobs[blob.0];
+        self.cells.count_replicated_cells(device_id, blob.record_id) > 0
+            && (blob.sent).is_some_and(|sent| {
+                self.log
+                    .is_removal_requested_by_peer(sent.uploader_id, sent.time)
+            })
+    }
+
     /// Returns the permitted way, if any, in which `device_id` has ceased to be a holder of `blob`.
-    /// A confirmed copy in its mailbox makes it one, since only its own keys open that copy.
     fn find_holder_loss(&mut self, device_id: DeviceId, blob: BlobId) -> Option<LossReason> {
-        let record_id = self.blobs[blob.0].record_id;
-        if !self.has_received(device_id, blob)
-            && self.cells.count_replicated_cells(device_id, record_id) == 0
-        {
+        if !self.has_received(device_id, blob) && !self.is_mailbox_holder(device_id, blob) {
             return None;
         }
         let devices = self.list_installations_of(device_id);

@@ -77,6 +77,12 @@ impl RosterLog {
         requests.next().is_some()
     }
 
+    /// Returns whether another member had requested the removal of `device_id` by `time`.
+    pub fn is_removal_requested_by_peer(&self, device_id: DeviceId, time: Duration) -> bool {
+        let mut requests = self.iterate_requests(device_id, false);
+        requests.any(|request| request.author_id != device_id && request.time <= time)
+    }
+
     pub fn find_first_epoch(&self, device_id: DeviceId) -> Option<u64> {
         let mut rosters = self.rosters.iter();
         let (epoch, _) = rosters.find(|(_, roster)| roster.contains_key(&device_id))?;

@@ -202,8 +202,9 @@ fn rejects_an_unforced_removal_by_a_device_that_lacks_a_blob() {
     remove_only_holder(false);
 }
 
-#[test]
-fn rejects_a_loss_whose_holders_have_all_left_without_force() {
+/// Lets both holders of two blobs go without force. Returns the author, a dormant recipient, and a
+/// later member that lacks the blobs.
+fn remove_all_holders_without_force() -> (Simulation, [DeviceHandle; 3]) {
     let (mut simulation, [author, holder, dormant_device]) = send_to_dormant_device();
     simulation.run_for(MINUTE);
     simulation.remove_device(holder, author).unwrap();
@@ -229,8 +230,30 @@ fn rejects_a_loss_whose_holders_have_all_left_without_force() {
         simulation.list_roster(successor),
         [dormant_device, successor]
     );
+    (simulation, [author, dormant_device, successor])
+}
+
+#[test]
+fn rejects_a_loss_whose_holders_have_all_left_without_force() {
+    let (mut simulation, [author, _, successor]) = remove_all_holders_without_force();
     let result = check_loss(&mut simulation, [author, successor], 1);
     assert_violation!(result, ForbiddenLoss);
+}
+
+#[test]
+fn rejects_a_loss_whose_only_cause_is_the_restore_of_a_recipient_that_never_had_the_blob() {
+    let (mut simulation, [author, dormant_device, successor]) = remove_all_holders_without_force();
+    // It joins after the departures, so `check_departures` does not cover it.
+    let new_device = simulation.add_dormant_device(successor);
+    let backup = simulation.take_backup(dormant_device);
+    simulation.restore_backup(&backup);
+    let result = check_loss(&mut simulation, [author, new_device], 1);
+    assert_violation!(result, ForbiddenLoss);
+
+    // The mailbox counts for a blob that became `sent` after the removal of `author` was requested.
+    let oracle = &mut simulation.oracle;
+    oracle.blobs[0].sent.as_mut().unwrap().time = oracle.now;
+    check_loss(&mut simulation, [author, new_device], 1).unwrap();
 }
 
 #[test]
@@ -342,6 +365,33 @@ fn rejects_a_status_that_hides_the_blobs_of_the_only_holder() {
     installation.disk = super::Disk::from_backup(empty_storage);
     installation.inspector = None;
     assert_violation!(simulation.oracle.check_status(author), PrematureDelivered);
+}
+
+#[test]
+fn rejects_a_status_whose_other_holder_is_the_original_that_the_device_has_replaced() {
+    let mut simulation = Simulation::from_seed(1);
+    let [original, dormant_device] = simulation.create_group();
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    let blob = simulation.send_blob(original, b"first");
+    simulation.run_for(MINUTE);
+    let backup = simulation.take_closed_backup(original);
+    simulation.send_blob(original, b"second");
+    simulation.run_for(MINUTE);
+    let original_id = simulation.get_device_id(original);
+    let clone = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    assert_ne!(simulation.get_device_id(clone), original_id);
+    assert_eq!(simulation.get_status(clone).exclusive_count, 0);
+    assert!(simulation.oracle.is_other_holder(clone, original_id, blob));
+
+    // The status stays the same, and the oracle is told that only `clone` has had `original_id`
+    // since it joined.
+    let copy_epoch = simulation.get_epoch(clone);
+    let identity = simulation.oracle.get_identity_mut(original_id);
+    identity.installations.insert(original, Some(0));
+    identity.installations.insert(clone, copy_epoch);
+    assert!(simulation.oracle.has_received(original_id, blob));
+    assert_violation!(simulation.oracle.check_status(clone), HiddenExclusiveBlob);
 }
 
 #[test]
