@@ -468,7 +468,8 @@ impl Components {
         }
         // An answer without records is complete at once.
         self.send_statuses(group, context)?;
-        self.drive_changes(group, context)
+        self.drive_changes(group, context)?;
+        self.claim_handover_barrier(context)
     }
 
     fn plan_releases(&mut self, group: &Group, context: &mut Context) -> StorageResult {
@@ -516,15 +517,17 @@ impl Components {
         Ok(())
     }
 
-    fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+    fn can_claim_slot(&self, context: &Context) -> bool {
         // Once a group has a second member, its founder must be able to notice the loss of its mailbox.
-        if self.changes.has_queued()
-            && !self.reader.has_unconfirmed_heads()
+        !self.reader.has_unconfirmed_heads()
             && !self.replay.is_recovering()
             && self
                 .membership
                 .is_settled(&self.roster, &self.identities, context)
-        {
+    }
+
+    fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        if self.changes.has_queued() && self.can_claim_slot(context) {
             let missing_count = self.history.count_missing_records();
             let completeness = if self.knows_heads() && missing_count == 0 {
                 Some(Ok(()))

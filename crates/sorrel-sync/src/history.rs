@@ -311,6 +311,11 @@ impl History {
         roster.has_copy(author) || self.get_stream(author).is_some_and(has_fork)
     }
 
+    /// Returns whether a member has said of any device that it has had a copy.
+    pub fn has_recorded_copy(&self) -> bool {
+        self.streams.values().any(|stream| stream.has_copy)
+    }
+
     pub fn record_copy(&mut self, author: DeviceId) {
         self.get_stream_mut(author).has_copy = true;
     }

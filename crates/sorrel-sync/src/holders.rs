@@ -33,6 +33,10 @@ pub(crate) type Seqs = RangeSet<u64>;
 pub(crate) struct Holders<'a> {
     roster: &'a Roster,
     members: BTreeMap<DeviceId, Member<'a>>,
+    /// The roster lists this device.
+    is_listed: bool,
+    /// The roster lists a copy, which may have left since.
+    has_listed_copy: bool,
 }
 
 struct Member<'a> {
@@ -43,8 +47,8 @@ struct Member<'a> {
     /// It has not reported since the last copy of its directory joined, so its storage may be gone.
     is_replaced: bool,
     is_removal_pending: bool,
-    /// It has not reported since this device joined, and a copy may have brought back what it has lost.
-    has_unknown_losses: bool,
+    /// It has reported its losses since this device joined.
+    has_reported_losses: bool,
 }
 
 impl<'a> Holders<'a> {
@@ -75,14 +79,15 @@ impl<'a> Holders<'a> {
                 reported_epoch,
                 is_replaced: reported_epoch < copy_epochs.get(&listing.member.holder_id).copied(),
                 is_removal_pending: changes.has_queued_removal(id),
-                has_unknown_losses: own_epoch.is_none()
-                    || !copy_epochs.is_empty() && holdings_epoch < own_epoch,
+                has_reported_losses: holdings_epoch >= own_epoch,
             };
             (id, member)
         });
         Self {
             roster,
             members: members.collect(),
+            is_listed: own_epoch.is_some(),
+            has_listed_copy: !copy_epochs.is_empty(),
         }
     }
 
@@ -103,11 +108,11 @@ impl<'a> Holders<'a> {
 
     /// Iterates over the members whose losses matter, and whose last full status was read before this
     /// storage recorded them.
-    pub fn iterate_unrecorded_ids(&self) -> impl Iterator<Item = DeviceId> {
+    pub fn iterate_unrecorded_ids(&self, history: &History) -> impl Iterator<Item = DeviceId> {
         let members = self.members.iter().filter(|(_, member)| {
-            member.has_unknown_losses
-                && member.holdings.is_none()
+            member.holdings.is_none()
                 && member.reported_epoch.is_some()
+                && self.has_unknown_losses(history, member)
         });
         members.map(|(&id, _)| id)
     }
@@ -290,10 +295,17 @@ impl<'a> Holders<'a> {
         id: BranchId,
         device_id: DeviceId,
     ) -> Seqs {
-        match self.members[&device_id].has_unknown_losses {
+        match self.has_unknown_losses(history, &self.members[&device_id]) {
             true => Seqs::new(),
             false => self.list_received(history, id, device_id),
         }
+    }
+
+    /// Returns whether `member` has not reported since this device joined, and a copy may have brought
+    /// back what it has lost. That copy may have left before this device joined.
+    fn has_unknown_losses(&self, history: &History, member: &Member) -> bool {
+        !self.is_listed
+            || !member.has_reported_losses && (self.has_listed_copy || history.has_recorded_copy())
     }
 
     /// Lists the acknowledged records above `after_seq`, which holds for all branches of the author, and
@@ -345,7 +357,7 @@ fn get_stored_range(history: &History, id: BranchId) -> Range<u64> {
 }
 
 /// Counts the stored blobs that `list_seqs` omits for their branch, and all behind a gap.
-fn count_stored_outside(history: &History, list_seqs: impl Fn(BranchId) -> Seqs) -> u64 {
+pub(crate) fn count_stored_outside(history: &History, list_seqs: impl Fn(BranchId) -> Seqs) -> u64 {
     let counts = history.iterate_branches().map(|(id, _)| {
         let mut stored = build_seqs(get_stored_range(history, id));
         if !stored.is_empty() {

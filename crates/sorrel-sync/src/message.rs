@@ -131,7 +131,7 @@ pub(crate) struct Inventory {
     /// The epoch of its last loss of unknown size, which a new device then reports too. Without
     /// `has_heads`, the two highest values stand for [`HeadsState::Recovering`].
     pub lost_history_epoch: Option<u64>,
-    /// For a recipient that needs the heads: the authors that have had a copy.
+    /// For a recipient that needs the heads: the devices that have had a copy, also without a stream.
     pub copied_ids: Vec<DeviceId>,
     /// The ends of its gaps, and of the runs of records behind them.
     pub unapplied: Vec<RecordId>,

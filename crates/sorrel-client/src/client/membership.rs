@@ -64,7 +64,7 @@ impl Client {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
             self.drain_mailbox().await?;
-            let start = self.call_device(|device| Ok(device.start_handover()));
+            let start = self.call_device(move |device| Ok(device.start_handover(successor)));
             let _handover = start.await?;
             self.check_after_each_commit(move |device| Ok(device.check_handover(successor)?))
                 .await

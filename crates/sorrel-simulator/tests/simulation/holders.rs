@@ -1,7 +1,7 @@
 //! An acknowledgment is no possession: handovers, departures, pruning and releases need a holder.
 
 use sorrel_simulator::device::{
-    Backup, BlobId, DAY, DeviceHandle, MINUTE, Presence, SECOND, Simulation,
+    Backup, BlobId, DAY, DeviceHandle, LinkProperties, MINUTE, Presence, SECOND, Simulation,
 };
 use sorrel_sync::Rejection;
 
@@ -211,6 +211,39 @@ fn recovers_lost_blobs_from_a_member_that_has_recovered_them() {
 }
 
 #[test]
+fn keeps_lost_blobs_on_a_device_that_joins_after_the_copy_has_left() {
+    let (mut simulation, [phone, laptop, tablet], blobs) = restore_only_holder();
+    let desktop = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+    assert_eq!(try_leave(&mut simulation, tablet), Ok(()));
+    // The second successor shares no epoch with a holder that has known the copy.
+    let mut holder = desktop;
+    for _ in 0..2 {
+        let successor = simulation.add_device(holder);
+        simulation.run_for(MINUTE);
+        assert_eq!(try_leave(&mut simulation, holder), Ok(()));
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.prune(successor), 0);
+        holder = successor;
+    }
+
+    wake_and_converge(&mut simulation);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+#[test]
+fn prunes_on_a_new_device_beside_a_dormant_member_if_the_group_has_had_no_copy() {
+    let (mut simulation, [phone, laptop], _) = create_group_with_blobs();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let tablet = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.prune(tablet), BLOB_COUNT as u64);
+}
+
+#[test]
 fn counts_no_storage_that_a_restore_has_replaced() {
     let mut simulation = Simulation::from_seed(1);
     let [phone, laptop] = simulation.create_group();
@@ -295,6 +328,57 @@ fn wipes_only_one_of_two_holders_that_hand_over_to_each_other() {
 
     wake_and_converge(&mut simulation);
     assert_eq!(simulation.list_inbox(new_phone), blobs);
+}
+
+#[test]
+fn completes_either_a_handover_or_the_concurrent_leave_of_the_other_holder() {
+    for step_count in 0..16 {
+        let (mut simulation, [phone, tablet], _) = create_group_with_blobs();
+        simulation.add_dormant_device(phone);
+        let link = LinkProperties {
+            latency: SECOND,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(tablet, link);
+        simulation.run_for(MINUTE);
+        let change_id = simulation.request_departure(tablet, false).unwrap();
+        simulation.run_for(SECOND / 4 * step_count);
+
+        simulation.start_handover(phone, None);
+        let has_left = simulation.wait_for_change(tablet, change_id).is_ok();
+        simulation.run_for(MINUTE);
+
+        assert_ne!(
+            simulation.is_destroyed(phone),
+            has_left,
+            "step_count={step_count}"
+        );
+    }
+}
+
+#[test]
+fn completes_either_a_handover_or_the_interrupted_removal_of_the_other_holder() {
+    for step_count in 0..12 {
+        let (mut simulation, [phone, tablet, desktop], _) = create_group_with_blobs();
+        // The new epoch's statuses tell the desktop that every member has the blobs.
+        let laptop = simulation.add_device(phone);
+        simulation.run_until_converged();
+        assert_eq!(try_leave(&mut simulation, laptop), Ok(()));
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.prune(desktop), BLOB_COUNT as u64);
+        simulation.add_dormant_device(phone);
+        simulation.run_for(MINUTE);
+        let tablet_id = simulation.get_device_id(tablet);
+        let change_id = (simulation.request_removal(desktop, tablet_id, false)).unwrap();
+        simulation.run_for(SECOND / 100 * step_count);
+        simulation.set_presence(desktop, Presence::Offline);
+
+        let is_wiped = try_handover(&mut simulation, phone, None);
+        simulation.set_presence(desktop, Presence::Online);
+        let is_removed = simulation.wait_for_change(desktop, change_id).is_ok();
+
+        assert_ne!(is_wiped, is_removed, "step_count={step_count}");
+    }
 }
 
 #[test]

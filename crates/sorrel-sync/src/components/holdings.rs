@@ -1,11 +1,14 @@
 //! Keeps the members informed of what this device holds, and guards the departure of a device.
 
+use rand::RngExt;
+
 use super::Components;
 use crate::context::Context;
 use crate::database::Database;
 use crate::group::Group;
-use crate::holders::Holders;
+use crate::holders::{Holders, Seqs, count_stored_outside};
 use crate::identity::DeviceId;
+use crate::roster::{Change, ChangeId};
 use crate::storage::StorageResult;
 
 impl Components {
@@ -15,12 +18,14 @@ impl Components {
         self.holdings
             .announce_losses((group, history), exchange, &mut context.timers);
         self.handover
+            .carry_polls_over(group, exchange, &mut context.timers);
+        self.handover
             .drive((group, history), &mut self.holdings, exchange, context);
         let sources = (&self.roster, &self.holdings);
         let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
         self.handover
             .repeat_polls((&holders, history), exchange, context);
-        for peer_id in holders.iterate_unrecorded_ids() {
+        for peer_id in holders.iterate_unrecorded_ids(history) {
             if !exchange.is_polled(peer_id) {
                 exchange.poll_fully(peer_id, &mut context.timers);
             }
@@ -51,8 +56,35 @@ impl Components {
         }
     }
 
-    /// Returns whether the answers to this process's handover cover every stored blob.
+    /// Claims the next slot with an empty entry, once a handover needs nothing but that barrier.
+    pub(super) fn claim_handover_barrier(&mut self, context: &mut Context) -> StorageResult {
+        let needs_barrier =
+            |successor_id| self.has_sufficient_answers(successor_id) && self.has_stored_blobs();
+        if !self.handover.has_barrier()
+            && self.can_claim_slot(context)
+            && context.handover.iterate_successor_ids().any(needs_barrier)
+        {
+            self.handover.record_barrier_claim();
+            let change = (ChangeId(context.rng.random()), Change::Empty);
+            self.membership
+                .propose(change, &self.roster, &self.identities, context)?;
+            self.follow_log(context)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the answers to this process's handover cover every stored blob, and no earlier
+    /// claim can remove a member that has answered.
     pub fn has_handed_over(&self, successor_id: Option<DeviceId>) -> bool {
+        (self.handover.has_barrier() || !self.has_stored_blobs())
+            && self.has_sufficient_answers(successor_id)
+    }
+
+    fn has_stored_blobs(&self) -> bool {
+        count_stored_outside(&self.history, |_| Seqs::new()) > 0
+    }
+
+    fn has_sufficient_answers(&self, successor_id: Option<DeviceId>) -> bool {
         let has_answered = |peer_id| self.handover.has_answer(peer_id, &self.holdings);
         self.get_group()
             .is_some_and(|group| self.handover.are_uploaded(group, &self.exchange))

@@ -1,5 +1,6 @@
 //! Assembles a status from the components, and passes each part of an incoming one to its owner.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Components;
@@ -420,16 +421,18 @@ impl Components {
         };
         let former_ids = self.history.iterate_authors().filter(may_be_unknown);
         let needs_heads = self.needs_heads(peer_id, group);
-        let copied_ids = self
-            .history
-            .iterate_authors()
+        // The copy of a device that has no stream may have brought back lost blobs too.
+        let listings = self.roster.iterate_listings();
+        let original_ids = listings.filter_map(|(_, listing)| listing.member.previous_id);
+        let copied_ids = original_ids
+            .chain(self.history.iterate_authors())
             .filter(|&author| needs_heads && self.history.has_copy(author, &self.roster));
         let (has_heads, lost_history_epoch) =
             self.compute_heads_state(peer_id, group).encode_fields();
         Ok(Inventory {
             has_heads,
             lost_history_epoch,
-            copied_ids: copied_ids.collect(),
+            copied_ids: Vec::from_iter(BTreeSet::from_iter(copied_ids)),
             unapplied,
             wake_ticket: self.registration.get_ticket().cloned(),
             former_public_identities: former_ids

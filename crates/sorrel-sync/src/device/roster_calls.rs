@@ -92,15 +92,15 @@ impl<S: Storage> Device<S> {
 
     /// Prepares to wipe this device: after a new drain, it asks each member what it holds. The members
     /// stop counting this device as a holder, until the result is dropped without a success or the
-    /// storage is opened again.
-    pub fn start_handover(&mut self) -> Handover {
+    /// storage is opened again. Once the answers suffice for `successor`, it begins a new epoch.
+    pub fn start_handover(&mut self, successor: Option<DeviceId>) -> Handover {
         self.request_sync();
         self.components.handover.restart_polls();
-        self.context.handover.start_handover()
+        self.context.handover.start_handover(successor)
     }
 
     /// Returns whether the running handover has succeeded, so that this device may be wiped. Only answers
-    /// that members gave after [`Self::start_handover`] count.
+    /// that members gave after [`Self::start_handover`] count, and `successor` must be that of the call.
     ///
     /// This device must be synced, with no pending roster change. `successor` must have received each
     /// stored blob, or with `None` any member must hold it unless all have pruned it. And a member must

@@ -2,8 +2,12 @@
 //!
 //! The polls also tell them not to count this device as a holder. Otherwise two devices could each be
 //! wiped on the strength of the other.
+//!
+//! A member may have checked a leave or a removal before its poll arrived, and that claim can win its
+//! slot at any later time. So a handover ends with a *barrier*: an entry that follows the polls in the
+//! roster log. An earlier claim has then either won, or is checked again after a drain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,7 +17,7 @@ use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{BranchId, History};
 use crate::identity::DeviceId;
-use crate::timers::Timer;
+use crate::timers::{Timer, Timers};
 
 /// A running [handover](crate::Device::start_handover). Dropping it cancels one that has not succeeded.
 #[must_use]
@@ -24,6 +28,8 @@ pub struct Handover(#[expect(dead_code, reason = "only its lifetime matters")] A
 pub(crate) struct HandoverSlot {
     running: Weak<()>,
     has_succeeded: bool,
+    /// The successor of each call that has shared `running`.
+    successor_ids: BTreeSet<Option<DeviceId>>,
 }
 
 /// The polls of this process's handover.
@@ -32,13 +38,28 @@ pub(crate) struct HandoverPolls {
     /// The epoch and the own ID that `polls` belong to.
     subject: Option<(u64, DeviceId)>,
     polls: BTreeMap<DeviceId, Poll>,
+    barrier: Barrier,
     /// This process has ended the handover of an earlier one, or its own.
     has_retracted: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Barrier {
+    #[default]
+    Unclaimed,
+    /// The polls were uploaded, and then this device has claimed the next slot.
+    Claimed,
+    /// An entry has followed that claim, and the members are the same.
+    Logged,
+}
+
 struct Poll {
+    /// The epoch of `first_counter`.
+    epoch: u64,
     /// The first status that was built after the handover began.
     first_counter: u64,
+    /// The first such status in the current epoch.
+    current_counter: u64,
     /// The number of inbox entries and own blobs when the handover began.
     first_blob_count: u64,
     /// The number of inbox entries at the last poll.
@@ -46,10 +67,20 @@ struct Poll {
 }
 
 impl HandoverSlot {
-    pub fn start_handover(&mut self) -> Handover {
+    pub fn start_handover(&mut self, successor_id: Option<DeviceId>) -> Handover {
+        if self.running.strong_count() == 0 {
+            self.successor_ids.clear();
+        }
+        self.successor_ids.insert(successor_id);
         let token = self.running.upgrade().unwrap_or_default();
         self.running = Arc::downgrade(&token);
         Handover(token)
+    }
+
+    /// Iterates over the successors of the running handover.
+    pub fn iterate_successor_ids(&self) -> impl Iterator<Item = Option<DeviceId>> {
+        let successor_ids = self.successor_ids.iter().copied();
+        successor_ids.filter(|_| self.running.strong_count() > 0)
     }
 
     /// The app may wipe the device at any time from now on.
@@ -66,6 +97,38 @@ impl HandoverPolls {
     /// Discards the answers so far.
     pub fn restart_polls(&mut self) {
         self.subject = None;
+    }
+
+    /// Records that this device claims the next slot, once the polls [are uploaded](Self::are_uploaded).
+    pub fn record_barrier_claim(&mut self) {
+        self.barrier = Barrier::Claimed;
+    }
+
+    /// Returns whether the roster log has an entry that follows the polls.
+    pub fn has_barrier(&self) -> bool {
+        self.barrier == Barrier::Logged
+    }
+
+    /// Keeps the polls and their answers in the epochs that follow the claim of the barrier, unless the
+    /// members have changed.
+    pub fn carry_polls_over(
+        &mut self,
+        group: &Group,
+        exchange: &mut Exchange,
+        timers: &mut Timers,
+    ) {
+        let is_new_epoch = |(epoch, own_id)| epoch < group.epoch && own_id == group.own_id;
+        if self.barrier != Barrier::Unclaimed
+            && self.subject.is_some_and(is_new_epoch)
+            && self.polls.keys().eq(group.peers.keys())
+        {
+            self.subject = Some((group.epoch, group.own_id));
+            self.barrier = Barrier::Logged;
+            for (&peer_id, poll) in &mut self.polls {
+                poll.current_counter = exchange.announce(peer_id, timers);
+            }
+            timers.start(Timer::CustodyPlan, Duration::ZERO);
+        }
     }
 
     /// Polls every peer once per epoch, or tells them that the handover is over. All mailboxes are
@@ -99,13 +162,16 @@ impl HandoverPolls {
                 (
                     peer_id,
                     Poll {
+                        epoch: group.epoch,
                         first_counter,
+                        current_counter: first_counter,
                         first_blob_count: count_blobs(group, history),
                         entry_count,
                     },
                 )
             });
             self.polls = polls.collect();
+            self.barrier = Barrier::Unclaimed;
             timers.start(Timer::CustodyPlan, Duration::ZERO);
         }
     }
@@ -148,7 +214,7 @@ impl HandoverPolls {
     pub fn are_uploaded(&self, group: &Group, exchange: &Exchange) -> bool {
         self.subject == Some((group.epoch, group.own_id))
             && self.polls.iter().all(|(&peer_id, poll)| {
-                exchange.is_confirmed(peer_id, poll.first_counter)
+                exchange.is_confirmed(peer_id, poll.current_counter)
                     || exchange.get_refusal(peer_id).is_some()
             })
     }
@@ -157,9 +223,9 @@ impl HandoverPolls {
     pub fn has_answer(&self, peer_id: DeviceId, holdings: &Holdings) -> bool {
         let answer = holdings.get_peer(peer_id).zip(self.polls.get(&peer_id));
         answer
-            .zip(self.subject)
-            .is_some_and(|((peer, poll), (epoch, _))| {
-                peer.epoch == epoch && peer.seen_counter >= poll.first_counter
+            .filter(|_| self.subject.is_some())
+            .is_some_and(|(peer, poll)| {
+                peer.epoch >= poll.epoch && peer.seen_counter >= poll.first_counter
             })
     }
 }

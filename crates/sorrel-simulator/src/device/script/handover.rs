@@ -27,7 +27,7 @@ impl Simulation {
         let process = self.get_process(process_id);
         process.sync_requested_at = now;
         process.handover = Some(RunningHandover {
-            _handover: process.device.start_handover(),
+            _handover: process.device.start_handover(successor_id),
             successor_id,
             destroyed_devices,
         });

@@ -1,0 +1,115 @@
+"""A handover, a departure and `prune` leave a holder for each blob that a member lacks."""
+
+import subprocess
+import time
+
+from harness.cluster import Cluster
+from harness.devices import Session, create_group, create_notes, sync_devices
+from harness.faults import SlowLink
+from harness.processes import require_condition, wait_until
+
+ROUND_TRIP_S = 6
+NOTES = create_notes(5)
+
+
+def create_group_with_history(root, names):
+    """Returns the devices of `names`, which alone have `NOTES`."""
+    *devices, author = create_group(Cluster(root).start_all(), f"{names} author")
+    author.send_blobs(NOTES)
+    sync_devices([*devices, author], 2)
+    author.run_command("leave", "--timeout=120s")
+    sync_devices(devices, 2)
+    return devices
+
+
+def start_slow_change(device, *arguments):
+    """Returns once the change is stored. Its claim leaves one round trip later."""
+    options = ["--proxy", SlowLink(round_trip_s=ROUND_TRIP_S).url, "--timeout=120s"]
+    process = subprocess.Popen(device.build_command(*arguments, *options))
+    require_condition(lambda: device.get_status()["pending_changes"], "no change is pending")
+    return process
+
+
+def receive_after_wipe(new_device, wiped_id, other_devices, timeout_s):
+    """Returns the blobs of `new_device` after the forced removal of `wiped_id`, unless that is None."""
+    if wiped_id:
+        new_device.remove_device(wiped_id, "--force")
+    session, *_ = map(Session, (new_device, *other_devices))
+    wait_until(lambda: session.list_blobs() == NOTES, timeout_s)
+    return session.list_blobs()
+
+
+def test_handover_beside_a_leave_keeps_a_holder(root, has_trigger, timeout_s):
+    phone, tablet = create_group_with_history(root, "phone tablet")
+    laptop = phone.add_device("laptop")
+    sync_devices([tablet, phone], 2)
+
+    leave = start_slow_change(tablet, "leave")
+    if has_trigger:
+        time.sleep(1.25 * ROUND_TRIP_S)
+    else:
+        leave.wait()
+    is_safe = phone.run_command("handover", "--timeout=15s", check=False).returncode == 0
+    remaining = [phone] * (not is_safe) + [tablet] * (leave.wait() != 0)
+    wiped_id = phone.get_id() if is_safe else None
+
+    assert receive_after_wipe(laptop, wiped_id, remaining, timeout_s) == NOTES
+
+
+def test_handover_after_an_interrupted_remove_keeps_a_holder(root, has_trigger, timeout_s):
+    phone, tablet, desktop = create_group_with_history(root, "phone tablet desktop")
+    desktop.prune_inbox()
+    laptop = phone.add_device("laptop")
+    sync_devices([tablet, desktop, phone], 2)
+
+    remove = start_slow_change(desktop, "remove", tablet.get_id())
+    if has_trigger:
+        # The relay has the claim, and the desktop has not read the response.
+        time.sleep(1.75 * ROUND_TRIP_S)
+        remove.kill()
+    remove.wait()
+    time.sleep(ROUND_TRIP_S)
+    with Session(tablet):
+        is_safe = phone.run_command("handover", "--timeout=15s", check=False).returncode == 0
+    sync_devices([desktop], 2)
+    # On a loaded machine the kill may precede the claim, and the removal is then rejected.
+    is_removed = len(desktop.get_status()["members"]) == 3
+    remaining = [desktop] + [phone] * (not is_safe) + [tablet] * (not is_removed)
+    wiped_id = phone.get_id() if is_safe else None
+
+    assert receive_after_wipe(laptop, wiped_id, remaining, timeout_s) == NOTES
+
+
+def test_prune_keeps_lost_blobs_after_the_copy_has_left(root, has_trigger, timeout_s):
+    """A device that joins after the copy has left must not count a loss report as a receipt."""
+    notes = create_notes(10)
+    phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
+    phone.send_blobs(notes)
+    sync_devices([tablet, phone], 2)
+    backup = tablet.copy_directory("backup")
+    phone.prune_inbox()
+    tablet.prune_inbox()
+    laptop, desktop = phone.add_device("laptop"), phone.add_device("desktop")
+    with Session(phone), Session(tablet), Session(laptop) as first, Session(desktop) as second:
+        first.require_event("lost")
+        second.require_event("lost")
+    sync_devices([laptop, desktop, phone, tablet], 2)
+
+    # The laptop is dormant while the desktop recovers the blobs from the backup.
+    with Session(backup), Session(desktop) as session:
+        require_condition(lambda: session.list_blobs() == notes, "the desktop has not recovered")
+    sync_devices([desktop, backup], 2)
+    if has_trigger:
+        backup.run_command("leave", "--timeout=120s")
+    successor = desktop.add_device("successor")
+    if not has_trigger:
+        backup.run_command("leave", "--timeout=120s")
+    with Session(desktop), Session(successor) as session:
+        require_condition(lambda: session.list_blobs() == notes, "the successor has no history")
+    sync_devices([phone, tablet, successor, desktop], 2)
+    desktop.run_command("leave", "--timeout=120s")
+    successor.prune_inbox()
+
+    session, *_ = map(Session, (laptop, successor, phone, tablet))
+
+    assert wait_until(lambda: session.list_blobs() == notes, timeout_s)
