@@ -17,3 +17,4 @@ nothing, so a loss from before the upgrade does not cause a pull.
 
 **Test.** `regressions/tests/test_returning_nodes.py`, `lost_node_that_returns_brings_back_no_removed_cell`, and against a loss of data
 `lost_node_that_returns_restores_a_cell_whose_other_copy_was_damaged` and `replaced_node_that_returns_restores_what_all_replicas_have_lost`.
+The remaining case of more epochs is `test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement` in `regressions/tests/test_conditional_offers.py`, expected to fail.
