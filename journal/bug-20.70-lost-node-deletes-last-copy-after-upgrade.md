@@ -6,7 +6,7 @@ Open.
 
 **Symptom.** Under 0.2.0, two replicas confirmed 8 blobs while the third was down. One of the two was declared lost and replaced, and one cell on the other was damaged.
 After the upgrade, the lost node returned with the intact cell and deleted its shard. The receiver did not get that blob while the sender stayed offline.
-If the current program runs throughout, the replicas pull the cell.
+If it was the last blob, `recv` reported a complete inbox and no loss. If the current program runs throughout, the replicas pull the cell.
 
 **Cause**, read from the source. Release 0.2.0 records no possible losses, and `handle_offer` takes a missing record as proof that nothing was lost.
 So each replica confirms the conditional offer without a pull.
