@@ -93,6 +93,7 @@ pub(crate) enum Singleton {
     Recovery = 90,
     ReplayEpoch = 91,
     HeadsEpoch = 92,
+    SentTokenEpoch = 93,
 }
 
 impl From<Singleton> for Key {

@@ -65,6 +65,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         Recovery,
         ReplayEpoch,
         HeadsEpoch,
+        SentTokenEpoch,
     ]
 };
 
@@ -107,7 +108,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<changes::UnreportedRejections>
         }
         Singleton::Recovery => Fixtures::assert_samples::<recovery::StoredRecovery>,
-        Singleton::ReplayEpoch | Singleton::HeadsEpoch => Fixtures::assert_samples::<Option<u64>>,
+        Singleton::ReplayEpoch | Singleton::HeadsEpoch | Singleton::SentTokenEpoch => {
+            Fixtures::assert_samples::<Option<u64>>
+        }
         Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::CommonSeqs => Fixtures::assert_samples::<BTreeMap<RecordId, u64>>,

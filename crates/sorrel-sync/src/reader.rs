@@ -41,6 +41,11 @@ pub(crate) struct Reader {
     repeated_epoch: Option<u64>,
     /// The epoch of [`Checkpoint::Heads`], until a token is confirmed.
     heads_epoch: Cached<Option<u64>>,
+    /// The epoch whose first token was sent, but perhaps not confirmed. A check of the checkpoint has
+    /// preceded that token, so its presence in the mailbox proves as much as another check.
+    sent_token_epoch: Cached<Option<u64>>,
+    /// The open subscription has skipped the checkpoint, and is valid only if its first push has a token.
+    has_skipped_checkpoint: bool,
     /// The open subscription has yet to report tokens, and is to the mailbox of this checkpoint.
     unchecked_checkpoint: Option<Checkpoint>,
     /// Since the checkpoint was set or checked, each subscription has replaced one that was open. A
@@ -98,6 +103,8 @@ impl Reader {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.heads_epoch
             .transfer(database, Singleton::HeadsEpoch, direction)?;
+        self.sent_token_epoch
+            .transfer(database, Singleton::SentTokenEpoch, direction)?;
         self.stored.transfer(database, Singleton::Reader, direction)
     }
 
@@ -156,6 +163,7 @@ impl Reader {
     pub fn clear_checkpoint(&mut self) {
         self.stored.token_epoch = None;
         *self.heads_epoch = None;
+        *self.sent_token_epoch = None;
     }
 
     /// Returns the checkpoint if the first push of its mailbox, in this commit, has had no token.
@@ -190,6 +198,19 @@ impl Reader {
         let is_own = source.owner_id == identities.get_current_id();
         let delivery = subscription.receive(is_own.then_some(&mut self.tokens), context)?;
         let source = *source;
+        if matches!(delivery, Delivery::Cells(_))
+            && subscription.is_checked()
+            && std::mem::take(&mut self.has_skipped_checkpoint)
+        {
+            if !is_own || !subscription.had_tokens() {
+                // The checkpoint is read next. The cells are not acked, so the relay pushes them again.
+                *self.sent_token_epoch = None;
+                self.open = None;
+                context.session.unsubscribe();
+                return Ok(None);
+            }
+            self.is_continuous = true;
+        }
         if matches!(delivery, Delivery::ForeignToken) || !is_own && subscription.has_unacked_cells()
         {
             self.open = None;
@@ -250,9 +271,12 @@ impl Reader {
                 Subscription::open(owner, authorization, epoch, source.is_final, context);
             self.open = Some((source, subscription));
             let is_sync_requested = std::mem::take(&mut self.is_sync_requested);
-            self.unchecked_checkpoint = self
-                .get_checkpoint()
-                .filter(|checkpoint| checkpoint.get_epoch() == source.epoch);
+            let checkpoint = self.get_checkpoint();
+            self.unchecked_checkpoint =
+                checkpoint.filter(|checkpoint| checkpoint.get_epoch() == source.epoch);
+            self.has_skipped_checkpoint = !self.is_continuous
+                && !source.is_final
+                && checkpoint.is_some_and(|checkpoint| checkpoint.get_epoch() < source.epoch);
             let is_own = owner.device_id == identities.get_current_id();
             self.markers
                 .take_if(|markers| markers.source != source || !is_own || is_sync_requested);
@@ -276,6 +300,9 @@ impl Reader {
             let token = subscription.issue_token(&mut self.tokens, context)?;
             let requests = Requests::new(&group.own_address, WriteOperation::AddToken(token));
             self.confirmation = Some((self.requested_ticket, group.epoch, requests));
+            if *self.sent_token_epoch != Some(group.epoch) {
+                *self.sent_token_epoch = Some(group.epoch);
+            }
             self.poll_confirmation(context);
         }
         Ok(())
@@ -342,6 +369,7 @@ impl Reader {
         let mut epoch = self.stored.reading_epoch.max(roster.get_first_epoch());
         // The first token of an epoch replaces the checkpoint, which must therefore be checked first.
         if !self.is_continuous
+            && *self.sent_token_epoch != Some(epoch)
             && Some(epoch) == roster.get_epoch()
             && is_epoch_usable(roster, identities, context)
             && let Some(checkpoint) = self.get_checkpoint()

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use sorrel_simulator::device::{DAY, DeviceHandle, MINUTE, Presence, SECOND, Simulation};
+use sorrel_simulator::device::{
+    DAY, DeviceHandle, LinkProperties, MINUTE, Presence, SECOND, Simulation,
+};
 use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
 
-use crate::{SMALL_BLOB_BYTES, send_until_sent, wait_until_synced, wake_and_converge};
+use crate::{SMALL_BLOB_BYTES, has_synced, send_until_sent, wait_until_synced, wake_and_converge};
 
 /// Covers each round trip between a device's connection and its first token in a new epoch.
 fn iterate_session_lengths() -> impl Iterator<Item = Duration> {
@@ -84,6 +86,40 @@ fn waits_for_no_dormant_member_after_an_interruption_without_a_wipe() {
             );
         }
     }
+}
+
+#[test]
+fn session_length_that_sufficed_for_sent_still_suffices_after_a_roster_change() {
+    let mut simulation = Simulation::from_seed(6);
+    let [phone, laptop, tablet] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.restart(phone);
+    // A send takes six one-way delays. A seventh lets a later request reach the relay, but not its reply.
+    let length = LinkProperties::default().latency * 15 / 2;
+    let send_in_sessions = |simulation: &mut Simulation, session_count| {
+        let blobs = simulation.send_blobs(phone, 1, SMALL_BLOB_BYTES);
+        for _ in 0..session_count {
+            simulation.clear_events(phone);
+            run_session(simulation, phone, length);
+            simulation.run_for(SECOND);
+        }
+        let state = simulation.get_blob_state(blobs[0]);
+        assert!(
+            state >= BlobState::Sent,
+            "session_count={session_count} state={state:?}"
+        );
+        assert!(
+            has_synced(simulation, phone),
+            "session_count={session_count}"
+        );
+    };
+    send_in_sessions(&mut simulation, 1);
+
+    simulation.force_removal(laptop, tablet);
+
+    send_in_sessions(&mut simulation, 10);
+    send_in_sessions(&mut simulation, 1);
 }
 
 /// The relay has lost two blobs of the phone, which is asleep. The laptop has noticed the wipe.
