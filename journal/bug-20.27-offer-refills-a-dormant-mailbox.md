@@ -12,8 +12,8 @@ while too few epochs have passed for all such records to be gone. A replica with
 returning node can have the last copy.
 
 **Cost.** One metadata value. A move back to the node waits up to 5 s for the offer. Removed cells still return wherever there is no proof: after more epochs,
-a new control group, a restart during the offer, or any earlier record for the shard, and if the shard moves back while a replica does not answer. Release 0.2.0 recorded
-nothing, so a loss from before the upgrade does not cause a pull.
+a new control group, a restart during the offer, or any earlier record for the shard, and if the shard moves back while a replica does not answer. A store that an earlier
+release has created has no records, so there every offer is pulled (20.70).
 
 **Test.** `regressions/tests/test_returning_nodes.py`, `lost_node_that_returns_brings_back_no_removed_cell`, and against a loss of data
 `lost_node_that_returns_restores_a_cell_whose_other_copy_was_damaged` and `replaced_node_that_returns_restores_what_all_replicas_have_lost`.

@@ -98,7 +98,6 @@ def test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement(root, has_
     assert session.wait_for_event("sent", timeout_s, key=session.send_blob(os.urandom(MIB)))
 
 
-@pytest.mark.known_issue("20.70")
 def test_lost_node_restores_a_cell_that_was_damaged_before_the_upgrade(
     root, previous_release, has_trigger
 ):

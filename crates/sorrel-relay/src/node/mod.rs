@@ -85,7 +85,11 @@ impl<S: Store + 'static> Node<S> {
         let map = stored_map
             .filter(|map| !initial_map.is_newer_than(map))
             .unwrap_or(initial_map);
+        let is_empty = store.get_applied_position() == LogPosition(0);
         let mut identity = Identity::load(&mut store, options.directory_id, rng.random(), now)?;
+        if is_empty {
+            loss_records::start_loss_records(&mut store)?;
+        }
         if options.is_noted_position_lost {
             identity.require_verification(&mut store)?;
         }
