@@ -217,7 +217,8 @@ async fn keeps_secrets_private_and_away_from_gateways_and_data_directories() {
         .iter()
         .filter(|path| !path.starts_with(data_directory))
     {
-        let text = std::fs::read_to_string(path).unwrap();
+        // `log-position` is binary.
+        let text = String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned();
         for (secret, expected_path) in &secrets {
             assert_eq!(
                 text.contains(secret),
