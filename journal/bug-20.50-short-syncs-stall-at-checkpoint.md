@@ -24,7 +24,4 @@ link that drops the last request of every sync needs syncs that are half a round
 `waits_after_a_wipe_that_precedes_its_first_token_in_an_epoch` covers a wipe after the token was sent.
 
 ## What remains
-The finder's own test, which sends a new blob in every sync, gets `synced` again but still no `sent`. That is a second stall, which 0.2.0 has too
-(reproduced there with four queued blobs and no roster change). By the source, four or more unconfirmed cells are probed first (`MIN_PROBED_CELLS` in
-`upload.rs`), so the confirmation of each sync's new cell comes one round trip too late. A sync without a new blob, or a longer one, should end it.
-A roster change costs one more short sync than in 0.2.0, so it reaches that threshold sooner. No fix was tried, and no test covers it.
+The finder's own test, which sends a new blob in every sync, then meets [20.57](bug-20.57-short-syncs-never-reach-sent.md).
