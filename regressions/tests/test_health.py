@@ -6,7 +6,7 @@ import time
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import create_group
+from harness.devices import Session, create_group
 from harness.faults import stall_fsync
 from harness.processes import require_condition, wait_until
 
@@ -52,7 +52,7 @@ def test_waiting_node_names_a_stalled_witness_which_can_be_declared_lost(root, t
 @pytest.mark.known_issue("7.5")
 def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
-    phone, _ = create_group(cluster, "phone laptop")
+    phone, laptop = create_group(cluster, "phone laptop")
     backup = shutil.copytree(cluster.directory, root / "backup", ignore=lambda *_: ["data"])
     cluster.run_command("rotate-key", "start")
     cluster.restart_nodes(*cluster.nodes)
@@ -69,6 +69,8 @@ def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, ti
     shutil.rmtree(cluster.directory)
     shutil.copytree(backup, cluster.directory)
     cluster.start_all()
+    # After relay data loss, `sent` needs an answer of every member.
+    Session(laptop)
 
     assert phone.try_send(b"after", timeout_s)
 
