@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use sorrel_wire::discovery::GatewayReport;
-use sorrel_wire::frame::NodeId;
 
 use super::ControlRole;
 use super::client::Reports;
 use super::health::{find_failure_problem, list_refusal_problems, list_replication_problems};
-use super::planner::{Survey, estimate_shard_limits, plan_moves_within};
+use super::planner::{estimate_shard_limits, plan_moves_within};
 use sorrel_relay::map::{ClusterMap, MapVersion, NodeState, PodId, Topology};
-use sorrel_relay::{ControlConfig, MemberConfig, NodeStatus};
+use sorrel_relay::{MemberConfig, NodeStatus};
 
 /// The state of a cluster.
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -149,7 +148,7 @@ impl ClusterStatus {
             planned_moves: plan_moves_within(
                 &map,
                 &absent_ids.collect(),
-                &list_excluded_targets(&map, reports),
+                &BTreeSet::new(),
                 &limits,
             )
             .len(),
@@ -220,27 +219,6 @@ fn compute_max_shard_ratio(map: &ClusterMap) -> f64 {
     let counts = map.count_replicas();
     let max_count = counts.values().copied().max().unwrap_or(0);
     (max_count * counts.len()) as f64 / counts.values().sum::<usize>() as f64
-}
-
-/// Returns the nodes that the leader, with the default settings, moves no shard to for balance. It is empty
-/// while a node must give up its shards, so that those moves count as planned.
-fn list_excluded_targets(map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
-    let is_staying = |node_id| {
-        let is_active =
-            (map.find_node(node_id)).is_some_and(|node| node.state == NodeState::Active);
-        is_active && !map.is_lost(node_id) && reports.contains_key(&node_id)
-    };
-    if !map.list_holders().into_iter().all(is_staying) {
-        return BTreeSet::new();
-    }
-    let statuses = reports
-        .iter()
-        .map(|(id, report)| (*id, report.status.clone()));
-    let survey = Survey {
-        statuses: statuses.collect(),
-        ..Survey::default()
-    };
-    survey.list_full_nodes(&ControlConfig::default())
 }
 
 /// Returns the newest report of each gateway process. A gateway asks the nodes in turn.
