@@ -91,7 +91,7 @@ def test_restarted_node_catches_up_above_90_percent(root, has_trigger, timeout_s
     assert wait_until(lambda: cluster.get_status()["is_replicated"], timeout_s, 1)
 
 
-@pytest.mark.known_issue("15.3")
+@pytest.mark.known_issue("15.3", is_intermittent=True)
 def test_send_is_answered_when_another_program_has_filled_the_disks(root, has_trigger, timeout_s):
     cluster = start_cluster_on_volumes(root, "256m")
     phone, _ = create_group(cluster, "phone laptop")

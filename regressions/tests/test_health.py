@@ -41,7 +41,7 @@ def test_waiting_node_names_a_stalled_witness_which_can_be_declared_lost(root, t
 
     expected = {
         "node_ids=[1] do not vote until witnesses with node_ids=[2] confirm their start",
-        "node_ids=[2] cannot write to their disks",
+        "node_ids=[2] cannot write to or read from their disks",
     }
     assert wait_until(lambda: expected <= set(cluster.get_status()["problems"]), timeout_s)
     cluster.run_command("recover", "--lost", 2)

@@ -33,7 +33,7 @@ def fill_mailboxes(sender):
         time.sleep(2)
 
 
-def test_rolling_upgrade_from_the_previous_release(root, previous_release):
+def test_rolling_upgrade_from_the_previous_release(root, previous_release, timeout_s):
     cluster = Cluster(root, "abca", gateway_count=2, program=previous_release).start_all()
     phone, tablet, laptop = create_group(cluster, "phone tablet laptop")
     # These two keep running the previous release, and the laptop sleeps through the upgrade.
@@ -56,7 +56,10 @@ def test_rolling_upgrade_from_the_previous_release(root, previous_release):
     send_note()
     laptop.send_blobs([b"from the new release"])
 
-    assert "warning" not in cluster.run_command("status", "--wait").stderr
+    # A restarted gateway causes a warning until its first report.
+    assert wait_until(
+        lambda: "warning" not in cluster.run_command("status", "--wait").stderr, timeout_s
+    )
     is_synced, inbox = laptop.receive_inbox()
     assert is_synced and decode_blobs(inbox) == notes
     tablet_session.require_event("blob", sender=laptop.get_id())
