@@ -16,8 +16,10 @@ use super::member::Member;
 use super::planner::{Survey, has_planned_changes, schedule_changes};
 use sorrel_relay::map::{ClusterMap, MapChange, MapVersion};
 
-/// How long a node that cancelled a move for lack of space receives no other.
-const FULL_NODE_DELAY: Duration = Duration::from_secs(600);
+/// How long a node that cancelled a move for lack of space receives no other. The delay doubles with each
+/// repetition, because one cancellation can come from shards that the node was about to delete.
+const MIN_FULL_NODE_DELAY: Duration = Duration::from_secs(15);
+const MAX_FULL_NODE_DELAY: Duration = Duration::from_secs(600);
 
 /// The pause between surveys doubles up to this while they lead to no change.
 const MAX_SURVEY_DELAY: Duration = Duration::from_secs(4);
@@ -26,7 +28,8 @@ const MAX_SURVEY_DELAY: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub struct Hints {
     is_survey_requested: bool,
-    cancelled_at: BTreeMap<NodeId, Instant>,
+    /// The time of each node's last cancellation, and the delay that follows it.
+    cancellations: BTreeMap<NodeId, (Instant, Duration)>,
 }
 
 impl Hints {
@@ -37,14 +40,27 @@ impl Hints {
     pub fn record_proposals(&mut self, changes: &[MapChange]) {
         for change in changes {
             if let MapChange::CancelMove { to, .. } = change {
-                self.cancelled_at.insert(*to, Instant::now());
+                self.record_cancellation(*to, Instant::now());
             }
         }
     }
 
-    fn list_full_nodes(&mut self) -> BTreeSet<NodeId> {
-        (self.cancelled_at).retain(|_, time| time.elapsed() < FULL_NODE_DELAY);
-        self.cancelled_at.keys().copied().collect()
+    fn record_cancellation(&mut self, node_id: NodeId, now: Instant) {
+        let delay = match self.cancellations.get(&node_id) {
+            // Moves that had started together.
+            Some(&(time, delay)) if now < time + delay => delay,
+            Some(&(time, delay)) if now < time + delay + MAX_FULL_NODE_DELAY => {
+                (delay * 2).min(MAX_FULL_NODE_DELAY)
+            }
+            _ => MIN_FULL_NODE_DELAY,
+        };
+        self.cancellations.insert(node_id, (now, delay));
+    }
+
+    fn list_full_nodes(&self, now: Instant) -> BTreeSet<NodeId> {
+        let entries = self.cancellations.iter();
+        let delayed = entries.filter(|(_, (time, delay))| now < *time + *delay);
+        delayed.map(|(node_id, _)| *node_id).collect()
     }
 }
 
@@ -83,7 +99,11 @@ impl ControlPlane {
         let reports = self.client.collect_reports(list_all_targets(map)).await;
         let survey = Survey {
             statuses: (reports.into_iter().map(|(id, report)| (id, report.status))).collect(),
-            full_ids: self.hints.lock().expect("not poisoned").list_full_nodes(),
+            full_ids: self
+                .hints
+                .lock()
+                .expect("not poisoned")
+                .list_full_nodes(Instant::now()),
         };
         // The survey may have waited for silent nodes, while moves finished.
         let map = leader.catch_up(&self.core).await?;
@@ -112,4 +132,23 @@ async fn run_planner<T: Default + Send + 'static>(
     let map = Arc::clone(map);
     // It fails if the runtime is shutting down. A panic has been reported by its hook.
     spawn_blocking(move || plan(&map)).await.unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn doubles_the_delay_of_a_node_that_keeps_cancelling() {
+        let (mut hints, mut now) = (Hints::default(), Instant::now());
+        for delay_s in [15, 30, 60, 120, 240, 480, 600, 600] {
+            hints.record_cancellation(NodeId(1), now);
+            hints.record_cancellation(NodeId(1), now);
+            now += Duration::from_secs(delay_s);
+
+            let earlier = now - Duration::from_secs(1);
+            assert_eq!(hints.list_full_nodes(earlier), [NodeId(1)].into());
+            assert_eq!(hints.list_full_nodes(now), [].into());
+        }
+    }
 }
