@@ -185,6 +185,7 @@ tests:
       - {series: 'sorrel_node_serving_shards{instance="b"}', values: 0x70}
       - {series: 'sorrel_node_disk_stalled{instance="a"}', values: 1x70}
       - {series: 'sorrel_node_rejoins_total{instance="b"}', values: 1x70}
+      - {series: 'sorrel_node_uptime_seconds{instance="b"}', values: 0+60x70}
       - {series: 'sorrel_node_storage_faults_total{instance="b"}', values: 1x70}
       - {series: 'sorrel_gateway_writes_total{instance="gateway"}', values: 50x70}
       - {series: 'sorrel_gateway_failed_writes_total{instance="gateway"}', values: 0x70}

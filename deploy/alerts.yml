@@ -176,7 +176,7 @@ groups:
           summary: "No fsync completes in time, or a read hangs. Restart no other node until it is fixed."
       - alert: SorrelNodeRejoined
         # `increase` misses what a process has counted before its first scrape.
-        expr: increase(sorrel_node_rejoins_total[1h]) > 0 or sorrel_node_rejoins_total > 0 unless sorrel_node_rejoins_total offset 1h
+        expr: increase(sorrel_node_rejoins_total[1h]) > 0 or sorrel_node_rejoins_total > 0 and sorrel_node_uptime_seconds < 3600
         for: 0m
         labels:
           severity: ticket
@@ -191,7 +191,7 @@ groups:
         annotations:
           summary: "This node is cut off, or was removed and still runs."
       - alert: SorrelCorruption
-        expr: increase(sorrel_node_storage_faults_total[1h]) > 0 or sorrel_node_storage_faults_total > 0 unless sorrel_node_storage_faults_total offset 1h
+        expr: increase(sorrel_node_storage_faults_total[1h]) > 0 or sorrel_node_storage_faults_total > 0 and sorrel_node_uptime_seconds < 3600
         for: 0m
         labels:
           severity: ticket

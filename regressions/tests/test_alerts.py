@@ -11,7 +11,6 @@ from harness.processes import require, run_command
 RULE_FILE = Path("deploy/alerts.yml").resolve()
 
 
-@pytest.mark.known_issue("20.61")
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is missing")
 def test_erasure_of_a_replaced_disk_raises_an_alert(root, has_trigger):
     cluster = Cluster(root).start_all()
@@ -26,7 +25,12 @@ def test_erasure_of_a_replaced_disk_raises_an_alert(root, has_trigger):
 
     # The scraped values, with 3 hours before the last erasure and 5 minutes after it.
     name = 'sorrel_node_rejoins_total{instance="a"}'
-    series = [{"series": name, "values": f"{previous_count}x180 {count}x5"}]
+    uptime_name = 'sorrel_node_uptime_seconds{instance="a"}'
+    uptime_s = cluster.get_metric("node-1", "uptime_seconds")
+    series = [
+        {"series": name, "values": f"{previous_count}x180 {count}x5"},
+        {"series": uptime_name, "values": f"0+60x180 {uptime_s}+60x5"},
+    ]
     query = {
         "expr": 'count(ALERTS{alertname="SorrelNodeRejoined"})',
         "eval_time": "185m",

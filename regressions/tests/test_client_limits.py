@@ -26,7 +26,6 @@ def test_low_memory_sync_serves_repairs_within_15_mib(root, has_trigger):
     assert sync_in_background(phone.directory, is_low_memory=True)["peak_mib"] <= 15
 
 
-@pytest.mark.known_issue("17.5")
 def test_event_stream_that_is_read_does_not_overflow(root, has_trigger):
     import sorrel
 
@@ -55,7 +54,6 @@ def test_event_stream_that_is_read_does_not_overflow(root, has_trigger):
     assert asyncio.run(count_delivered_events()) == blob_count
 
 
-@pytest.mark.known_issue("17.6")
 def test_app_learns_of_a_restore_that_its_extension_detected(root, has_trigger):
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
     backup = laptop.copy_directory("backup")
@@ -68,7 +66,10 @@ def test_app_learns_of_a_restore_that_its_extension_detected(root, has_trigger):
     session = Session(backup)
     session.require_event("synced")
 
-    assert session.list_events("restored")
+    assert len(session.list_events("restored")) == 1
+    later_session = Session(backup)
+    later_session.require_event("synced")
+    assert not later_session.list_events("restored")
 
 
 @pytest.mark.known_issue("17.7")

@@ -22,7 +22,6 @@ def register_phone(service, laptop, phone):
     sync_devices([laptop])
 
 
-@pytest.mark.known_issue("17.1")
 def test_one_404_does_not_end_wake_ups(root, has_trigger, timeout_s):
     cluster, service = start_cluster_with_notifier(root)
     pairs = [create_group(cluster, f"laptop{index} phone{index}") for index in range(6)]
@@ -48,7 +47,6 @@ def test_one_404_does_not_end_wake_ups(root, has_trigger, timeout_s):
     assert all(map_in_parallel(lambda pair: is_woken(pair, timeout_s), pairs))
 
 
-@pytest.mark.known_issue("17.2")
 def test_refusal_above_the_watermark_wakes_the_recipient(root, has_trigger, timeout_s):
     option = "--node-capacity=10MiB" if has_trigger else "--mailbox-quota=64KiB"
     cluster, service = start_cluster_with_notifier(root, option)
@@ -94,7 +92,6 @@ def test_idle_processes_of_a_directory_use_no_credit(root, has_trigger, timeout_
         assert sessions[0].wait_for_event("sent", timeout_s, key=key)
 
 
-@pytest.mark.known_issue("20.17")
 def test_send_waits_for_a_slow_credit_backend(root, has_trigger):
     cluster = Cluster(root)
     option = CreditBackend(cluster, token_count=4).build_option(20 if has_trigger else 1)
@@ -105,7 +102,17 @@ def test_send_waits_for_a_slow_credit_backend(root, has_trigger):
     assert result.returncode == 0
 
 
-@pytest.mark.known_issue("20.24")
+def test_receiver_keeps_the_tokens_of_a_slow_credit_backend(root, has_trigger):
+    cluster = Cluster(root)
+    backend = CreditBackend(cluster, token_count=4)
+    laptop, _ = create_group(cluster.start_all(), "laptop phone")
+
+    laptop.run_command("recv", "--timeout=60s", backend.build_option(20 if has_trigger else 1))
+
+    result = laptop.run_command("send", backend.build_option(), data=b"note", check=False)
+    assert result.returncode == 0
+
+
 def test_leave_wakes_the_offline_members(root, has_trigger, timeout_s):
     cluster, service = start_cluster_with_notifier(root)
     laptop, tablet, phone = create_group(cluster, "laptop tablet phone")

@@ -200,8 +200,9 @@ impl Client {
         Ok(record_count)
     }
 
-    /// Returns a stream of the events from now on, which holds up to `capacity` unread ones. To
-    /// miss none, open the client offline, subscribe, and then call [`Self::set_online`].
+    /// Returns a stream of the events from now on, which holds up to `capacity` unread ones. Those
+    /// of one commit count as at most a sixteenth of that. To miss none,
+    /// open the client offline, subscribe, and then call [`Self::set_online`].
     pub async fn subscribe_events(&self, capacity: usize) -> Result<EventStream, ClientError> {
         let (subscriber, stream) = Subscriber::new(capacity);
         self.call_worker(|worker| {

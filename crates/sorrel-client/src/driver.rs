@@ -214,6 +214,16 @@ impl<S: Storage> Driver<S> {
         }
     }
 
+    /// Returns whether a call of the credit source is open, or its tokens are not stored yet.
+    pub fn is_fetching_credit(&self) -> bool {
+        (self.refill.as_ref()).is_some_and(|refill| refill.has_open_call())
+    }
+
+    /// Returns whether there is a credit source whose last call has not failed.
+    pub fn expects_credit(&self) -> bool {
+        (self.refill.as_ref()).is_some_and(|refill| refill.last_error.is_none())
+    }
+
     /// Returns why the last call of the credit source gave no token.
     pub fn get_credit_error(&self) -> Option<Arc<CreditError>> {
         self.refill.as_ref()?.last_error.clone()

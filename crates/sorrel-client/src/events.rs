@@ -1,7 +1,10 @@
 //! The event stream of a [`Client`](crate::Client).
 
+use std::sync::Arc;
+
 use sorrel_sync::{Event, SendReceipt};
 use tokio::sync::mpsc::{self, error::TryRecvError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Something that happened to the device. Every event describes committed state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -30,24 +33,34 @@ pub enum EventStreamError {
     Closed,
 }
 
+/// The events of one commit take at most this fraction of a stream's capacity. No reader could keep up
+/// with them, and one acknowledgment can deliver any number of blobs.
+const COMMIT_CAPACITY_DIVISOR: usize = 16;
+
+/// An event holds a slot of the stream's capacity until it is read, unless its commit has too many.
+type QueuedEvent = (
+    Result<ClientEvent, EventStreamError>,
+    Option<OwnedSemaphorePermit>,
+);
+
 /// Events in commit order. A slow reader never stalls the device: at its capacity the stream ends
 /// with [`EventStreamError::Overflowed`], so no event is ever skipped silently.
 #[derive(Debug)]
 pub struct EventStream {
-    receiver: mpsc::Receiver<Result<ClientEvent, EventStreamError>>,
+    receiver: mpsc::UnboundedReceiver<QueuedEvent>,
 }
 
 impl EventStream {
     /// Waits for the next event. Cancel-safe.
     pub async fn receive_event(&mut self) -> Result<ClientEvent, EventStreamError> {
         let item = self.receiver.recv().await;
-        item.unwrap_or(Err(EventStreamError::Closed))
+        item.map_or(Err(EventStreamError::Closed), |(event, _)| event)
     }
 
     /// Returns the next event if one is queued.
     pub fn poll_event(&mut self) -> Result<Option<ClientEvent>, EventStreamError> {
         match self.receiver.try_recv() {
-            Ok(item) => item.map(Some),
+            Ok((event, _)) => event.map(Some),
             Err(TryRecvError::Empty) => Ok(None),
             Err(TryRecvError::Disconnected) => Err(EventStreamError::Closed),
         }
@@ -56,36 +69,49 @@ impl EventStream {
 
 /// The sending half of an [`EventStream`].
 pub(crate) struct Subscriber {
-    sender: mpsc::Sender<Result<ClientEvent, EventStreamError>>,
+    sender: mpsc::UnboundedSender<QueuedEvent>,
+    capacity: usize,
+    slots: Arc<Semaphore>,
     is_inbox_event_last: bool,
 }
 
 impl Subscriber {
     pub(crate) fn new(capacity: usize) -> (Self, EventStream) {
-        // The extra slot is for the overflow marker. Slots are allocated only when they are used.
-        let slot_count = capacity.clamp(1, tokio::sync::Semaphore::MAX_PERMITS - 1) + 1;
-        let (sender, receiver) = mpsc::channel(slot_count);
+        let capacity = capacity.clamp(1, Semaphore::MAX_PERMITS);
+        let (sender, receiver) = mpsc::unbounded_channel();
         let subscriber = Self {
             sender,
+            capacity,
+            slots: Arc::new(Semaphore::new(capacity)),
             is_inbox_event_last: false,
         };
         (subscriber, EventStream { receiver })
     }
 
-    /// Queues `event`. Returns false if the stream has ended.
-    pub(crate) fn publish_event(&mut self, event: &ClientEvent) -> bool {
+    /// Queues the events of one commit. Returns false if the stream has ended.
+    pub(crate) fn publish_events(&mut self, events: &[ClientEvent]) -> bool {
+        // The last events take the slots, so that an unread event is always followed by a slot.
+        let max_slot_count = self.capacity.div_ceil(COMMIT_CAPACITY_DIVISOR);
+        let first_slot_index = events.len().saturating_sub(max_slot_count);
+        let mut events = events.iter().enumerate();
+        !self.sender.is_closed()
+            && events.all(|(index, event)| self.publish_event(event, index >= first_slot_index))
+    }
+
+    fn publish_event(&mut self, event: &ClientEvent, needs_slot: bool) -> bool {
         let is_inbox_event = *event == ClientEvent::Device(Event::InboxAdvanced);
-        let has_unread_events = self.sender.capacity() < self.sender.max_capacity();
+        let has_unread_events = self.slots.available_permits() < self.capacity;
         // The unread `InboxAdvanced` covers the new entries too: they are already committed.
         if is_inbox_event && self.is_inbox_event_last && has_unread_events {
             return true;
         }
         self.is_inbox_event_last = is_inbox_event;
-        if self.sender.capacity() == 1 {
-            let _ = self.sender.try_send(Err(EventStreamError::Overflowed));
+        let Ok(slot) = Arc::clone(&self.slots).try_acquire_owned() else {
+            let _ = self.sender.send((Err(EventStreamError::Overflowed), None));
             return false;
-        }
-        self.sender.try_send(Ok(event.clone())).is_ok()
+        };
+        let item = (Ok(event.clone()), needs_slot.then_some(slot));
+        self.sender.send(item).is_ok()
     }
 }
 
@@ -100,7 +126,7 @@ mod tests {
         let (mut subscriber, mut stream) = Subscriber::new(2);
         let events = [1, 2, 3].map(|members| ClientEvent::Device(Event::Synced { members }));
 
-        let results = (events.each_ref()).map(|event| subscriber.publish_event(event));
+        let results = (events.clone()).map(|event| subscriber.publish_events(&[event]));
 
         assert_eq!(results, [true, true, false]);
         assert_eq!(stream.poll_event(), Ok(Some(events[0].clone())));
@@ -109,10 +135,25 @@ mod tests {
     }
 
     #[test]
+    fn holds_sixteen_commits_of_any_size() {
+        let (mut subscriber, mut stream) = Subscriber::new(64);
+        let events = (0..1000).map(|members| ClientEvent::Device(Event::Synced { members }));
+        let events = Vec::from_iter(events);
+
+        assert!((0..16).all(|_| subscriber.publish_events(&events)));
+        assert!(!subscriber.publish_events(&events));
+
+        for expected in events.iter().cycle().take(16 * events.len()) {
+            assert_eq!(stream.poll_event(), Ok(Some(expected.clone())));
+        }
+        assert_eq!(stream.poll_event(), Err(EventStreamError::Overflowed));
+    }
+
+    #[test]
     fn coalesces_only_unread_inbox_events() {
         let (mut subscriber, mut stream) = Subscriber::new(2);
         for _ in 0..2 {
-            assert!((0..5).all(|_| subscriber.publish_event(&INBOX_ADVANCED)));
+            assert!((0..5).all(|_| subscriber.publish_events(&[INBOX_ADVANCED])));
             assert_eq!(stream.poll_event(), Ok(Some(INBOX_ADVANCED)));
             assert_eq!(stream.poll_event(), Ok(None));
         }

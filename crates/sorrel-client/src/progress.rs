@@ -47,6 +47,8 @@ pub struct Progress {
     pub storage_error: Option<ClientError>,
     /// Why the last call of the credit source gave no token.
     pub credit_error: Option<Arc<CreditError>>,
+    /// A call of the credit source is open. Closing the client now loses its tokens.
+    pub is_fetching_credit: bool,
     /// The number of blobs that this device has queued, under any of its IDs.
     pub own_blob_count: u64,
     /// How many of them, from the first, have only confirmed, refused or deferred copies. It is zero
@@ -56,6 +58,8 @@ pub struct Progress {
     pub last_sent_seq: u64,
     /// The highest `seq` that became delivered since then, or zero.
     pub last_delivered_seq: u64,
+    /// There is a credit source, and its last call has not failed.
+    pub(crate) expects_credit: bool,
     /// Unlike `phase`, the report of a running call does not depend on later calls.
     pub(crate) sync_reports: BTreeMap<SyncId, SyncReport>,
 }
@@ -114,6 +118,8 @@ impl Progress {
             transfer_progress_count: 0,
             storage_error: None,
             credit_error: None,
+            is_fetching_credit: false,
+            expects_credit: false,
             own_blob_count: 0,
             attempted_blob_count: 0,
             last_sent_seq: 0,

@@ -13,7 +13,9 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_net::device::GatewayConnector;
-use sorrel_sync::{BlobId, Device, DeviceError, Event, SendReceipt, StorageError, Timestamp};
+use sorrel_sync::{
+    BlobId, Device, DeviceError, Event, MAX_BLOB_BYTES, SendReceipt, StorageError, Timestamp,
+};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 
@@ -38,6 +40,15 @@ struct UncommittedSend {
     _queued_bytes: OwnedSemaphorePermit,
 }
 
+impl UncommittedSend {
+    fn build_event(&self) -> ClientEvent {
+        ClientEvent::Accepted {
+            key: self.key.clone(),
+            receipt: self.receipt.clone(),
+        }
+    }
+}
+
 pub(crate) struct Worker {
     driver: Driver<SqliteStorage>,
     commit_watcher: CommitWatcher,
@@ -57,6 +68,8 @@ pub(crate) struct Worker {
     is_online: bool,
     /// See [`ClientOptions::is_listening`].
     may_listen: bool,
+    /// It is no low-memory client, whose subscribers cannot ask the user about a restore.
+    may_confirm_restores: bool,
     /// It is about to close or suspend.
     is_stopping: bool,
     /// Number of running `sync_once` and `flush` calls, which need one regardless.
@@ -92,6 +105,7 @@ impl Worker {
             has_commit_failed: false,
             is_online: options.is_online,
             may_listen: options.is_listening,
+            may_confirm_restores: options.max_assembled_blob_bytes >= MAX_BLOB_BYTES,
             is_stopping: false,
             connection_lease_count: 0,
         }
@@ -147,11 +161,22 @@ impl Worker {
     }
 
     pub(crate) fn add_subscriber(&mut self, mut subscriber: Subscriber) {
+        let mut events = self.driver.get_device().list_unreported_restores();
         // The device reports an earlier removal at its first commit, before anyone can subscribe.
-        if self.progress.phase == SyncPhase::Removed {
-            subscriber.publish_event(&ClientEvent::Device(Event::Removed));
-        }
+        events.extend((self.progress.phase == SyncPhase::Removed).then_some(Event::Removed));
+        subscriber.publish_events(&Vec::from_iter(events.into_iter().map(ClientEvent::Device)));
         self.subscribers.push(subscriber);
+    }
+
+    /// Returns whether a subscriber has been given a restore that is still stored for the app.
+    fn should_confirm_restores(&self) -> bool {
+        self.may_confirm_restores
+            && !self.subscribers.is_empty()
+            && !self
+                .driver
+                .get_device()
+                .list_unreported_restores()
+                .is_empty()
     }
 
     /// Stores `relay_url`. Every process on the directory, this one too, reads it back after a
@@ -215,6 +240,10 @@ impl Worker {
     }
 
     fn commit(&mut self) {
+        if self.should_confirm_restores() {
+            // After an error the next commit repeats it.
+            let _ = self.run_on_device(Device::confirm_restores);
+        }
         let should_connect = self.should_connect();
         let has_pending_wake_ups = self.update_listening();
         self.driver
@@ -244,24 +273,22 @@ impl Worker {
 
         // A repeated key is reported after the events, so that a blob's state never goes back.
         let mut sends = std::mem::take(&mut self.uncommitted_sends);
-        for send in sends.iter().filter(|send| !send.receipt.is_repeat) {
-            self.publish_accepted(send);
-        }
-        for event in &events {
-            self.publish_event(&ClientEvent::Device(event.clone()));
-        }
+        let new_sends = sends.iter().filter(|send| !send.receipt.is_repeat);
+        let mut client_events = Vec::from_iter(new_sends.map(UncommittedSend::build_event));
+        let has_device_events = !events.is_empty();
+        client_events.extend(events.into_iter().map(ClientEvent::Device));
         for send in sends.iter_mut().filter(|send| send.receipt.is_repeat) {
             // The commit may have advanced the blob, and its events have said so.
             let (sender, seq) = (send.receipt.sender, send.receipt.seq);
             let read_state =
                 |device: &mut Device<_>| Ok(device.get_blob_state(BlobId { sender, seq })?);
-            if !events.is_empty()
-                && let Ok(Some(state)) = self.read_device(read_state)
-            {
+            if has_device_events && let Ok(Some(state)) = self.read_device(read_state) {
                 send.receipt.state = state;
             }
-            self.publish_accepted(send);
+            client_events.push(send.build_event());
         }
+        (self.subscribers).retain_mut(|subscriber| subscriber.publish_events(&client_events));
+        self.is_commit_due |= !self.has_commit_failed && self.should_confirm_restores();
 
         // Callers resume last, so that they find the events and the progress of their commit.
         self.progress_sender.send_replace(self.progress.clone());
@@ -297,6 +324,8 @@ impl Worker {
     fn update_progress(&mut self) {
         self.progress.connection = self.driver.get_connection_state();
         self.progress.credit_error = self.driver.get_credit_error();
+        self.progress.is_fetching_credit = self.driver.is_fetching_credit();
+        self.progress.expects_credit = self.driver.expects_credit();
         self.progress.is_idle = self.driver.is_idle();
         self.progress.transfer_progress_count = self.driver.get_transfer_progress_count();
         self.progress.sync_reports = self.driver.list_sync_reports();
@@ -339,18 +368,6 @@ impl Worker {
         for completion in self.uncommitted_operations.drain(..) {
             completion(Err(error.clone()));
         }
-    }
-
-    fn publish_accepted(&mut self, send: &UncommittedSend) {
-        self.publish_event(&ClientEvent::Accepted {
-            key: send.key.clone(),
-            receipt: send.receipt.clone(),
-        });
-    }
-
-    fn publish_event(&mut self, event: &ClientEvent) {
-        self.subscribers
-            .retain_mut(|subscriber| subscriber.publish_event(event));
     }
 }
 

@@ -186,7 +186,8 @@ impl Client {
         Ok(run_call(self.0.prune(through)).await?)
     }
 
-    /// Returns a stream of the events from now on, which holds up to `capacity` unread ones.
+    /// Returns a stream of the events from now on, which holds up to `capacity` unread ones. Those of one
+    /// commit count as at most a sixteenth of that.
     #[uniffi::method(default(capacity = 4096))]
     pub async fn subscribe_events(&self, capacity: u32) -> Result<EventStream, SorrelError> {
         Ok(EventStream::new(

@@ -233,7 +233,8 @@ async def test_cancelled_waits_lose_no_event(tmp_path):
 async def test_reports_overflow_after_queued_events(tmp_path):
     client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
     stream = await client.subscribe_events(capacity=2)
-    await client.send_batch([OutgoingBlob(data=b"note")] * 5)
+    for _ in range(5):
+        await client.send(b"note")
     await client.shutdown()
     await stream.wait_for_events()
     assert len(stream.take_events()) == 2

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -16,23 +17,37 @@ use sorrel_control::{ControlPlane, ControlRole};
 use sorrel_relay::NodeStatus;
 
 #[derive(Debug)]
-struct StatusCollector(watch::Receiver<Option<NodeStatus>>, Arc<ControlPlane>);
+struct StatusCollector {
+    status: watch::Receiver<Option<NodeStatus>>,
+    control: Arc<ControlPlane>,
+    started_at: Instant,
+}
 
 /// While `/health` answers 200, a rolling restart may go on.
 pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<ControlPlane>) {
     let mut registry = Registry::with_prefix("sorrel_node");
-    registry.register_collector(Box::new(StatusCollector(handle.status.clone(), control)));
+    registry.register_collector(Box::new(StatusCollector {
+        status: handle.status.clone(),
+        control,
+        started_at: Instant::now(),
+    }));
     let is_healthy = move || (handle.status.borrow().as_ref()).is_some_and(NodeStatus::is_healthy);
     sorrel_net::metrics::serve_metrics(listener, registry, is_healthy).await;
 }
 
 impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Some(status) = self.0.borrow().clone() else {
+        let Some(status) = self.status.borrow().clone() else {
             return Ok(());
         };
-        let control_gauges = list_control_gauges(self.1.get_role());
-        for (name, help, value) in list_gauges(&status).into_iter().chain(control_gauges) {
+        let control_gauges = list_control_gauges(self.control.get_role());
+        let uptime_s = self.started_at.elapsed().as_secs();
+        let uptime = ("uptime_seconds", "Time since the process started", uptime_s);
+        for (name, help, value) in list_gauges(&status)
+            .into_iter()
+            .chain(control_gauges)
+            .chain([uptime])
+        {
             let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }

@@ -70,7 +70,7 @@ impl<Service: PushService> Dispatcher<Service> {
         }
     }
 
-    /// Makes the pushes due that wait for a pause.
+    /// Makes the pushes due that wait.
     pub fn flush_queued(&self) {
         self.lock_scheduler().flush_queued(Instant::now());
         self.has_new_request.notify_one();
@@ -113,8 +113,8 @@ impl<Service: PushService> Dispatcher<Service> {
         let is_kept = self.lock_scheduler().finish_push(push, result, now);
         let label = match result {
             PushResult::Accepted => "accepted",
-            PushResult::Gone => "gone",
-            PushResult::Retry(_) if is_kept => "retried",
+            PushResult::Retry(_) | PushResult::NotFound if is_kept => "retried",
+            PushResult::Gone | PushResult::NotFound => "gone",
             PushResult::Retry(_) | PushResult::Rejected => "failed",
         };
         self.metrics.count_push(Service::NAME, label);

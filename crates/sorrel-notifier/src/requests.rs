@@ -99,7 +99,8 @@ impl RequestHandler {
             Admission::Queued => Ok(("queued", Some(NotifierOutcome::Accepted))),
             Admission::Coalesced => Ok(("coalesced", Some(NotifierOutcome::Accepted))),
             Admission::Full => Ok(("unavailable", None)),
-            Admission::Gone => Err(PushRejection::InvalidTicket),
+            // A sender deletes a ticket that is invalid, and this state ends.
+            Admission::Gone => Err(PushRejection::InvalidEndpoint),
         }
     }
 

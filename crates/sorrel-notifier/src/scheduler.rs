@@ -44,6 +44,8 @@ pub(crate) enum PushResult {
     Accepted,
     /// The endpoint no longer exists.
     Gone,
+    /// As `Gone`, but a proxy in front of the service answers so too. Only the last attempt decides.
+    NotFound,
     /// Repeating the push would not help.
     Rejected,
     /// With the least delay before the next attempt.
@@ -155,7 +157,7 @@ impl<Target> Scheduler<Target> {
         None
     }
 
-    /// Returns false if a push that could have succeeded later is dropped.
+    /// Returns false if a failed push is dropped although it is not `Rejected`.
     pub fn finish_push(
         &mut self,
         (key, target): (EndpointKey, Target),
@@ -166,9 +168,15 @@ impl<Target> Scheduler<Target> {
         let has_room = self.endpoints.len() < self.limits.endpoints.get() / 2;
         let endpoint = self.endpoints.get_mut(&key).expect("its push was open");
         let (failure_count, mut is_kept) = (std::mem::take(&mut endpoint.failure_count), true);
+        let can_retry = failure_count + 1 < MAX_ATTEMPT_COUNT;
+        let result = match result {
+            PushResult::NotFound if can_retry => PushResult::Retry(Duration::ZERO),
+            result => result,
+        };
         match result {
             PushResult::Accepted | PushResult::Rejected => {}
-            PushResult::Gone => {
+            PushResult::Gone | PushResult::NotFound => {
+                is_kept = false;
                 self.queued_count -= usize::from(endpoint.queued.take().is_some());
                 if has_room {
                     (endpoint.is_gone, endpoint.blocked_until) = (true, now + GONE_DURATION);
@@ -177,7 +185,6 @@ impl<Target> Scheduler<Target> {
             PushResult::Retry(min_delay) => {
                 let backoff = Duration::from_secs(4u64.pow(failure_count));
                 endpoint.blocked_until = now + backoff.max(min_delay.min(MAX_RETRY_DELAY));
-                let can_retry = failure_count + 1 < MAX_ATTEMPT_COUNT;
                 endpoint.failure_count = (failure_count + 1) * u32::from(can_retry);
                 if endpoint.queued.is_none() {
                     is_kept = can_retry && self.queued_count < self.limits.queued_pushes.get();
@@ -191,14 +198,17 @@ impl<Target> Scheduler<Target> {
         is_kept
     }
 
-    /// Ends every wait for a pause, before the process stops.
+    /// Ends every wait for a pause, the rate limit or a retry, before the process stops.
     pub fn flush_queued(&mut self, now: Instant) {
         self.limits.quiet_period = Duration::ZERO;
-        for key in Vec::from_iter(self.deadlines.iter().map(|(_, key)| *key)) {
-            let endpoint = self.endpoints.get_mut(&key).expect("it has a deadline");
+        for key in Vec::from_iter(self.endpoints.keys().copied()) {
+            let endpoint = self.endpoints.get_mut(&key).expect("it is listed");
             if endpoint.queued.is_some() {
-                endpoint.quiet_at = now;
-                self.update_deadline(key);
+                (endpoint.quiet_at, endpoint.refilled_at) = (now, now);
+                endpoint.blocked_until = now;
+                if endpoint.deadline.is_some() {
+                    self.update_deadline(key);
+                }
             }
         }
     }
@@ -304,6 +314,34 @@ mod tests {
             list_push_times(&request_times, || PushResult::Gone),
             [0, 3_600_001]
         );
+    }
+
+    #[test]
+    fn blocks_an_endpoint_only_after_six_not_found_results() {
+        let mut results = [PushResult::NotFound].into_iter();
+        let get_result = || results.next().unwrap_or(PushResult::Accepted);
+        assert_eq!(list_push_times(&[0, 5000], get_result), [0, 1000, 5000]);
+        let push_times = list_push_times(&[0, 400_000], || PushResult::NotFound);
+        assert_eq!(push_times, [0, 1000, 5000, 21_000, 85_000, 341_000]);
+    }
+
+    #[test]
+    fn flush_starts_pushes_that_the_rate_limit_or_a_retry_delays() {
+        let limits = Limits {
+            endpoint_burst: 1.try_into().unwrap(),
+            ..Limits::default()
+        };
+        for result in [PushResult::Accepted, PushResult::Retry(MAX_RETRY_DELAY)] {
+            let (mut scheduler, now) = (Scheduler::new(limits), Instant::now());
+            scheduler.request_push([0; 16], 1, now);
+            let push = scheduler.start_push(now).unwrap();
+            scheduler.finish_push(push, result, now);
+            scheduler.request_push([0; 16], 2, now);
+            let later = now + Duration::from_secs(5);
+            assert_eq!(scheduler.start_push(later), None);
+            scheduler.flush_queued(later);
+            assert_eq!(scheduler.start_push(later), Some(([0; 16], 2)));
+        }
     }
 
     #[test]

@@ -104,7 +104,7 @@ impl Notifier {
         self.metrics_address
     }
 
-    /// Closes the links, and sends the pushes that wait for a pause.
+    /// Closes the links, and sends the pushes that wait.
     pub async fn shut_down(mut self) {
         self.listeners.shutdown().await;
         let _ = timeout(SHUTDOWN_TIMEOUT, self.handler.services.flush_pushes()).await;

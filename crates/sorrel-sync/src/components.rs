@@ -71,6 +71,8 @@ pub(crate) struct Components {
     pub wallet: Wallet,
     pub registration: Registration,
     pub wake_ups: WakeUps,
+    /// The new and the previous ID of each restore of which no app has learned.
+    pub unreported_restores: Cached<Vec<(DeviceId, DeviceId)>>,
     /// The newest relay key that a gateway has sent.
     relay_key: Cached<Option<SignedRelayKey>>,
     /// The epoch and the own ID for which the components have their peers.
@@ -205,7 +207,7 @@ impl Components {
             self.reader.send_token(&group, context)?;
             self.drive_wake_ups(&group, is_drained, context);
         } else if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
-            self.end_wake_ups(context);
+            self.end_wake_ups(context)?;
         }
         self.wallet.redeem_token(context);
         // The components that wait for a drain take their replies after it.
@@ -334,6 +336,8 @@ impl Components {
         self.wallet.transfer(database, direction)?;
         self.registration.transfer(database, direction)?;
         self.wake_ups.transfer(database, direction)?;
+        self.unreported_restores
+            .transfer(database, Singleton::UnreportedRestores, direction)?;
         self.relay_key
             .transfer(database, Singleton::RelayKey, direction)?;
         self.entered_epoch

@@ -82,6 +82,7 @@ pub(crate) enum Singleton {
     PushRegistration = 24,
     WakeTickets = 25,
     WakeUps = 26,
+    UnreportedRestores = 27,
     Wallet = 30,
     HeadRequests = 40,
     Predecessors = 60,

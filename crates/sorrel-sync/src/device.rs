@@ -95,6 +95,7 @@ struct Committed {
     reported: Reported,
     sync_state: SyncState,
     push_state: PushState,
+    unreported_restores: Vec<(DeviceId, DeviceId)>,
     is_idle: bool,
     has_deferred_uploads: bool,
 }
@@ -270,6 +271,7 @@ impl<S: Storage> Device<S> {
             reported,
             sync_state,
             push_state: self.components.registration.get_state(),
+            unreported_restores: self.components.unreported_restores.clone(),
             is_idle: is_drained && !self.components.is_busy(&self.context),
             has_deferred_uploads: self.components.has_deferred_uploads(),
         };
@@ -378,6 +380,7 @@ impl<S: Storage> Device<S> {
                     SyncState::Draining
                 },
                 push_state: components.registration.get_state(),
+                unreported_restores: components.unreported_restores.clone(),
                 is_idle: false,
                 has_deferred_uploads: false,
             },

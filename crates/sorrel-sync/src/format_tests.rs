@@ -56,6 +56,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         WakeTickets,
         WakeUps,
         HeadRequests,
+        UnreportedRestores,
         Predecessors,
         CommonSeqs,
         UnconfirmedRejection,
@@ -101,6 +102,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
     match singleton {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
+        Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
         Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,

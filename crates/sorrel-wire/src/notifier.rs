@@ -150,7 +150,7 @@ pub enum NotifierOutcome {
 /// Why an endpoint cannot be registered or woken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum PushRejection {
-    /// A URL, token or key is malformed.
+    /// A URL, token or key is malformed. For a wake-up: its service has recently declared it gone.
     #[error("the push endpoint's URL, token or keys are malformed")]
     InvalidEndpoint,
     /// The notifier's operator has not enabled the push service, or not listed the URL's origin.

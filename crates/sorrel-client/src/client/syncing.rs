@@ -56,13 +56,23 @@ impl Client {
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, ClientError> {
         let _lease = ConnectionLease::acquire(self);
         let client = self.with_time_limit(time_limit);
-        let mut drained_sync = None;
+        let (mut drained_sync, mut is_finished) = (None, false);
         let run_sync = async {
             let sync = drained_sync.insert(client.drain_mailbox().await?);
-            client.flush_while_peers_answer(sync).await
+            let progress = client.flush_while_peers_answer(sync).await?;
+            is_finished = true;
+            // The issuer has counted the tokens, and refused copies may need them.
+            match client.wait_for_credit_call().await {
+                Ok(true) => {
+                    is_finished = false;
+                    let progress = client.flush_while_peers_answer(sync).await?;
+                    is_finished = true;
+                    Ok(progress)
+                }
+                _ => Ok::<_, ClientError>(progress),
+            }
         };
         let result = timeout(time_limit, run_sync).await;
-        let is_finished = result.is_ok();
         let progress = result.unwrap_or_else(|_| Ok(self.progress.borrow().clone()))?;
         if let Some(error) = &progress.storage_error {
             return Err(error.clone());
@@ -99,7 +109,10 @@ impl Client {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
             let sync = self.drain_mailbox().await?;
-            let progress = self.wait_until_flushed(&sync).await?;
+            let mut progress = self.wait_until_flushed(&sync).await?;
+            if let Ok(true) = self.wait_for_credit_call().await {
+                progress = self.wait_until_flushed(&sync).await?;
+            }
             match progress.has_deferred_uploads && progress.phase != SyncPhase::Removed {
                 true => Err(ClientError::LowMemory),
                 false => Ok(()),

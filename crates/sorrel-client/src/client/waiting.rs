@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sorrel_sync::{BlobId, BlobState};
+use sorrel_wire::mailbox::RefusalReason;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -28,12 +29,13 @@ impl Client {
 
     /// Waits until `blob` is sent: every recipient's copy of it, and of all earlier blobs, is
     /// stored on a majority of its replicas. Fails with [`ClientError::Refused`] once only refused
-    /// copies remain; the client keeps retrying those. Fails with [`ClientError::LowMemory`] if this
+    /// copies remain, for a lack of credit only if the credit source has failed; the client keeps
+    /// retrying those. Fails with [`ClientError::LowMemory`] if this
     /// client cannot upload it or an earlier blob.
     pub async fn wait_until_sent(&self, blob: impl Into<BlobSelector>) -> Result<(), ClientError> {
         self.limit_time(async {
             let id = self.require_own_blob(blob.into()).await?;
-            self.check_after_each_commit(move |device| {
+            let check_sent = move |device: &mut super::SqliteDevice| {
                 if device.get_blob_state(id)? >= Some(BlobState::Sent) {
                     return Ok(true);
                 }
@@ -49,8 +51,23 @@ impl Client {
                     }
                 }
                 Ok(false)
-            })
-            .await
+            };
+            let mut receiver = self.watch_progress();
+            loop {
+                let expects_credit = receiver.borrow_and_update().expects_credit;
+                let result = self.check_after_each_commit(check_sent).await;
+                let lacks_credit = matches!(
+                    result,
+                    Err(ClientError::Refused {
+                        reason: RefusalReason::NoCredit,
+                        ..
+                    })
+                );
+                if !lacks_credit || !expects_credit {
+                    return result;
+                }
+                receiver.changed().await.map_err(|_| ClientError::Closed)?;
+            }
         })
         .await
     }
@@ -69,6 +86,18 @@ impl Client {
             .await
         })
         .await
+    }
+
+    /// Waits for the end of an open call of the credit source, and returns whether one has brought
+    /// tokens. It does not wait for a call that follows a failure.
+    pub(super) async fn wait_for_credit_call(&self) -> Result<bool, ClientError> {
+        let is_expected =
+            |progress: &Progress| progress.is_fetching_credit && progress.expects_credit;
+        if !is_expected(&self.progress.borrow()) {
+            return Ok(false);
+        }
+        let progress = self.wait_for_progress(|progress| !is_expected(progress));
+        Ok(progress.await?.expects_credit)
     }
 
     pub(super) async fn limit_time<T>(

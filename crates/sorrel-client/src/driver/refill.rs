@@ -103,6 +103,11 @@ impl Refill {
     }
 
     /// A process that exited now would lose the tokens that the issuer has counted.
+    pub fn has_open_call(&self) -> bool {
+        matches!(self.state, State::Fetching { .. } | State::Fetched(_))
+    }
+
+    /// Like [`Self::has_open_call`], within [`MAX_WAIT`].
     pub fn is_busy(&self) -> bool {
         matches!(
             self.state,

@@ -123,8 +123,12 @@ impl PushService for WebPush {
         };
         match send_request(request).await {
             Ok(response) => {
-                let is_gone = matches!(response.status, StatusCode::NOT_FOUND | StatusCode::GONE);
-                response.classify(is_gone.then_some(PushResult::Gone), "")
+                let result = match response.status {
+                    StatusCode::GONE => Some(PushResult::Gone),
+                    StatusCode::NOT_FOUND => Some(PushResult::NotFound),
+                    _ => None,
+                };
+                response.classify(result, "")
             }
             Err(attempt) => attempt,
         }

@@ -87,7 +87,7 @@ async fn reuses_its_provider_token_and_stops_only_for_an_unregistered_device() {
     }
     tokens.dedup();
     assert_eq!(tokens.len(), 1);
-    assert_eq!(harness.wake(&ticket).await, INVALID_TICKET);
+    assert_eq!(harness.wake(&ticket).await, GONE_ENDPOINT);
 }
 
 #[tokio::test]

@@ -102,7 +102,7 @@ async fn posts_a_data_message_and_renews_a_rejected_access_token() {
         request.answer(status, body);
         harness.wait_for_pushes("fcm", result, 1).await;
         let expected = if result == "gone" {
-            INVALID_TICKET
+            GONE_ENDPOINT
         } else {
             ACCEPTED
         };

@@ -21,6 +21,8 @@ use tempfile::TempDir;
 use crate::push_server::PushServer;
 
 pub const ACCEPTED: NotifierOutcome = NotifierOutcome::Accepted;
+pub const GONE_ENDPOINT: NotifierOutcome =
+    NotifierOutcome::Rejected(PushRejection::InvalidEndpoint);
 pub const INVALID_TICKET: NotifierOutcome = NotifierOutcome::Rejected(PushRejection::InvalidTicket);
 
 /// The files of a notifier that allows one push server.

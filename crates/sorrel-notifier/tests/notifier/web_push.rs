@@ -144,7 +144,7 @@ async fn repeats_a_failed_push_and_stops_at_a_gone_endpoint_until_it_registers()
     drop(server.receive_request().await);
     server.receive_request().await.answer(410, Value::Null);
     harness.wait_for_pushes("web_push", "gone", 1).await;
-    assert_eq!(harness.wake(&ticket).await, INVALID_TICKET);
+    assert_eq!(harness.wake(&ticket).await, GONE_ENDPOINT);
 
     harness.register(endpoint).await;
     assert_eq!(harness.wake(&ticket).await, ACCEPTED);

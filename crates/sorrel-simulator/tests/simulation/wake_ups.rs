@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use sorrel_simulator::device::{DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_simulator::device::{
+    DAY, DeviceHandle, HOUR, MINUTE, Presence, RelayLimits, SECOND, Simulation,
+};
 use sorrel_sync::PushState;
 use sorrel_wire::notifier::{PushEndpoint, PushRejection};
 
@@ -307,4 +309,30 @@ fn clone_does_not_revoke_the_ticket_of_its_original() {
     for device in [phone, clone] {
         assert_eq!(simulation.list_inbox(device).last(), blobs.last());
     }
+}
+
+#[test]
+fn wakes_a_device_whose_mailbox_is_limited_by_the_watermark() {
+    let mut simulation = Simulation::from_seed(20);
+    let [sender, phone] = simulation.create_group();
+    register_and_suspend(&mut simulation, &[phone]);
+    simulation.set_relay_limits(RelayLimits {
+        watermark_cells: 0,
+        ..RelayLimits::default()
+    });
+    let blobs = simulation.send_blobs(sender, 1, 200_000);
+    simulation.run_for(10 * MINUTE);
+    assert_eq!(simulation.list_inbox(phone), blobs);
+}
+
+#[test]
+fn device_that_leaves_wakes_the_members() {
+    let mut simulation = Simulation::from_seed(21);
+    let [leaver, phone] = simulation.create_group();
+    register_and_suspend(&mut simulation, &[phone]);
+    simulation.take_wake_up_count(phone);
+    simulation.request_departure(leaver, true).unwrap();
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.take_wake_up_count(phone), 1);
+    assert_eq!(simulation.count_revoked_tickets(), 1);
 }

@@ -39,10 +39,11 @@ impl Components {
     /// The membership component adds it to the roster. It keeps its records, and asks the members for
     /// those that the other copy has taken.
     pub(super) fn continue_as_copy(&mut self, context: &mut Context) -> StorageResult {
-        self.history
-            .record_pruned_by_original(self.identities.get_current_id());
+        let previous_id = self.identities.get_current_id();
+        self.history.record_pruned_by_original(previous_id);
         self.identities
             .push_seed(Secret(context.rng.random()), &mut context.database)?;
+        (self.unreported_restores).push((self.identities.get_current_id(), previous_id));
         self.outbox
             .start_stream(self.identities.get_current_id(), &self.history);
         self.history.forget_heads();

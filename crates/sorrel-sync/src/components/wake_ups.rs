@@ -8,6 +8,9 @@ use super::Components;
 use crate::context::Context;
 use crate::group::Group;
 use crate::identity::DeviceId;
+use crate::roster::Epoch;
+use crate::storage::StorageResult;
+use crate::time::Instant;
 use crate::timers::{Timer, Timers};
 use crate::wake_ups::Cause;
 
@@ -61,14 +64,34 @@ impl Components {
             .update_will(self.registration.get_ticket(), is_announcing, context);
     }
 
-    /// A removed device revokes its ticket, since nothing can wait for it any more.
-    pub(super) fn end_wake_ups(&mut self, context: &mut Context) {
+    /// A removed device revokes its ticket, since nothing can wait for it any more. One that has left
+    /// wakes the members, which no other device knows to do.
+    pub(super) fn end_wake_ups(&mut self, context: &mut Context) -> StorageResult {
+        context.timers.stop(Timer::WakeUp);
+        if let Some(epoch) = self.find_departure_epoch(context)? {
+            for peer_id in self.wake_ups.list_peer_ids() {
+                (self.wake_ups).record_cause(peer_id, Cause::RosterChange, Some(epoch));
+            }
+            self.wake_ups.drive(|_| Instant::default(), context);
+        }
         if self.registration.has_endpoint() {
             self.registration.set_endpoint(None);
         }
         self.registration.poll_call(context);
         self.registration.send_request(true, context);
         self.wake_ups.update_will(None, false, context);
+        Ok(())
+    }
+
+    /// Returns the first epoch without this device, if its own entry has begun that.
+    fn find_departure_epoch(&self, context: &mut Context) -> StorageResult<Option<u64>> {
+        let own_id = self.identities.get_current_id();
+        let listing = self.roster.get_listing(own_id);
+        let Some(number) = listing.and_then(|listing| listing.end_epoch) else {
+            return Ok(None);
+        };
+        let entry = Epoch::load(number, &mut context.database)?.entry;
+        Ok(entry.and_then(|(_, entry)| (entry.body.author == own_id).then_some(number)))
     }
 
     fn record_causes(
@@ -89,7 +112,15 @@ impl Components {
             self.outbox.get_stored_refusal(peer_id),
             self.transfers.get_refusal(peer_id),
         ]
-        .contains(&Some(RefusalReason::MailboxQuota));
+        .into_iter()
+        .flatten()
+        // Above its watermark, a relay lowers the quota of every mailbox.
+        .any(|reason| {
+            matches!(
+                reason,
+                RefusalReason::MailboxQuota | RefusalReason::RelayFull
+            )
+        });
         let mut record = |cause, value| self.wake_ups.record_cause(peer_id, cause, value);
         record(Cause::Blobs, has_unacknowledged.then_some(uploaded_count));
         record(Cause::FullMailbox, is_full.then_some(0));

@@ -1,6 +1,6 @@
 //! The app's roster changes. Each needs the relay, so a call only stores it.
 
-use super::Device;
+use super::{Device, Event};
 use crate::changes::{ChangeState, RejectedChange};
 use crate::components::{Components, SyncState};
 use crate::error::DeviceError;
@@ -87,6 +87,24 @@ impl<S: Storage> Device<S> {
     ) -> Result<Vec<RejectedChange>, DeviceError> {
         self.transact(|components, _| {
             Ok(components.changes.take_rejections(id, &components.roster))
+        })
+    }
+
+    /// Lists the [`Event::Restored`] of any process, as of the last commit, until they are confirmed.
+    pub fn list_unreported_restores(&self) -> Vec<Event> {
+        let restores = self.committed.unreported_restores.iter();
+        Vec::from_iter(restores.map(|&(device_id, previous_id)| Event::Restored {
+            device_id,
+            previous_id,
+        }))
+    }
+
+    /// Records that the app has got the events of [`Self::list_unreported_restores`].
+    pub fn confirm_restores(&mut self) -> Result<(), DeviceError> {
+        let confirmed = self.committed.unreported_restores.clone();
+        self.transact(|components, _| {
+            (components.unreported_restores).retain(|restore| !confirmed.contains(restore));
+            Ok(())
         })
     }
 

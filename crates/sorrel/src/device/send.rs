@@ -12,6 +12,7 @@ use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES, SendRecei
 use super::arguments::SendArguments;
 use super::syncing::{
     ProgressDisplay, flush_before_exit, flush_device, run_until_interrupt, run_until_stall,
+    wait_for_credit_command,
 };
 use crate::output::print_line;
 
@@ -43,7 +44,9 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
         // The blob is sent either way, and unsent acknowledgments stay due.
         flush_before_exit(client).await;
         drop(display);
-        print_line(format_args!("sent seq={seq}"))
+        print_line(format_args!("sent seq={seq}"))?;
+        wait_for_credit_command(client, timeout).await;
+        Ok(())
     };
     arguments.device.run_with_client(command).await
 }

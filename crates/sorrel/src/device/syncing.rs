@@ -57,6 +57,14 @@ pub async fn flush_before_exit(client: &Client) {
     let _ = tokio::time::timeout(EXIT_FLUSH_TIMEOUT, flush).await;
 }
 
+/// Gives an open `--credit-command` up to `timeout`, because the backend has counted its tokens.
+pub async fn wait_for_credit_command(client: &Client, timeout: Duration) {
+    let mut progress = client.watch_progress();
+    let end = progress.wait_for(|progress| !progress.is_fetching_credit);
+    let wait = async { Ok(tokio::time::timeout(timeout, end).await.is_ok()) };
+    let _ = run_until_interrupt(wait).await;
+}
+
 /// Returns whether a command that does not need the relay should stop trying.
 pub fn is_unreachable(error: &ConnectError) -> bool {
     !matches!(error, ConnectError::Overloaded { .. })
