@@ -67,11 +67,10 @@ def test_rolling_upgrade_from_the_previous_release(root, previous_release, timeo
     assert sorted(tablet_session.list_blobs()) == sorted([*notes, b"from the new release"])
 
 
-@pytest.mark.known_issue("10.1")
-def test_restored_backup_is_not_falsely_synced(root, first_release, has_trigger):
+def test_restored_backup_is_not_falsely_synced(root, first_release, has_trigger, timeout_s):
     cluster = Cluster(root, program=first_release).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
-    backup = laptop.copy_directory("backup")
+    phone_id, backup = phone.get_id(), laptop.copy_directory("backup")
     phone.send_blobs(NOTES)
     if has_trigger:
         laptop.receive_inbox()
@@ -79,6 +78,9 @@ def test_restored_backup_is_not_falsely_synced(root, first_release, has_trigger)
     cluster.upgrade_program()
 
     assert_complete_or_told(backup, NOTES)
+    assert backup.run_command("remove", phone_id, check=False).returncode != 0
+    with Session(phone), Session(backup) as session:
+        assert session.wait_for_event("synced", timeout_s) and session.list_blobs() == NOTES
 
 
 @pytest.mark.known_issue("10.2")

@@ -10,6 +10,7 @@ mod probes;
 mod receive;
 mod recovery;
 mod statuses;
+mod upgrade;
 mod wake_ups;
 
 use std::sync::Arc;
@@ -270,6 +271,12 @@ impl Components {
                         .iterate_peer_ids()
                         .filter(|&id| head_requests.has_gap(id)),
                 );
+                let awaited_ids = self.import.get_awaited_ids();
+                silent_ids.extend(
+                    group
+                        .iterate_peer_ids()
+                        .filter(|id| awaited_ids.contains(id)),
+                );
                 if silent_ids.is_empty() {
                     silent_ids.extend(self.iterate_awaited_recoveries());
                 }
@@ -368,6 +375,7 @@ impl Components {
     /// Returns whether this device knows of every blob that it is owed, once it is drained.
     fn knows_heads(&self) -> bool {
         self.history.has_heads()
+            && self.import.get_awaited_ids().is_empty()
             && !self.repair.is_mailbox_lost()
             && !self.reassembly.head_requests.has_any_gap()
     }
@@ -417,6 +425,7 @@ impl Components {
         }
         self.replay
             .drive(&mut self.roster, &self.identities, context)?;
+        is_new_drain |= self.abandon_confirmation(group, context)?;
         let has_inventory = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
         if group.iterate_peer_ids().all(has_inventory) {
             // The gaps that the last inventory has revealed are reported at once.

@@ -88,6 +88,7 @@ pub(crate) enum Singleton {
     Predecessors = 60,
     CommonSeqs = 61,
     UnconfirmedRejection = 62,
+    AwaitedConfirmations = 110,
     Holdings = 50,
     SparedCopies = 51,
     UnreportedRejections = 52,

@@ -32,7 +32,7 @@ use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::history::History;
 use crate::identities::Identities;
-use crate::identity::{Identity, Secret, derive_read_key};
+use crate::identity::{DeviceId, Identity, Secret, derive_read_key};
 use crate::membership::get_slot_value;
 use crate::reader::{Delivery, Subscription, TokenSession};
 use crate::request::Requests;
@@ -44,6 +44,8 @@ use crate::timing::FAILURE_BACKOFF;
 #[derive(Default)]
 pub(crate) struct Import {
     stored: Cached<StoredImport>,
+    /// While the imported heads are unconfirmed: the peers of version 1 that have not answered.
+    awaited_ids: Cached<BTreeSet<DeviceId>>,
     /// With the generation of its mailbox.
     subscription: Option<(u32, Subscription)>,
     /// The drain of this generation is being repeated.
@@ -86,6 +88,11 @@ pub(crate) enum ImportOutcome {
     ForeignToken,
 }
 
+/// Returns whether the log of `roster` has begun with an import. A new group begins with one member.
+pub(crate) fn is_imported_group(roster: &Roster) -> bool {
+    roster.get_epoch().is_some() && roster.iterate_members_of(0).nth(1).is_some()
+}
+
 impl Import {
     fn new(backlog: Backlog, generations: BTreeSet<u32>) -> Self {
         let stored = Cached::new(StoredImport {
@@ -100,6 +107,8 @@ impl Import {
     }
 
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.awaited_ids
+            .transfer(database, Singleton::AwaitedConfirmations, direction)?;
         self.stored.transfer(database, Singleton::Import, direction)
     }
 
@@ -116,6 +125,23 @@ impl Import {
     /// Returns whether this device has skipped a first entry, which other members may have followed.
     pub fn has_conflict(&self) -> bool {
         self.stored.attempt > 0
+    }
+
+    pub fn get_awaited_ids(&self) -> &BTreeSet<DeviceId> {
+        &self.awaited_ids
+    }
+
+    /// Makes the heads unconfirmed, unless `peer_ids` is empty.
+    pub fn await_confirmation(&mut self, peer_ids: BTreeSet<DeviceId>) {
+        if *self.awaited_ids != peer_ids {
+            *self.awaited_ids = peer_ids;
+        }
+    }
+
+    /// Records a full status of `peer_id`. Returns whether every awaited peer has sent one.
+    pub fn record_answer(&mut self, peer_id: DeviceId) -> bool {
+        self.awaited_ids.remove(&peer_id);
+        self.awaited_ids.is_empty()
     }
 
     pub fn drive(
@@ -135,7 +161,20 @@ impl Import {
             let Some(epoch) = self.find_first_epoch(identity, inputs.roster, context)? else {
                 return Ok(ImportOutcome::Progressed);
             };
+            let is_removed = |&id: &DeviceId| {
+                (inputs.roster.get_listing(id)).is_some_and(|listing| listing.end_epoch.is_some())
+            };
+            let member_ids = inputs.roster.iterate_members().map(|(id, _)| id);
+            let mut peer_ids = BTreeSet::from_iter(member_ids.chain(epoch.iterate_member_ids()));
+            peer_ids.retain(|id| *id != identity.device_id && !is_removed(id));
             epoch.apply(identity.device_id, &mut inputs, context)?;
+            // A copy has no heads, whatever its stored statuses say.
+            if inputs.identities.get_all().len() > 1 {
+                inputs.history.forget_heads();
+            }
+            if inputs.history.has_heads() {
+                self.await_confirmation(peer_ids);
+            }
         }
         self.stored.backlog = None;
         Ok(ImportOutcome::Progressed)

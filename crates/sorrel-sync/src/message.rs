@@ -129,7 +129,8 @@ pub(crate) struct Inventory {
     /// If it is false, the recipient's statuses name its queued records too.
     pub has_heads: bool,
     /// The epoch of its last loss of unknown size, which a new device then reports too. Without
-    /// `has_heads`, the two highest values stand for [`HeadsState::Recovering`].
+    /// `has_heads`, the two highest values stand for [`HeadsState::Recovering`], and
+    /// [`UNCONFIRMED_HEADS_VALUE`] for [`HeadsState::Unconfirmed`].
     pub lost_history_epoch: Option<u64>,
     /// For a recipient that needs the heads: the devices that have had a copy, also without a stream.
     pub copied_ids: Vec<DeviceId>,
@@ -140,6 +141,8 @@ pub(crate) struct Inventory {
     /// Wakes the sender, if it has a push endpoint.
     pub wake_ticket: Option<WakeTicket>,
 }
+
+const UNCONFIRMED_HEADS_VALUE: u64 = 1 << 63;
 
 /// What [`Inventory::has_heads`] and [`Inventory::lost_history_epoch`] say.
 #[derive(Clone, Copy)]
@@ -152,6 +155,9 @@ pub(crate) enum HeadsState {
         /// It knows of all that the former members had sent, and has reported no loss of unknown size.
         covers_former_members: bool,
     },
+    /// The sender has the heads of format version 1, and may be a backup. A device of 0.2.0 reads this
+    /// as `Missing`.
+    Unconfirmed,
     Missing,
 }
 
@@ -181,6 +187,7 @@ impl HeadsState {
             Self::Recovering {
                 covers_former_members,
             } => (false, Some(u64::MAX - u64::from(covers_former_members))),
+            Self::Unconfirmed => (false, Some(UNCONFIRMED_HEADS_VALUE)),
             Self::Missing => (false, None),
         }
     }
@@ -190,6 +197,7 @@ impl Inventory {
     pub fn decode_heads_state(&self) -> HeadsState {
         match (self.has_heads, self.lost_history_epoch) {
             (true, lost_history_epoch) => HeadsState::Complete { lost_history_epoch },
+            (false, Some(UNCONFIRMED_HEADS_VALUE)) => HeadsState::Unconfirmed,
             (false, Some(value)) if value >= u64::MAX - 1 => HeadsState::Recovering {
                 covers_former_members: value < u64::MAX,
             },

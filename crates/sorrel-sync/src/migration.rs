@@ -16,7 +16,8 @@ pub(crate) const MIN_READABLE_VERSION: u32 = 2;
 ///
 /// It runs before the protocol step of every commit, until one has written. The app's calls of that
 /// transaction precede it. Its memory and its writes must not grow with the number of blobs.
-pub(crate) fn migrate_components(_: &mut Components, _: &mut Context) -> StorageResult {
+pub(crate) fn migrate_components(components: &mut Components, _: &mut Context) -> StorageResult {
+    components.migrate_imported_heads();
     Ok(())
 }
 

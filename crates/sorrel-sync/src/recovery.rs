@@ -24,7 +24,8 @@ pub(crate) struct StoredRecovery {
     complete_epoch: u64,
     /// The devices that have sent a full status since the loss.
     answered_ids: BTreeSet<DeviceId>,
-    /// The peers whose newest full status of this epoch is [`HeadsState::Recovering`].
+    /// The peers whose newest full status of this epoch is [`HeadsState::Recovering`] or
+    /// [`HeadsState::Unconfirmed`].
     recovering_ids: BTreeSet<DeviceId>,
 }
 
@@ -59,7 +60,7 @@ impl Recovery {
             HeadsState::Recovering {
                 covers_former_members,
             } => covers_former_members,
-            HeadsState::Missing => false,
+            HeadsState::Unconfirmed | HeadsState::Missing => false,
         };
         if covers_former_members {
             stored.complete_epoch = epoch;
@@ -68,7 +69,10 @@ impl Recovery {
 
     /// Records the `state` in the newest full status of `peer_id`.
     pub fn record_peer_state(&mut self, peer_id: DeviceId, state: HeadsState) {
-        if matches!(state, HeadsState::Recovering { .. }) {
+        if matches!(
+            state,
+            HeadsState::Recovering { .. } | HeadsState::Unconfirmed
+        ) {
             self.stored.recovering_ids.insert(peer_id);
         } else if self.stored.recovering_ids.contains(&peer_id) {
             self.stored.recovering_ids.remove(&peer_id);

@@ -47,6 +47,7 @@ impl Components {
         self.outbox
             .start_stream(self.identities.get_current_id(), &self.history);
         self.history.forget_heads();
+        self.import.await_confirmation(Default::default());
         // A member's heads cover a lost mailbox too. The original's tokens say nothing about this copy.
         self.repair.set_mailbox_lost(false);
         self.reader.clear_checkpoint();

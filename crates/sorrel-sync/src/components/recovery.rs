@@ -75,6 +75,8 @@ impl Components {
                 covers_former_members: lost_history_epoch.is_none()
                     && self.recovery.covers_former_members(&self.roster),
             }
+        } else if !self.import.get_awaited_ids().is_empty() {
+            HeadsState::Unconfirmed
         } else if head_requests.is_asking(peer_id, group.epoch) {
             HeadsState::Missing
         } else {

@@ -146,6 +146,7 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult {
         if let Some(inventory) = &status.inventory {
+            self.apply_confirmation(sender, inventory.decode_heads_state(), source, context)?;
             self.apply_inventory(sender, inventory, source, context)?;
         }
         self.apply_report(sender, &status.report, source, context)?;

@@ -139,6 +139,10 @@ impl FirstEpoch {
         })
     }
 
+    pub fn iterate_member_ids(&self) -> impl Iterator<Item = DeviceId> {
+        self.members.keys().copied()
+    }
+
     /// Returns the steps that this device completes, in order, before it follows or skips the epoch.
     pub fn build_steps(
         &self,

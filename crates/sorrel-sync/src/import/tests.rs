@@ -1,6 +1,7 @@
 //! Groups of version 1 whose members disagree when they are upgraded.
 
 pub(crate) mod builder;
+mod confirmation;
 mod fixtures;
 
 use std::collections::BTreeSet;
@@ -187,13 +188,13 @@ fn delivers_only_records_that_removal_keeps() {
     upload_record(relay, route, head, "after the removal");
     upload_record(relay, route, first, "with a kept number");
     let removal = sign_removal_with_head(&remover, &removed, head);
-    upload_status(relay, [&remover, &dormant_device], &[], &[removal]);
+    let mut entries = found_group(&[&remover, &dormant_device, &removed]);
+    entries.push(removal);
+    upload_status(relay, [&remover, &dormant_device], &[], &entries[3..]);
 
-    let mut dormant_device = upgrade_device(
-        relay,
-        &dormant_device,
-        &found_group(&[&remover, &dormant_device, &removed]),
-    );
+    let mut dormant_device = upgrade_device(relay, &dormant_device, &entries[..3]);
+    let mut remover = upgrade_device(relay, &remover, &entries);
+    relay.run_devices(&mut [&mut dormant_device, &mut remover]);
 
     assert_eq!(
         dormant_device.list_blobs_from(removed.device_id),
@@ -261,12 +262,16 @@ fn delivers_kept_records_around_gap_and_reports_it() {
     );
     let (sender, first_seq, last_seq) = (removed.device_id, 2, 2);
     assert_eq!(
-        dormant_device.list_inbox()[1],
-        InboxContent::Lost {
-            sender,
-            first_seq,
-            last_seq
-        }
+        dormant_device.list_inbox()[1..3],
+        [
+            // No member has confirmed its heads.
+            InboxContent::LostHistory,
+            InboxContent::Lost {
+                sender,
+                first_seq,
+                last_seq
+            }
+        ]
     );
 }
 

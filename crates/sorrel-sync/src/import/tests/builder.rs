@@ -128,11 +128,27 @@ pub fn upload_status(
     heads: &[Position],
     entries: &[Entry],
 ) {
+    upload_status_message(relay, [sender, recipient], false, heads, entries);
+}
+
+/// Uploads a full status of a sender that has no records.
+pub fn upload_full_status(relay: &mut TestRelay, route: [&Identity; 2]) {
+    upload_status_message(relay, route, true, &[], &[]);
+}
+
+fn upload_status_message(
+    relay: &mut TestRelay,
+    [sender, recipient]: [&Identity; 2],
+    is_full: bool,
+    heads: &[Position],
+    entries: &[Entry],
+) {
     let summaries = heads
         .iter()
         .map(|head| (sender.device_id, head, None::<()>));
     let content = [
-        vec![0; 37],
+        vec![0, 0, is_full.into()],
+        vec![0; 34],
         codec::encode(&Vec::from_iter(summaries)),
         vec![0; 2],
         codec::encode(entries),

@@ -1,0 +1,124 @@
+//! Imported devices that may be backups, and the members that confirm their heads.
+
+use super::*;
+use crate::database::{Key, Singleton, Table};
+use crate::{ChangeState, Rejection, Storage};
+
+#[track_caller]
+fn assert_waits_for(process: &TestDevice, members: &[&Identity]) {
+    let silent_ids = BTreeSet::from_iter(members.iter().map(|member| member.device_id));
+    let expected = SyncState::Waiting {
+        missing: 0,
+        silent_members: silent_ids.into_iter().collect(),
+    };
+    assert_eq!(process.device.get_sync_state(), expected);
+}
+
+#[test]
+fn waits_for_member_and_fetches_what_original_has_taken() {
+    let ([restored, peer, sender], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&restored, &peer, &sender]);
+    upload_record(relay, [&sender, &peer], START, "taken");
+    let mut process = upgrade_device(relay, &restored, &entries);
+    assert_waits_for(&process, &[&peer, &sender]);
+
+    let change_id = (process.device.remove_device(peer.device_id, false)).unwrap();
+    relay.run_devices(&mut [&mut process]);
+    assert!(matches!(
+        process.device.get_change_state(change_id).unwrap(),
+        Some(ChangeState::Rejected(Rejection::MissingBlobs { .. }))
+    ));
+    let mut peer = upgrade_device(relay, &peer, &entries);
+    relay.run_devices(&mut [&mut process, &mut peer]);
+
+    assert_eq!(process.list_inbox().len(), 1);
+    assert_eq!(process.list_blobs_from(sender.device_id), ["taken"]);
+    for process in [process, peer] {
+        let state = process.device.get_sync_state();
+        assert_eq!(state, SyncState::Synced { members: 3 });
+    }
+}
+
+#[test]
+fn syncs_group_of_one_by_itself() {
+    let ([member, removed], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let mut entries = found_group(&[&member, &removed]);
+    entries.push(sign_remove(&member, &removed, &[]));
+
+    let mut process = upgrade_device(relay, &member, &entries);
+
+    assert_one_group(relay, &mut [&mut process]);
+    assert_eq!(process.list_inbox(), []);
+}
+
+#[test]
+fn serves_new_device_without_confirming_it_and_reports_forced_removal() {
+    let ([member, dormant_device], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&member, &dormant_device]);
+    let mut process = upgrade_device(relay, &member, &entries);
+    let mut added = relay.create_device(false);
+    let code = added.device.get_link_code().unwrap();
+    process.device.add_device(&code, true).unwrap();
+    process.device.send(None, "note".into()).unwrap();
+
+    relay.run_devices(&mut [&mut process, &mut added]);
+
+    assert_eq!(added.list_blobs_from(member.device_id), ["note"]);
+    let mut events = process.events.iter();
+    assert!(events.any(|event| matches!(event, Event::Sent { .. })));
+    assert_waits_for(&process, &[&dormant_device]);
+    assert_waits_for(&added, &[&dormant_device]);
+
+    (process.device.remove_device(dormant_device.device_id, true)).unwrap();
+    assert_one_group(relay, &mut [&mut process, &mut added]);
+    for process in [&mut process, &mut added] {
+        assert!(process.list_inbox().contains(&InboxContent::LostHistory));
+    }
+}
+
+#[test]
+fn reports_no_loss_if_every_member_answers_without_heads() {
+    let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let mut founder = upgrade_device(relay, &founder, &found_group(&[&founder, &added]));
+    let mut added = upgrade_device(relay, &added, &[]);
+
+    assert_one_group(relay, &mut [&mut founder, &mut added]);
+
+    assert_eq!(founder.list_inbox(), []);
+    assert_eq!(added.list_inbox().len(), 1);
+}
+
+#[test]
+fn copy_takes_no_heads_from_status_of_version_1() {
+    let ([owner, peer], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&owner, &peer]);
+    upload_record(relay, [&peer, &owner], START, "taken");
+    upgrade_device(relay, &owner, &entries);
+    upload_full_status(relay, [&peer, &owner]);
+
+    let copy = upgrade_device(relay, &owner, &entries);
+
+    assert!(matches!(copy.events[0], Event::Restored { .. }));
+    let state = copy.device.get_sync_state();
+    assert!(matches!(state, SyncState::Waiting { .. }), "{state:?}");
+}
+
+#[test]
+fn waits_for_member_after_import_by_previous_release() {
+    let ([owner, peer], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&owner, &peer]);
+    let mut storage = build_storage(&owner, &entries, &[]);
+    upgrade_storage(relay, &storage);
+    let key = Key::from(Singleton::AwaitedConfirmations);
+    storage.delete(&key).unwrap();
+    let version = sorrel_wire::codec::encode(&2u32);
+    (storage.put(&Key::new(Table::Version), version.into())).unwrap();
+    storage.commit().unwrap();
+
+    let mut process = upgrade_storage(relay, &storage);
+
+    assert_waits_for(&process, &[&peer]);
+    let mut peer = upgrade_device(relay, &peer, &entries);
+    assert_one_group(relay, &mut [&mut process, &mut peer]);
+}
