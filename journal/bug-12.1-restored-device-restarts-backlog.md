@@ -1,13 +1,34 @@
 # 12.1 A restored device reads its original's backlog from the start at every connection
 
-Open.
+## Found by
 
-**Found by** a model that tested the clients.
+A model that tested the clients.
 
-**Symptom.** After 10 syncs of 10 s and 48.7 MB, 0 of 8,001 blobs were in the inbox.
+## Symptom
 
-**Cause**, read from the source. A copy never acks the old mailbox and has no position in it, so it moves on only when one subscription reaches the end (`reader/subscription.rs`).
+After 10 syncs of 10 s and 48.7 MB, 0 of 8,001 blobs were in the inbox.
 
-**Attempt.** None yet.
+## Cause
 
-**Test.** `test_restored_device_continues_its_backlog_in_the_next_sync` in `regressions/tests/test_short_syncs.py`, an expected failure.
+A copy never acks the old mailbox and has no position in it, so it moves on only when one subscription reaches the end (`reader/subscription.rs`).
+
+## Fix
+
+An *ordered* subscription (`ReadAuthorization::OrderedProof`) seals, and pushes the cells after a position in a fixed order. The copy stores the position with
+the cells (`reader/position.rs`). Every cell that is ever confirmed precedes the sealing majority read, so none appears behind the position later.
+
+| Rejected | Why |
+|---|---|
+| Ack in the old mailbox | The original may be alive. |
+| Skip that mailbox, and repair | It may have the only copy, and holders may sleep. |
+| Send the IDs that were read | The upload grows to 1 MiB per sync. |
+
+## Cost
+
+One appended variant in the sealed subscribe request, and one between pods. A copy of 0.3.0 needs nodes of 0.3.0. One singleton in `device-entries` 3.
+A copy that drains a mailbox of 0.1.0 still has no position, because those cannot be sealed.
+
+## Test
+
+`short_syncs::restored_device_continues_the_backlog_of_its_original`, `drains::ordered_subscription_continues_after_any_cell`, and
+`test_restored_device_continues_its_backlog_in_the_next_sync`.

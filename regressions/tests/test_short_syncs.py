@@ -25,7 +25,6 @@ def create_restored_pair(cluster, is_restored):
     return laptop, backup if is_restored else phone
 
 
-@pytest.mark.known_issue("12.1")
 def test_restored_device_continues_its_backlog_in_the_next_sync(root, has_trigger):
     laptop, phone = create_restored_pair(Cluster(root).start_all(), has_trigger)
     laptop.send_blobs(create_notes(2000))
@@ -38,7 +37,6 @@ def test_restored_device_continues_its_backlog_in_the_next_sync(root, has_trigge
     assert any(outcome["is_synced"] for outcome in outcomes)
 
 
-@pytest.mark.known_issue("20.10")
 def test_restored_device_drains_a_mailbox_of_over_65536_cells(root, has_trigger, timeout_s):
     cluster = Cluster(root, options=["--mailbox-quota", "128MiB"]).start_all()
     laptop, phone = create_restored_pair(cluster, is_restored=True)

@@ -245,7 +245,11 @@ impl GatewaySession {
         // Its client chooses the shard, so it must not store anything there.
         let is_version_1 = matches!(request.authorization, ReadAuthorization::Version1Key(_));
         let may_seal = is_reserved && !is_version_1;
-        if request.should_seal && !may_seal || !request.authorization.is_valid() {
+        let position = request.authorization.get_position();
+        if position.is_some() && !request.should_seal
+            || request.should_seal && !may_seal
+            || !request.authorization.is_valid()
+        {
             return Err(Failure::Malformed);
         }
         let subscription = OpenSubscription {
@@ -265,7 +269,7 @@ impl GatewaySession {
             credit_cells: request.credit_cells,
             should_seal: request.should_seal,
         };
-        Ok(GatewayRequest::Subscribe(tag, request))
+        Ok(GatewayRequest::from_subscription(tag, request, position))
     }
 
     fn end_subscription(&mut self, tag: Tag, output: &mut SessionOutput) {

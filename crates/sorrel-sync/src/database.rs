@@ -90,6 +90,7 @@ pub(crate) enum Singleton {
     UnconfirmedRejection = 62,
     AwaitedConfirmations = 110,
     Holdings = 50,
+    ReadPosition = 70,
     SparedCopies = 51,
     UnreportedRejections = 52,
     Recovery = 90,

@@ -62,6 +62,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         UnconfirmedRejection,
         AwaitedConfirmations,
         Holdings,
+        ReadPosition,
         SparedCopies,
         UnreportedRejections,
         Recovery,
@@ -119,6 +120,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::CommonSeqs => Fixtures::assert_samples::<BTreeMap<RecordId, u64>>,
         Singleton::UnconfirmedRejection => {
             Fixtures::assert_samples::<Option<(ChangeId, Rejection)>>
+        }
+        Singleton::ReadPosition => {
+            Fixtures::assert_samples::<Option<(u64, DeviceId, sorrel_wire::CellId)>>
         }
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,

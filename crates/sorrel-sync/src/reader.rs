@@ -4,6 +4,7 @@
 
 mod credit_window;
 mod markers;
+mod position;
 mod subscription;
 mod tokens;
 
@@ -14,6 +15,7 @@ use sorrel_wire::ReadAuthorization;
 use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
 
 use self::markers::Markers;
+use self::position::StoredPosition;
 pub(crate) use self::subscription::{Delivery, Subscription};
 pub(crate) use self::tokens::TokenSession;
 use crate::context::Context;
@@ -33,6 +35,7 @@ use crate::timing::{FAILURE_BACKOFF, UPLOAD_TOKEN_DELAY};
 pub(crate) struct Reader {
     stored: Cached<StoredReader>,
     open: Option<(Source, Subscription)>,
+    position: StoredPosition,
     markers: Option<Markers>,
     backoff: Backoff,
     /// Only a subscription that opens from now on counts as a drain.
@@ -101,6 +104,7 @@ pub(crate) struct Ticket(u64);
 
 impl Reader {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.position.transfer(database, direction)?;
         self.heads_epoch
             .transfer(database, Singleton::HeadsEpoch, direction)?;
         self.sent_token_epoch
@@ -211,7 +215,14 @@ impl Reader {
             }
             self.is_continuous = true;
         }
-        if matches!(delivery, Delivery::ForeignToken) || !is_own && subscription.has_unacked_cells()
+        if let Delivery::Cells(cells) = &delivery
+            && let Some(write_key) = subscription.get_ordering_key()
+        {
+            self.position.advance(source, write_key, cells);
+        }
+        // Another process may have found that this storage is a copy.
+        if matches!(delivery, Delivery::ForeignToken)
+            || !is_own && subscription.get_ordering_key().is_none()
         {
             self.open = None;
             context.session.unsubscribe();
@@ -266,7 +277,12 @@ impl Reader {
             && let Some(owner) = identities.find_newest(|id| id == source.owner_id)
         {
             let proof = Epoch::load(source.epoch, &mut context.database)?.prove_ownership(owner);
-            let (authorization, epoch) = (ReadAuthorization::Proof(proof), Some(source.epoch));
+            let is_own = owner.device_id == identities.get_current_id();
+            let authorization = match is_own {
+                true => ReadAuthorization::Proof(proof),
+                false => ReadAuthorization::OrderedProof(proof, self.position.find_start(source)),
+            };
+            let epoch = Some(source.epoch);
             let subscription =
                 Subscription::open(owner, authorization, epoch, source.is_final, context);
             self.open = Some((source, subscription));
@@ -277,7 +293,6 @@ impl Reader {
             self.has_skipped_checkpoint = !self.is_continuous
                 && !source.is_final
                 && checkpoint.is_some_and(|checkpoint| checkpoint.get_epoch() < source.epoch);
-            let is_own = owner.device_id == identities.get_current_id();
             self.markers
                 .take_if(|markers| markers.source != source || !is_own || is_sync_requested);
             if self.markers.is_none() && is_own {

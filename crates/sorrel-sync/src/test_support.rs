@@ -79,6 +79,8 @@ struct Subscription {
     push_chain: PushChain,
     mailbox_id: MailboxId,
     pushed_ids: BTreeSet<CellId>,
+    /// The mailbox's write key and the start, if it is ordered.
+    order: Option<(sorrel_wire::WriteKey, sorrel_wire::ReadPosition)>,
     credit_cells: usize,
     /// The last push that had no cells.
     last_report: Option<Push>,
@@ -231,7 +233,8 @@ impl TestRelay {
                 let (channel, request_nonce) = (accept(header), sealed.nonce);
                 let request: SubscribeRequest = channel.open(Context::Subscribe, sealed).unwrap();
                 assert!(request.authorization.is_valid());
-                let mailbox_id = request.authorization.derive_write_key().derive_mailbox_id();
+                let write_key = request.authorization.derive_write_key();
+                let mailbox_id = write_key.derive_mailbox_id();
                 self.mailboxes.entry(mailbox_id).or_default().is_sealed |= request.should_seal;
                 process.subscription = Some(Subscription {
                     tag,
@@ -240,6 +243,7 @@ impl TestRelay {
                     push_chain: PushChain::new(request_nonce),
                     mailbox_id,
                     pushed_ids: BTreeSet::new(),
+                    order: (request.authorization.get_position()).map(|start| (write_key, start)),
                     credit_cells: request.credit_cells as usize,
                     last_report: None,
                 });
@@ -315,8 +319,15 @@ impl TestRelay {
         };
         let mailbox = &self.mailboxes[&subscription.mailbox_id];
         let max_cell_count = MAX_PUSH_CELLS.max(mailbox.cells.len() / 16).min(128);
-        let cells = mailbox.cells.values();
-        let cells = cells.filter(|cell| subscription.pushed_ids.insert(cell.id));
+        let mut cells = Vec::from_iter(mailbox.cells.values());
+        if let Some((write_key, start)) = &subscription.order {
+            let start_rank = start.after.map(|cell_id| write_key.rank_cell(cell_id));
+            cells.retain(|cell| Some(write_key.rank_cell(cell.id)) > start_rank);
+            cells.sort_by_cached_key(|cell| write_key.rank_cell(cell.id));
+        }
+        let cells = cells
+            .into_iter()
+            .filter(|cell| subscription.pushed_ids.insert(cell.id));
         let cells = cells.take(max_cell_count.min(subscription.credit_cells));
         let cells = Vec::from_iter(cells.cloned());
         subscription.credit_cells -= cells.len();

@@ -77,6 +77,17 @@ pub enum ReadAuthorization {
     /// Like `Key`, for a mailbox that version 1 of the protocol has filled. It is stored under its
     /// plain ID, where no later write can reach it.
     Version1Key(ReadKey),
+    /// Like `Proof`, for an *ordered* subscription, which must seal. It pushes the cells after the
+    /// position by ascending [`WriteKey::rank_cell`], and needs no acks. So a reader that may not ack
+    /// continues after the last cell that it has stored, and misses none that is ever confirmed.
+    OrderedProof(ReadProof, ReadPosition),
+}
+
+/// Where an [ordered subscription](ReadAuthorization::OrderedProof) starts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPosition {
+    /// The last cell that an earlier one has pushed.
+    pub after: Option<CellId>,
 }
 
 /// Proves the ownership of a mailbox that was derived from a [`WriteSecret`].
@@ -95,7 +106,17 @@ impl ReadAuthorization {
     pub fn derive_write_key(&self) -> WriteKey {
         match self {
             Self::Key(read_key) | Self::Version1Key(read_key) => read_key.derive_write_key(),
-            Self::Proof(proof) => proof.write_secret.derive_write_key(&proof.reader_key),
+            Self::Proof(proof) | Self::OrderedProof(proof, _) => {
+                proof.write_secret.derive_write_key(&proof.reader_key)
+            }
+        }
+    }
+
+    /// Returns the start of an ordered subscription, and `None` for any other.
+    pub fn get_position(&self) -> Option<ReadPosition> {
+        match self {
+            Self::OrderedProof(_, position) => Some(*position),
+            _ => None,
         }
     }
 
@@ -104,7 +125,7 @@ impl ReadAuthorization {
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Key(_) | Self::Version1Key(_) => true,
-            Self::Proof(proof) => {
+            Self::Proof(proof) | Self::OrderedProof(proof, _) => {
                 let digest = proof.write_secret.derive_proof_digest();
                 proof.reader_key.verify(&digest, &proof.signature)
             }
@@ -140,6 +161,11 @@ impl WriteKey {
     /// Derives the ID of the slot that this key claims and reads. No key names it as a mailbox.
     pub fn derive_slot_id(&self) -> MailboxId {
         MailboxId(derive_bytes("slot id", &[&self.0]))
+    }
+
+    /// Returns the sort key of `cell_id` in an ordered subscription: priority first, then the ID.
+    pub fn rank_cell(&self, cell_id: CellId) -> (bool, CellId) {
+        (!self.has_priority(&cell_id), cell_id)
     }
 
     /// Returns whether a subscription pushes `cell_id` before the cells for which this is false.

@@ -22,8 +22,8 @@ pub mod slot;
 
 pub use cell::{CELL_BYTES, Cell, CellBody};
 pub use keys::{
-    CellId, MailboxId, ReadAuthorization, ReadKey, ReadProof, ReaderToken, ReleaseKey, WriteKey,
-    WriteSecret,
+    CellId, MailboxId, ReadAuthorization, ReadKey, ReadPosition, ReadProof, ReaderToken,
+    ReleaseKey, WriteKey, WriteSecret,
 };
 
 /// Version of every format in this crate. Connections negotiate it before the first frame.

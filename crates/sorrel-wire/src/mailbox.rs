@@ -152,7 +152,8 @@ pub enum CellState {
     Unknown,
 }
 
-/// Opens a subscription, which pushes each cell of the mailbox once, in any order.
+/// Opens a subscription, which pushes each cell of the mailbox once, in any order unless it is
+/// [ordered](ReadAuthorization::OrderedProof).
 ///
 /// A mailbox may have several subscriptions; each receives every cell until one acks it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -147,12 +147,12 @@ impl Components {
                 (self.coordinator).start_write(context, gateway_id, tag, write);
             }
             GatewayRequest::Subscribe(tag, request) => {
-                subscriptions.open_subscription(
-                    context,
-                    &mut self.pulls,
-                    (gateway_id, tag),
-                    request,
-                );
+                let id = (gateway_id, tag);
+                subscriptions.open_subscription(context, &mut self.pulls, id, request, None);
+            }
+            GatewayRequest::SubscribeInOrder(tag, request, position) => {
+                let (id, position) = ((gateway_id, tag), Some(position));
+                subscriptions.open_subscription(context, &mut self.pulls, id, request, position);
             }
             GatewayRequest::Ack(tag, ack) => {
                 self.handle_ack(context, (gateway_id, tag), ack)?;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_store::{DigestKey, LogPosition, MergeStatus};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
-use sorrel_wire::{MailboxId, WriteKey};
+use sorrel_wire::{MailboxId, ReadPosition, WriteKey};
 
 use crate::map::{ClusterMap, Incarnation, MapChange, MapVersion};
 use crate::message::{MailboxWrite, PeerMessage, SpaceLevel};
@@ -98,6 +98,30 @@ pub enum GatewayRequest {
     PushesSent(usize),
     /// Answered by `Pong`.
     Ping,
+    /// Opens an [ordered subscription](sorrel_wire::ReadAuthorization::OrderedProof).
+    SubscribeInOrder(Tag, MailboxSubscription, ReadPosition),
+}
+
+impl GatewayRequest {
+    /// Returns the request that opens a subscription, which is ordered if it has a `position`.
+    pub fn from_subscription(
+        tag: Tag,
+        request: MailboxSubscription,
+        position: Option<ReadPosition>,
+    ) -> Self {
+        match position {
+            Some(position) => Self::SubscribeInOrder(tag, request, position),
+            None => Self::Subscribe(tag, request),
+        }
+    }
+
+    /// Returns the start of an ordered subscription, and `None` for any other request.
+    pub fn get_position(&self) -> Option<ReadPosition> {
+        match self {
+            Self::SubscribeInOrder(.., position) => Some(*position),
+            _ => None,
+        }
+    }
 }
 
 /// An authorized request for a subscription.

@@ -358,9 +358,13 @@ impl Cluster {
         self.open_subscription(index, build_subscription(mailbox_id, credit_cells))
     }
 
-    pub fn open_subscription(&mut self, index: u32, request: MailboxSubscription) -> Tag {
+    pub fn allocate_tag(&mut self) -> Tag {
         self.next_number += 1;
-        let tag = Tag(self.next_number);
+        Tag(self.next_number)
+    }
+
+    pub fn open_subscription(&mut self, index: u32, request: MailboxSubscription) -> Tag {
+        let tag = self.allocate_tag();
         self.send_request(index, GatewayRequest::Subscribe(tag, request));
         tag
     }

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use sorrel_relay::message::{Operation, PeerMessage, SyncQuery};
-use sorrel_wire::CellId;
+use sorrel_relay::{GatewayRequest, MailboxSubscription};
 use sorrel_wire::frame::Tag;
+use sorrel_wire::{CellId, ReadPosition};
 
 use crate::cluster::*;
 use crate::records::*;
@@ -112,6 +113,49 @@ fn new_cells_beyond_the_arrival_queue_are_pushed_once() {
     cluster.store_cells(0, MAILBOX, 0..20_000);
     let pushed_ids = (0..11).flat_map(|_| grant_credit(&mut cluster, tag, 2000));
     assert!(pushed_ids.eq(build_ids(0..20_000)));
+}
+
+fn subscribe_in_order(cluster: &mut Cluster, after: Option<CellId>) -> Tag {
+    let tag = cluster.allocate_tag();
+    let request = MailboxSubscription {
+        should_seal: true,
+        ..build_subscription(MAILBOX, 0)
+    };
+    let position = ReadPosition { after };
+    cluster.send_request(0, GatewayRequest::SubscribeInOrder(tag, request, position));
+    tag
+}
+
+#[test]
+fn ordered_subscription_continues_after_any_cell() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..100);
+    let cell_ids = [
+        store_priority_cells(&mut cluster, 40..50),
+        build_ids(0..100),
+    ]
+    .concat();
+    for start_index in [0_usize, 1, 9, 10, 11, 55, 109, 110] {
+        let after = start_index.checked_sub(1).map(|index| cell_ids[index]);
+        let tag = subscribe_in_order(&mut cluster, after);
+        assert_eq!(
+            grant_credit(&mut cluster, tag, 1000),
+            cell_ids[start_index..]
+        );
+        assert!(cluster.is_caught_up(tag));
+    }
+}
+
+#[test]
+fn ordered_subscription_needs_no_acks_for_over_65536_cells() {
+    let mut cluster = Cluster::start(&build_config(3, 3, 1), |options| {
+        options.mailbox_quota_cells = 1 << 17
+    });
+    cluster.store_cells(0, MAILBOX, 0..66_000);
+    let tag = subscribe_in_order(&mut cluster, None);
+    let pushed_ids = (0..33).flat_map(|_| grant_credit(&mut cluster, tag, 2000));
+    assert!(pushed_ids.eq(build_ids(0..66_000)));
+    assert!(cluster.is_caught_up(tag));
 }
 
 /// In each test below, cell 1 is confirmed before the drain. Cell 0 is confirmed during the drain, and

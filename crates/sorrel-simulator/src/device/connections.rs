@@ -11,7 +11,7 @@ use super::simulation::{Presence, ProcessId, ScheduledEvent, Simulation};
 pub(super) struct Connection {
     pub process_id: ProcessId,
     pub uplink: Transmitter,
-    downlink: Transmitter,
+    pub downlink: Transmitter,
     is_stalled: bool,
 }
 
@@ -75,6 +75,7 @@ impl Simulation {
         let now = self.get_now();
         let host = &mut self.hosts[connection.process_id.device.0];
         host.uploaded_bytes += connection.uplink.count_transmitted_bytes(now, &host.link);
+        host.downloaded_bytes += connection.downlink.count_transmitted_bytes(now, &host.link);
         host.processes[connection.process_id.index].connection_id = None;
         Some(connection.process_id)
     }

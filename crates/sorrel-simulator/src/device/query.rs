@@ -6,6 +6,8 @@ use std::time::Duration;
 use sorrel_sync::{BlobState, ChangeId, Counters, DeviceId, Event, Rejection, Status, SyncState};
 use sorrel_wire::CellId;
 
+use super::connections::Connection;
+use super::network::Transmitter;
 use super::oracle::{BlobId, CellCounts, DeviceHandle, LossCounts};
 use super::relay::Replication;
 use super::simulation::Simulation;
@@ -19,6 +21,8 @@ pub struct DeviceTraffic {
     pub overloaded_messages: u64,
     /// Bytes that have used its link toward the relay, partial messages included.
     pub uploaded_bytes: u64,
+    /// The same, from the relay.
+    pub downloaded_bytes: u64,
     /// Cells appended to its mailboxes, replays included.
     pub appended: CellCounts,
     /// Cells that it has acked.
@@ -191,15 +195,20 @@ impl Simulation {
     /// Returns the traffic of `device`.
     pub fn get_device_traffic(&self, device: DeviceHandle) -> DeviceTraffic {
         let host = &self.hosts[device.0];
-        let open_connection_bytes = (self.connections.values())
-            .filter(|connection| connection.process_id.device == device)
-            .map(|connection| {
-                (connection.uplink).count_transmitted_bytes(self.get_now(), &host.link)
-            });
+        let count_open_bytes = |get_transmitter: fn(&Connection) -> &Transmitter| -> u64 {
+            (self.connections.values())
+                .filter(|connection| connection.process_id.device == device)
+                .map(|connection| {
+                    get_transmitter(connection).count_transmitted_bytes(self.get_now(), &host.link)
+                })
+                .sum()
+        };
         DeviceTraffic {
             connection_attempts: host.connection_attempt_count,
             overloaded_messages: host.overloaded_message_count,
-            uploaded_bytes: host.uploaded_bytes + open_connection_bytes.sum::<u64>(),
+            uploaded_bytes: host.uploaded_bytes + count_open_bytes(|connection| &connection.uplink),
+            downloaded_bytes: host.downloaded_bytes
+                + count_open_bytes(|connection| &connection.downlink),
             appended: self.oracle.get_appended_cells(device),
             acked: self.oracle.get_acked_cells(device),
         }

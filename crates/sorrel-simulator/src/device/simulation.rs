@@ -119,6 +119,7 @@ pub(super) struct Host {
     pub connection_attempt_count: u64,
     /// Bytes sent on connections that have closed.
     pub uploaded_bytes: u64,
+    pub downloaded_bytes: u64,
     pub overloaded_message_count: u64,
 }
 

@@ -19,6 +19,7 @@ mod removals;
 mod repair;
 mod restores;
 mod schedules;
+mod short_syncs;
 mod traffic;
 mod wake_ups;
 mod wipes;

@@ -6,7 +6,7 @@
 
 use sorrel_wire::frame::Tag;
 use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS, SubscribeRequest, TokenUpdate};
-use sorrel_wire::{Cell, CellId, ReadAuthorization};
+use sorrel_wire::{Cell, CellId, ReadAuthorization, WriteKey};
 
 use super::credit_window::CreditWindow;
 use super::tokens::{TokenSession, TokenSet};
@@ -22,6 +22,8 @@ const MAX_DELAYED_CELLS: usize = 16;
 pub(crate) struct Subscription {
     tag: Tag,
     token_set: TokenSet,
+    /// The mailbox's write key, if the subscription is ordered.
+    ordering_key: Option<WriteKey>,
     /// Whether the first push had tokens, once it has arrived.
     had_tokens: Option<bool>,
     is_caught_up: bool,
@@ -46,7 +48,9 @@ impl Subscription {
         should_seal: bool,
         context: &mut Context,
     ) -> Self {
-        let mailbox_id = authorization.derive_write_key().derive_mailbox_id();
+        let write_key = authorization.derive_write_key();
+        let mailbox_id = write_key.derive_mailbox_id();
+        let ordering_key = authorization.get_position().map(|_| write_key);
         let (now, mut credit) = (context.timers.get_now(), CreditWindow::default());
         let request = SubscribeRequest {
             authorization,
@@ -58,6 +62,7 @@ impl Subscription {
                 .session
                 .subscribe(&request, epoch, now, &mut context.rng),
             token_set: TokenSet::new(owner, &mailbox_id),
+            ordering_key,
             had_tokens: None,
             is_caught_up: false,
             cell_count: 0,
@@ -68,6 +73,11 @@ impl Subscription {
 
     pub fn is_open(&self, context: &Context) -> bool {
         context.session.is_subscribed(self.tag)
+    }
+
+    /// Returns the key that ranks the cells of an ordered subscription, and `None` for any other.
+    pub fn get_ordering_key(&self) -> Option<&WriteKey> {
+        self.ordering_key.as_ref()
     }
 
     pub fn is_checked(&self) -> bool {

@@ -58,8 +58,10 @@ impl Forwarder {
                 let write = self.route_write(context, (gateway_id, tag), write, scope)?;
                 Some(GatewayRequest::Write(tag, write))
             }
-            GatewayRequest::Subscribe(tag, ref subscription) => {
-                (!self.route_subscription(context, (gateway_id, tag), subscription))
+            GatewayRequest::Subscribe(tag, ref subscription)
+            | GatewayRequest::SubscribeInOrder(tag, ref subscription, _) => {
+                let position = request.get_position();
+                (!self.route_subscription(context, (gateway_id, tag), subscription, position))
                     .then_some(request)
             }
             GatewayRequest::Ack(tag, ack) => {

@@ -5,6 +5,7 @@
 //! takes one hop more than within a pod.
 
 use rand::seq::IteratorRandom;
+use sorrel_wire::ReadPosition;
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push};
 
@@ -62,6 +63,7 @@ impl Forwarder {
         context: &mut Context,
         id: SubscriptionId,
         request: &MailboxSubscription,
+        position: Option<ReadPosition>,
     ) -> bool {
         let mailbox_id = request.mailbox_id;
         if context.topology.get_pod_count() == 1
@@ -83,7 +85,7 @@ impl Forwarder {
             self.redirect_subscription(context, id, &replica_ids);
             return true;
         };
-        let build_request = |tag| GatewayRequest::Subscribe(tag, request.clone());
+        let build_request = |tag| GatewayRequest::from_subscription(tag, request.clone(), position);
         let tunnel = self.get_or_add_tunnel(context, peer_id);
         let tag = tunnel.start_exchange(context, Exchange::Subscription(id), false, build_request);
         self.subscriptions.insert(id, (peer_id, tag));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use sorrel_store::{EntryState, ShardId, StoreError};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::Ack;
-use sorrel_wire::{CellId, MailboxId};
+use sorrel_wire::{CellId, MailboxId, ReadPosition};
 
 use self::subscription::{ReadProgress, ScanProgress, Subscription};
 use self::table::SubscriptionTable;
@@ -72,6 +72,7 @@ impl Subscriptions {
         pulls: &mut Pulls,
         id: SubscriptionId,
         request: MailboxSubscription,
+        position: Option<ReadPosition>,
     ) {
         let ((gateway_id, tag), mailbox_id) = (id, request.mailbox_id);
         self.close_subscription(id);
@@ -89,7 +90,7 @@ impl Subscriptions {
             self.fail_subscription(context, sibling_ids[0], OVERLOADED);
         }
         *self.counts_by_shard.entry(shard).or_default() += 1;
-        let subscription = Subscription::new(id, shard, request);
+        let subscription = Subscription::new(id, shard, request, position);
         self.subscriptions.insert(subscription);
         self.start_read(context, pulls, id);
     }

@@ -4,12 +4,14 @@
 //! 2. New cells with priority, in arrival order. They interrupt the later steps.
 //! 3. A second pass takes the rest of the mailbox.
 //! 4. Other new cells, in arrival order, so that a large upload completes its messages one by one.
+//!
+//! An ordered subscription has only the two passes, and may start within either.
 
 use std::collections::VecDeque;
 
 use sorrel_store::{Store, StoreError};
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
-use sorrel_wire::{CellId, WriteKey};
+use sorrel_wire::{CellId, ReadPosition, WriteKey};
 
 use super::cell_set::CellSet;
 use crate::node::interface::MailboxSubscription;
@@ -36,6 +38,8 @@ struct Cursor {
     after: Option<CellId>,
     /// The first pass has left a cell to the second.
     has_skipped: bool,
+    /// Each pass takes exactly its own class of cells.
+    is_ordered: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +64,20 @@ impl Scan {
     pub fn with_passes() -> Self {
         Self {
             cursor: Some(Cursor::default()),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the scan of an ordered subscription.
+    pub fn from_position(position: ReadPosition, write_key: &WriteKey) -> Self {
+        let cursor = Cursor {
+            is_second_pass: (position.after).is_some_and(|id| !write_key.has_priority(&id)),
+            after: position.after,
+            has_skipped: true,
+            is_ordered: true,
+        };
+        Self {
+            cursor: Some(cursor),
             ..Self::default()
         }
     }
@@ -140,7 +158,7 @@ impl Cursor {
         unacked: &CellSet,
     ) -> Result<Page, StoreError> {
         let credit_cells = request.credit_cells as usize;
-        if self.after.is_none() {
+        if self.after.is_none() && !self.is_ordered {
             // If the credit covers all cells, the first pass would gain nothing.
             let cell_count = store.summarize_mailbox(&request.mailbox_id).cell_count;
             self.is_second_pass |= cell_count <= (credit_cells + unacked.count_cells()) as u64;
@@ -148,8 +166,13 @@ impl Cursor {
         let listed_ids = store.list_cell_ids(&request.mailbox_id, self.after, PAGE_SIZE)?;
         let mut page = Page::default();
         for cell_id in &listed_ids {
-            if !unacked.contains(cell_id) {
-                if !self.is_second_pass && !request.write_key.has_priority(cell_id) {
+            let is_in_first_pass = || request.write_key.has_priority(cell_id);
+            let was_pushed = match self.is_ordered {
+                true => self.is_second_pass && is_in_first_pass(),
+                false => unacked.contains(cell_id),
+            };
+            if !was_pushed {
+                if !self.is_second_pass && !is_in_first_pass() {
                     self.has_skipped = true;
                 } else if page.cell_ids.len() < MAX_BATCH_CELLS.min(credit_cells) {
                     page.cell_ids.push(*cell_id);
@@ -165,6 +188,7 @@ impl Cursor {
         } else {
             (self.has_skipped && !self.is_second_pass).then_some(Self {
                 is_second_pass: true,
+                is_ordered: self.is_ordered,
                 ..Self::default()
             })
         };

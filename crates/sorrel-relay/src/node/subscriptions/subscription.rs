@@ -6,7 +6,7 @@
 use smallvec::SmallVec;
 use sorrel_store::{ShardId, StoreError};
 use sorrel_wire::mailbox::{MAX_CREDIT_CELLS, MAX_READER_TOKENS, Push};
-use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken};
+use sorrel_wire::{Cell, CellId, MailboxId, ReadPosition, ReaderToken};
 
 use super::SubscriptionId;
 use super::cell_set::CellSet;
@@ -33,6 +33,8 @@ pub struct Subscription {
     /// Its `credit_cells` is the remaining credit.
     request: MailboxSubscription,
     unacked: CellSet,
+    /// The last pushed cell of an ordered subscription, which keeps `unacked` empty.
+    position: Option<Box<ReadPosition>>,
     /// The tokens of this subscription's acks that this replica has not applied yet.
     own_tokens: SmallVec<[ReaderToken; 1]>,
     phase: Phase,
@@ -71,7 +73,12 @@ pub enum ScanProgress {
 }
 
 impl Subscription {
-    pub fn new(id: SubscriptionId, shard: ShardId, mut request: MailboxSubscription) -> Self {
+    pub fn new(
+        id: SubscriptionId,
+        shard: ShardId,
+        mut request: MailboxSubscription,
+        position: Option<ReadPosition>,
+    ) -> Self {
         request.credit_cells = request.credit_cells.min(MAX_CREDIT_CELLS);
         Self {
             id,
@@ -79,6 +86,7 @@ impl Subscription {
             request,
             miss_count: MissCount::default(),
             unacked: CellSet::default(),
+            position: position.map(Box::new),
             own_tokens: SmallVec::new(),
             phase: Phase::Live,
             snapshot_check: Some(Box::default()),
@@ -161,7 +169,7 @@ impl Subscription {
             check.has_overlapping_release = false;
         }
         if count_required_pulls(context, &self.request) == 0 {
-            self.phase = Phase::Scanning(Scan::with_passes().into());
+            self.start_scan();
             return ReadProgress::Finished;
         }
         let read = MajorityRead::start(context, pulls, self.id, &self.request, attempt_count);
@@ -180,7 +188,7 @@ impl Subscription {
                 check.record_pull(outcome, required_count);
             }
             if read.is_complete(required_count) {
-                self.phase = Phase::Scanning(Scan::with_passes().into());
+                self.start_scan();
                 return ReadProgress::Finished;
             }
             if outcome.result == PullResult::OutOfSpace {
@@ -210,8 +218,9 @@ impl Subscription {
         mut cells: impl Iterator<Item = &'a Cell>,
         room: usize,
     ) -> usize {
-        // A scan that has not read its first page follows.
-        if !self.has_pushed || matches!(self.phase, Phase::Reading(_)) {
+        // A scan that has not read its first page follows. No cell that reaches an ordered
+        // subscription's sealed mailbox after the majority read is ever confirmed.
+        if !self.has_pushed || self.position.is_some() || matches!(self.phase, Phase::Reading(_)) {
             return 0;
         }
         let limit = room
@@ -297,6 +306,14 @@ impl Subscription {
         })
     }
 
+    fn start_scan(&mut self) {
+        let scan = match self.position.as_deref() {
+            Some(&position) => Scan::from_position(position, &self.request.write_key),
+            None => Scan::with_passes(),
+        };
+        self.phase = Phase::Scanning(scan.into());
+    }
+
     fn send_push(
         &mut self,
         context: &mut Context,
@@ -304,7 +321,10 @@ impl Subscription {
         is_caught_up: bool,
         tokens: Vec<ReaderToken>,
     ) {
-        cells.iter().for_each(|cell| self.unacked.insert(cell.id));
+        match &mut self.position {
+            Some(position) => position.after = cells.last().map(|cell| cell.id).or(position.after),
+            None => cells.iter().for_each(|cell| self.unacked.insert(cell.id)),
+        }
         self.has_pushed = true;
         self.request.credit_cells -= cells.len() as u32;
         context.counters.pushed_cells += cells.len() as u64;

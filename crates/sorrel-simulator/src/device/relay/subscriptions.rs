@@ -32,6 +32,8 @@ pub(super) struct Subscription {
     credit_cells: u32,
     /// Cells to push, those with priority first. Each class is drained in random order.
     pending_ids: [Vec<CellId>; 2],
+    /// It drains them in ID order instead, and takes no cell after its first push.
+    is_ordered: bool,
     /// Cells that it has queued while only a minority had them.
     minority_ids: BTreeSet<CellId>,
     /// Tokens that it has reported, or added by an ack.
@@ -71,6 +73,12 @@ impl ModelRelay {
             .expect("a device sent a subscribe request that does not open");
         let write_key = request.authorization.derive_write_key();
         let mailbox_id = write_key.derive_mailbox_id();
+        let position = request.authorization.get_position();
+        assert!(
+            position.is_none() || request.should_seal,
+            "an ordered subscription does not seal"
+        );
+        let start_rank = position.and_then(|position| Some(write_key.rank_cell(position.after?)));
         if self.authorizations.get(&mailbox_id) != Some(&request.authorization) {
             assert!(request.authorization.is_valid(), "invalid read proof");
             (self.authorizations).insert(mailbox_id, request.authorization);
@@ -92,7 +100,8 @@ impl ModelRelay {
         );
         let subscription = Subscription {
             mailbox_id,
-            write_key,
+            write_key: write_key.clone(),
+            is_ordered: position.is_some(),
             opened_at: self.now,
             channel,
             request_nonce,
@@ -107,10 +116,11 @@ impl ModelRelay {
             is_sealed: false,
         };
         self.subscriptions.insert(key, subscription);
-        let cell_ids = match self.defect {
+        let mut cell_ids = match self.defect {
             Some(RelayDefect::HidesBacklog) => Vec::new(),
             _ => self.mailboxes.list_cell_ids(mailbox_id),
         };
+        cell_ids.retain(|&cell_id| Some(write_key.rank_cell(cell_id)) > start_rank);
         self.push_cells(key, &cell_ids);
     }
 
@@ -209,6 +219,9 @@ impl ModelRelay {
     }
 
     fn queue_cells(&mut self, subscription: &mut Subscription, cell_ids: &[CellId]) {
+        if subscription.is_ordered && subscription.has_pushed {
+            return;
+        }
         for &cell_id in cell_ids {
             let replication = (self.mailboxes).get_replication(subscription.mailbox_id, cell_id);
             let is_due = match replication {
@@ -234,6 +247,7 @@ impl ModelRelay {
         {
             let index = self.rng.random_range(0..cell_ids.len());
             let cell_id = match self.rng.random_bool(self.faults.duplicate_push) {
+                _ if subscription.is_ordered => cell_ids.remove(0),
                 true => cell_ids[index],
                 false => cell_ids.swap_remove(index),
             };

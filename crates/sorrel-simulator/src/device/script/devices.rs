@@ -68,6 +68,14 @@ impl Simulation {
         }
     }
 
+    /// Runs new processes of `device` for `duration`, as a phone's background task, and suspends it.
+    pub fn run_short_sync(&mut self, device: DeviceHandle, duration: Duration) {
+        self.restart(device);
+        self.set_presence(device, Presence::Online);
+        self.run_for(duration);
+        self.set_presence(device, Presence::Asleep);
+    }
+
     /// Sets the link of `device`. This resets its connections.
     pub fn set_link(&mut self, device: DeviceHandle, link: LinkProperties) {
         self.log("op", format_args!("{device:?} has {link:?}"));
@@ -222,6 +230,7 @@ impl Simulation {
             events: Vec::new(),
             connection_attempt_count: 0,
             uploaded_bytes: 0,
+            downloaded_bytes: 0,
             overloaded_message_count: 0,
         });
         self.start_process(device, 0, opened_device);
