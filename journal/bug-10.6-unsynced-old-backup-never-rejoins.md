@@ -1,13 +1,13 @@
 # 10.6 A backup of 0.1.0 from before its first sync never rejoins
 
-Open.
-
 **Found by** a model that tested the operator's tools.
 
 **Symptom.** It had 0 of 5 blobs and no member after 45 s.
 
-**Cause**, read from the source. It takes a new identity before it has a roster, and then reads the welcome slot of that identity instead of its first (`components/epochs.rs`, `membership.rs`).
+**Cause.** It took a new identity before it had a roster, and then read the welcome slot of that identity. Nor did the winner of the first slot have a welcome.
 
-**Attempt.** None yet.
+**Fix.** A device without an epoch reads the welcome of its first identity, and then continues as a copy (`membership.rs`). Each imported member claims its own welcome.
 
-**Test.** `test_backup_from_before_its_first_sync_rejoins` in `regressions/tests/test_upgrade.py`, an expected failure.
+**Cost.** One more claim per import.
+
+**Test.** `continues_backup_without_roster_as_copy` in `import/tests/first_epoch.rs`; `test_backup_from_before_its_first_sync_rejoins` in `regressions/tests/test_upgrade.py`.

@@ -83,7 +83,6 @@ def test_restored_backup_is_not_falsely_synced(root, first_release, has_trigger,
         assert session.wait_for_event("synced", timeout_s) and session.list_blobs() == NOTES
 
 
-@pytest.mark.known_issue("10.2")
 def test_device_that_upgrades_after_relay_data_loss_stays_in_its_group(
     root, first_release, has_trigger, timeout_s
 ):
@@ -99,10 +98,7 @@ def test_device_that_upgrades_after_relay_data_loss_stays_in_its_group(
     sessions.append(Session(laptop))
     sessions[-1].send_blob(b"note")
 
-    def is_told(session):
-        return session.list_events("forked") or session.list_events("upgrade_conflict")
-
-    assert wait_until(lambda: sessions[0].list_blobs() or any(map(is_told, sessions)), timeout_s)
+    assert wait_until(lambda: sessions[0].list_blobs() == [b"note"], timeout_s)
 
 
 @pytest.mark.known_issue("10.3")
@@ -124,7 +120,6 @@ def test_blobs_that_a_removal_has_voided_are_reported_as_lost(root, first_releas
     assert_complete_or_told(laptop, NOTES)
 
 
-@pytest.mark.known_issue("10.4")
 def test_removed_device_that_upgrades_first_does_not_split_the_group(
     root, first_release, has_trigger, timeout_s
 ):
@@ -141,7 +136,6 @@ def test_removed_device_that_upgrades_first_does_not_split_the_group(
     assert wait_until(lambda: b"note" in laptop_session.list_blobs(), timeout_s)
 
 
-@pytest.mark.known_issue("10.5")
 def test_backup_adds_no_removed_device(root, first_release, has_trigger, timeout_s):
     cluster = Cluster(root, program=first_release).start_all()
     (phone,) = create_group(cluster, "phone")
@@ -165,7 +159,6 @@ def test_backup_adds_no_removed_device(root, first_release, has_trigger, timeout
     assert not wait_until(lambda: list_member_ids() & removed_ids, 120 if has_trigger else 20, 1)
 
 
-@pytest.mark.known_issue("10.6")
 def test_backup_from_before_its_first_sync_rejoins(root, first_release, has_trigger, timeout_s):
     cluster = Cluster(root, program=first_release).start_all()
     if not has_trigger:
@@ -183,7 +176,6 @@ def test_backup_from_before_its_first_sync_rejoins(root, first_release, has_trig
     assert wait_until(lambda: session.list_blobs() == NOTES, timeout_s)
 
 
-@pytest.mark.known_issue("10.7")
 def test_member_does_not_wait_for_a_removed_device(root, first_release, has_trigger, timeout_s):
     cluster = Cluster(root, program=first_release).start_all()
     phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="2s")

@@ -192,6 +192,7 @@ impl Components {
                 flush_status(peer_id, &mut context.timers);
             }
         }
+        self.schedule_first_epoch_replay();
         self.reader.drive(&self.roster, &self.identities, context)?;
         let is_drained = self.is_drained(context);
         let is_new_drain = is_drained && !self.was_drained;
@@ -218,7 +219,7 @@ impl Components {
     }
 
     pub fn compute_sync_state(&mut self, context: &mut Context) -> StorageResult<SyncState> {
-        if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
+        if self.is_removed() {
             return Ok(SyncState::Removed);
         }
         if self.roster.is_forked() {
@@ -452,6 +453,7 @@ impl Components {
         self.transfers
             .plan_answers(changed_authors, (&self.history, &self.outbox), context)?;
         self.plan_releases(group, context)?;
+        self.drive_upgrade(group, is_new_drain, context)?;
         self.probe_peers(group, context)?;
         self.replay
             .drive(&mut self.roster, &self.identities, context)?;

@@ -89,6 +89,8 @@ pub(crate) enum Singleton {
     CommonSeqs = 61,
     UnconfirmedRejection = 62,
     AwaitedConfirmations = 110,
+    ExcludedSenders = 111,
+    FirstEpochReplay = 112,
     Holdings = 50,
     ReadPosition = 70,
     SparedCopies = 51,

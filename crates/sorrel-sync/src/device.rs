@@ -161,12 +161,7 @@ impl<S: Storage> Device<S> {
         let is_waiting =
             roster.get_epoch().is_none() && !import.has_group() && !roster.has_removed(identities);
         is_waiting.then(|| LinkCode {
-            public_identity: self
-                .components
-                .identities
-                .get_current()
-                .public_identity
-                .clone(),
+            public_identity: identities.get_first().public_identity.clone(),
             relay_tag: self.relay_tag,
         })
     }
@@ -362,8 +357,7 @@ impl<S: Storage> Device<S> {
         };
         let components = load_components(creation, &mut context, now)
             .inspect_err(|_| context.database.rollback())?;
-        let is_removed = components.roster.has_removed(&components.identities)
-            && components.roster.is_finished();
+        let is_removed = components.is_removed();
         Ok(Self {
             refresh: Refresh::None,
             is_migrated: false,

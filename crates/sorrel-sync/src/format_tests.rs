@@ -61,6 +61,8 @@ const ALL_SINGLETONS: &[Singleton] = {
         CommonSeqs,
         UnconfirmedRejection,
         AwaitedConfirmations,
+        ExcludedSenders,
+        FirstEpochReplay,
         Holdings,
         ReadPosition,
         SparedCopies,
@@ -141,7 +143,10 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Shares => Fixtures::assert_samples::<custody::StoredShares>,
         Singleton::EnteredEpoch => Fixtures::assert_samples::<Option<(u64, DeviceId)>>,
         Singleton::Import => Fixtures::assert_samples::<import::StoredImport>,
-        Singleton::AwaitedConfirmations => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
+        Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
+        Singleton::AwaitedConfirmations | Singleton::ExcludedSenders => {
+            Fixtures::assert_samples::<BTreeSet<DeviceId>>
+        }
         Singleton::PushRegistration => Fixtures::assert_samples::<wake_ups::StoredRegistration>,
         Singleton::WakeTickets => Fixtures::assert_samples::<ByDevice<WakeTicket>>,
         Singleton::WakeUps => Fixtures::assert_samples::<ByDevice<wake_ups::PeerWakeUps>>,
@@ -206,6 +211,8 @@ fn decodes_version_2_messages_and_slot_values() {
     fixtures.assert_samples::<(import::FirstEntry, Signature)>("first-entry.txt");
     fixtures.assert_samples::<GroupId>("reservation.txt");
     fixtures.assert_samples::<SealedWelcome>("sealed-welcome.txt");
+    fixtures.assert_samples::<import::SignedWelcome>("signed-welcome.txt");
+    fixtures.assert_samples::<Signature>("removal-notice.txt");
     fixtures.assert_samples::<Welcome>("welcome.txt");
 }
 

@@ -61,6 +61,11 @@ impl Identities {
         self.0.last().expect("a profile has a seed")
     }
 
+    /// Returns the identity that a member adds. A copy adds itself after it has that one's welcome.
+    pub fn get_first(&self) -> &Identity {
+        &self.0[0]
+    }
+
     pub fn get_current_id(&self) -> DeviceId {
         self.get_current().device_id
     }

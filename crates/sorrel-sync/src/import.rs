@@ -3,37 +3,43 @@
 //! 1. Opening it converts the database.
 //! 2. It drains its old mailboxes, and applies them under version 1's roster rules.
 //! 3. The members agree on the first epoch, in a slot that derives from the group's first entry. Each
-//!    then proposes its own roster's differences from the winner's as ordinary changes.
+//!    then proposes its own roster's differences from the winner's as ordinary changes. A removed device
+//!    leaves a notice instead.
 
+mod agreement;
 mod backlog;
 mod conversion;
 mod first_entry;
+mod first_epoch_replay;
 mod formats;
+mod notices;
 mod records;
 mod roster;
+mod skipped_log;
 #[cfg(test)]
 pub(crate) mod tests;
+mod welcomes;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::ReadAuthorization;
-use sorrel_wire::mailbox::WriteOperation;
 
+use self::agreement::{Agreement, AgreementInputs, Outcome};
 use self::backlog::Backlog;
 pub(crate) use self::conversion::convert_database;
-pub(crate) use self::first_entry::FirstEntry;
-use self::first_entry::FirstEpoch;
+use self::first_entry::derive_group_id;
+use self::first_epoch_replay::FirstEpochReplay;
+pub(crate) use self::notices::NoticeReads;
+use self::notices::build_removal_notice;
 #[cfg(test)]
-pub(crate) use self::records::ImportedRecord;
+pub(crate) use self::{first_entry::FirstEntry, records::ImportedRecord, welcomes::SignedWelcome};
 use crate::changes::Changes;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::history::History;
 use crate::identities::Identities;
-use crate::identity::{DeviceId, Identity, Secret, derive_read_key};
-use crate::membership::get_slot_value;
+use crate::identity::{DeviceId, derive_read_key};
 use crate::reader::{Delivery, Subscription, TokenSession};
 use crate::request::Requests;
 use crate::roster::Roster;
@@ -46,21 +52,18 @@ pub(crate) struct Import {
     stored: Cached<StoredImport>,
     /// While the imported heads are unconfirmed: the peers of version 1 that have not answered.
     awaited_ids: Cached<BTreeSet<DeviceId>>,
+    /// See [`Outcome::excluded_ids`].
+    excluded_ids: Cached<BTreeSet<DeviceId>>,
     /// With the generation of its mailbox.
     subscription: Option<(u32, Subscription)>,
     /// The drain of this generation is being repeated.
     repeated_generation: Option<u32>,
     backoff: Backoff,
     tokens: TokenSession,
-    /// With its attempt number.
-    attempt: Option<(u32, Attempt)>,
-}
-
-/// This process's progress with one of the first slots.
-enum Attempt {
-    Claim(Requests),
-    /// The winner, and the steps that remain before this device follows or skips it.
-    Finish(FirstEpoch, VecDeque<Requests>),
+    agreement: Agreement,
+    removal_notice: Option<Requests>,
+    pub first_epoch_replay: FirstEpochReplay,
+    pub notice_reads: Option<NoticeReads>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ pub(crate) struct StoredImport {
     backlog: Option<Backlog>,
     /// The old mailboxes that are not drained.
     generations: BTreeSet<u32>,
-    /// The number of first entries that this device has skipped.
+    /// Above 0 if members may follow a first entry that this device has skipped.
     attempt: u32,
 }
 
@@ -109,6 +112,9 @@ impl Import {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.awaited_ids
             .transfer(database, Singleton::AwaitedConfirmations, direction)?;
+        self.excluded_ids
+            .transfer(database, Singleton::ExcludedSenders, direction)?;
+        self.first_epoch_replay.transfer(database, direction)?;
         self.stored.transfer(database, Singleton::Import, direction)
     }
 
@@ -125,6 +131,11 @@ impl Import {
     /// Returns whether this device has skipped a first entry, which other members may have followed.
     pub fn has_conflict(&self) -> bool {
         self.stored.attempt > 0
+    }
+
+    /// Returns whether `device_id` was removed in version 1, and has written to a log that it has started.
+    pub fn is_excluded(&self, device_id: DeviceId) -> bool {
+        self.excluded_ids.contains(&device_id)
     }
 
     pub fn get_awaited_ids(&self) -> &BTreeSet<DeviceId> {
@@ -146,10 +157,10 @@ impl Import {
 
     pub fn drive(
         &mut self,
-        mut inputs: ImportInputs,
+        inputs: ImportInputs,
         context: &mut Context,
     ) -> StorageResult<ImportOutcome> {
-        let identity = &inputs.identities.get_all()[0];
+        let identity = inputs.identities.get_first();
         if !self.stored.generations.is_empty() {
             let outcome = self.drain_mailboxes(inputs.identities, context)?;
             if !self.stored.generations.is_empty() {
@@ -157,23 +168,22 @@ impl Import {
             }
             (self.get_backlog_mut()).apply(identity, inputs.roster, inputs.history, context)?;
         }
+        let backlog = self.stored.backlog.as_ref().expect("the import is running");
         if inputs.roster.is_member(identity.device_id) {
-            let Some(epoch) = self.find_first_epoch(identity, inputs.roster, context)? else {
+            let agreement_inputs = AgreementInputs {
+                identities: inputs.identities,
+                backlog,
+                roster: inputs.roster,
+            };
+            let Some(outcome) = self.agreement.drive(agreement_inputs, context)? else {
                 return Ok(ImportOutcome::Progressed);
             };
-            let is_removed = |&id: &DeviceId| {
-                (inputs.roster.get_listing(id)).is_some_and(|listing| listing.end_epoch.is_some())
-            };
-            let member_ids = inputs.roster.iterate_members().map(|(id, _)| id);
-            let mut peer_ids = BTreeSet::from_iter(member_ids.chain(epoch.iterate_member_ids()));
-            peer_ids.retain(|id| *id != identity.device_id && !is_removed(id));
-            epoch.apply(identity.device_id, &mut inputs, context)?;
-            // A copy has no heads, whatever its stored statuses say.
-            if inputs.identities.get_all().len() > 1 {
-                inputs.history.forget_heads();
-            }
-            if inputs.history.has_heads() {
-                self.await_confirmation(peer_ids);
+            self.agreement = Agreement::default();
+            self.follow_epoch(outcome, inputs, context)?;
+        } else if inputs.roster.has_removed(inputs.identities) {
+            let build = || build_removal_notice(identity, derive_group_id(backlog));
+            if (self.removal_notice.get_or_insert_with(build).poll(context)).is_none() {
+                return Ok(ImportOutcome::Progressed);
             }
         }
         self.stored.backlog = None;
@@ -214,7 +224,7 @@ impl Import {
             && self.backoff.is_ready(&context.timers)
             && let Some(&generation) = self.stored.generations.first()
         {
-            let identity = &identities.get_all()[0];
+            let identity = identities.get_first();
             let key =
                 ReadAuthorization::Version1Key(derive_read_key(identity.get_seed(), generation));
             let subscription = Subscription::open(identity, key, None, false, context);
@@ -223,52 +233,33 @@ impl Import {
         Ok(ImportOutcome::Progressed)
     }
 
-    /// Claims one slot after another, until one has an entry that this device follows.
-    fn find_first_epoch(
+    /// Starts the log, or leaves the device waiting for its welcome.
+    fn follow_epoch(
         &mut self,
-        identity: &Identity,
-        roster: &Roster,
+        outcome: Outcome,
+        mut inputs: ImportInputs,
         context: &mut Context,
-    ) -> StorageResult<Option<FirstEpoch>> {
-        while let Some(backlog) = &self.stored.backlog {
-            let number = self.stored.attempt;
-            let slot = FirstEntry::derive_slot(backlog, number);
-            // Another process may have skipped this attempt.
-            self.attempt.take_if(|(started, _)| *started != number);
-            let (_, attempt) = self.attempt.get_or_insert_with(|| {
-                let secret = Secret(context.rng.random());
-                let value = FirstEntry::propose(identity, (backlog, roster), &secret, &slot);
-                let claim = Requests::new(&slot.get_address(), WriteOperation::ClaimSlot(value));
-                (number, Attempt::Claim(claim))
-            });
-            let requests = match attempt {
-                Attempt::Claim(requests) => Some(requests),
-                Attempt::Finish(_, steps) => steps.front_mut(),
-            };
-            let Some(mut responses) = requests.map_or(Some(Vec::new()), |step| step.poll(context))
-            else {
-                break;
-            };
-            match (
-                self.attempt.take(),
-                responses.pop().and_then(get_slot_value),
-            ) {
-                (Some((_, Attempt::Finish(epoch, mut steps))), _) => match steps.pop_front() {
-                    Some(_) => self.attempt = Some((number, Attempt::Finish(epoch, steps))),
-                    None if epoch.is_followed => return Ok(Some(epoch)),
-                    None => self.stored.attempt += 1,
-                },
-                (_, Some(value)) => match FirstEpoch::open(&value, &slot, identity, backlog) {
-                    Some(epoch) => {
-                        let steps = epoch.build_steps(identity, context)?;
-                        self.attempt = Some((number, Attempt::Finish(epoch, steps)));
-                    }
-                    None => self.stored.attempt += 1,
-                },
-                (_, None) => {}
-            }
+    ) -> StorageResult {
+        let own_id = inputs.identities.get_first().device_id;
+        let is_removed = |&id: &DeviceId| {
+            (inputs.roster.get_listing(id)).is_some_and(|listing| listing.end_epoch.is_some())
+        };
+        let member_ids = inputs.roster.iterate_members().map(|(id, _)| id);
+        let mut peer_ids =
+            BTreeSet::from_iter(member_ids.chain(outcome.epoch.members.keys().copied()));
+        peer_ids
+            .retain(|id| *id != own_id && !is_removed(id) && !outcome.excluded_ids.contains(id));
+        outcome.epoch.apply(own_id, &mut inputs, context)?;
+        // Stored statuses do not cover what an original has taken, or what the relay has lost.
+        if inputs.identities.get_all().len() > 1 || outcome.has_relay_loss {
+            inputs.history.forget_heads();
         }
-        Ok(None)
+        if inputs.history.has_heads() {
+            self.await_confirmation(peer_ids);
+        }
+        self.stored.attempt = outcome.has_conflict.into();
+        *self.excluded_ids = outcome.excluded_ids;
+        Ok(())
     }
 
     fn get_backlog_mut(&mut self) -> &mut Backlog {

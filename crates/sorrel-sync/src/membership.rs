@@ -140,7 +140,7 @@ impl Membership {
         let read = |slot: Slot| Requests::new(&slot.get_address(), WriteOperation::ReadSlot);
         let Some(epoch) = roster.get_epoch() else {
             // A device that was removed in format version 1 has no epoch either.
-            let public_identity = &identities.get_current().public_identity;
+            let public_identity = &identities.get_first().public_identity;
             if !roster.has_removed(identities) && self.plan_welcome_read(public_identity, context) {
                 self.start_step(Step::ReadWelcome, read(Slot::for_welcome(public_identity)));
             }
@@ -210,7 +210,7 @@ impl Membership {
         let database = &mut context.database;
         match (step, value) {
             (Step::ReadWelcome, value) => {
-                let identity = identities.get_current();
+                let identity = identities.get_first();
                 let slot = Slot::for_welcome(&identity.public_identity);
                 let sealed = value.and_then(|value| slot.open::<SealedWelcome>(&value));
                 if let Some(welcome) = sealed.and_then(|sealed| sealed.open(identity)) {

@@ -279,14 +279,18 @@ impl Roster {
         else {
             return None;
         };
+        let welcome = self.create_welcome(epoch);
+        Some(WelcomeWrites::new(&welcome, public_identity))
+    }
+
+    pub fn create_welcome(&self, epoch: &Epoch) -> Welcome {
         let members = self.iterate_members_of(epoch.number);
-        let welcome = Welcome {
+        Welcome {
             group_id: self.0.group_id,
             epoch: epoch.number,
             secret: epoch.secret.clone(),
             members: members.map(|(_, member)| member.clone()).collect(),
-        };
-        Some(WelcomeWrites::new(&welcome, public_identity))
+        }
     }
 
     pub fn derive_address(&self, epoch: &Epoch, device_id: DeviceId) -> Address {

@@ -177,6 +177,11 @@ impl TestRelay {
         self.slots.clear();
     }
 
+    pub fn erase_data(&mut self) {
+        self.mailboxes.clear();
+        self.slots.clear();
+    }
+
     pub fn count_cells(&self, mailbox_id: MailboxId) -> usize {
         let mailbox = self.mailboxes.get(&mailbox_id);
         mailbox.map_or(0, |mailbox| mailbox.cells.len())

@@ -215,11 +215,16 @@ impl Components {
             #[cfg(feature = "simulation")]
             let content = context.hooks.edit_plaintext(content);
             let parsed = match id.kind {
+                MessageKind::Status if self.import.is_excluded(id.sender) => Some(()),
                 MessageKind::Status => codec::decode(&content)
                     .ok()
                     .map(|status| statuses.push((id.sender, status))),
                 kind => parse_records(content, kind, id.sender, recipient)
-                    .map(|arrived| records.extend(arrived)),
+                    .map(|mut arrived| {
+                        self.discard_excluded_records(id.sender, &mut arrived, context)
+                            .map(|()| records.extend(arrived))
+                    })
+                    .transpose()?,
             };
             context.counters.invalid_records += u64::from(parsed.is_none());
         }

@@ -1,21 +1,34 @@
 //! What the components do for a device of format version 1, once its import has ended.
 //!
 //! That version left no tokens, so the device may be a backup whose original has taken blobs. Its
-//! heads are *unconfirmed* until another member with heads has sent a full status.
+//! heads are *unconfirmed* until another member with heads has sent a full status. Nor did it have one
+//! roster, so a peer may have been removed without this device's knowledge.
+
+use bytes::Bytes;
 
 use super::Components;
 use crate::context::Context;
 use crate::group::Group;
+use crate::history::StoredRecord;
 use crate::identity::DeviceId;
+use crate::import::{NoticeReads, is_imported_group};
 use crate::message::HeadsState;
 use crate::reader::Source;
+use crate::roster::Change;
 use crate::storage::StorageResult;
 
 impl Components {
+    /// Returns whether this device is removed, and has nothing left to tell the members.
+    pub fn is_removed(&self) -> bool {
+        self.roster.has_removed(&self.identities)
+            && self.roster.is_finished()
+            && !self.import.is_running()
+    }
+
     /// Makes the heads unconfirmed if 0.2.0 has imported them, and no peer has sent a full status.
     pub fn migrate_imported_heads(&mut self) {
         let has_inventory = |id| self.liveness.get_inventory_epoch(id).is_some();
-        if crate::import::is_imported_group(&self.roster)
+        if is_imported_group(&self.roster)
             && self.history.has_heads()
             && !self.liveness.iterate_peer_ids().any(has_inventory)
         {
@@ -71,6 +84,66 @@ impl Components {
             self.confirm_heads(Some(group.epoch), context)?;
         }
         Ok(is_abandoned)
+    }
+
+    pub(super) fn schedule_first_epoch_replay(&mut self) {
+        if self.replay.is_recovering() {
+            (self.import.first_epoch_replay).schedule_welcomes(&self.roster);
+        }
+    }
+
+    /// Asks the relay, after each drain and with each probe, why peers have never answered. All
+    /// mailboxes are drained.
+    pub(super) fn drive_upgrade(
+        &mut self,
+        group: &Group,
+        is_new_drain: bool,
+        context: &mut Context,
+    ) -> StorageResult {
+        if !is_imported_group(&self.roster) {
+            return Ok(());
+        }
+        let silent_ids = group.iterate_peer_ids().filter(|&id| {
+            self.liveness.get_inventory_epoch(id).is_none()
+                && (is_new_drain || self.liveness.is_probe_due(id, &context.timers))
+        });
+        let (silent_ids, import) = (Vec::from_iter(silent_ids), &mut self.import);
+        if !silent_ids.is_empty() && import.notice_reads.is_none() {
+            import.notice_reads = Some(NoticeReads::new(silent_ids, &self.roster));
+            (import.first_epoch_replay).check_signal(&self.roster, &mut context.database)?;
+        }
+        if !self.replay.is_recovering() {
+            (import.first_epoch_replay).drive(&mut self.roster, &self.identities, context)?;
+        }
+        let reads = import.notice_reads.as_mut();
+        if let Some(removed_ids) = reads.and_then(|reads| reads.poll(&self.roster, context)) {
+            import.notice_reads = None;
+            for id in removed_ids {
+                if self.roster.is_member(id) && !self.changes.has_queued_removal(id) {
+                    (self.changes).push(Change::Remove(id), true, group.own_id, context);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the records that an excluded device has sent after its removal by claims. So they come
+    /// from a member that has accepted them, or are reported as lost.
+    pub(super) fn discard_excluded_records(
+        &mut self,
+        sender: DeviceId,
+        records: &mut Vec<(StoredRecord, Bytes)>,
+        context: &mut Context,
+    ) -> StorageResult {
+        if self.import.is_excluded(sender) {
+            let import = &self.import;
+            for (record, _) in
+                records.extract_if(.., |(record, _)| import.is_excluded(record.id.author))
+            {
+                (self.history).record_claim(record.id, sender, false, &mut context.database)?;
+            }
+        }
+        Ok(())
     }
 
     fn confirm_heads(

@@ -86,7 +86,8 @@ impl Components {
     /// Returns the first epoch without this device, if its own entry has begun that.
     fn find_departure_epoch(&self, context: &mut Context) -> StorageResult<Option<u64>> {
         let own_id = self.identities.get_current_id();
-        let listing = self.roster.get_listing(own_id);
+        // A device that was removed in format version 1 has no epoch.
+        let listing = self.roster.get_epoch().and(self.roster.get_listing(own_id));
         let Some(number) = listing.and_then(|listing| listing.end_epoch) else {
             return Ok(None);
         };

@@ -3,9 +3,6 @@
 //! Its slot derives from the group's first roster entry, which removed devices know too. So a device
 //! follows the first entry whose author its own roster has as a member.
 
-use std::collections::VecDeque;
-
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 use sorrel_wire::keys::derive_bytes;
@@ -17,14 +14,12 @@ use super::ImportInputs;
 use super::backlog::Backlog;
 use super::roster::{Change as OldChange, Entry, Roster as OldRoster};
 use crate::context::Context;
-use crate::database::Database;
 use crate::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
 use crate::request::Requests;
 use crate::roster::{
-    Change, ChangeId, Epoch, GroupId, MAX_GROUP_DEVICES, Member, Members, Roster, SealedSecret,
-    Slot, Welcome, WelcomeWrites,
+    Change, GroupId, MAX_GROUP_DEVICES, Member, Members, Roster, SealedSecret, Slot, Welcome,
 };
-use crate::storage::{MemoryStorage, StorageResult};
+use crate::storage::StorageResult;
 
 /// Most removed devices that the entry names. With them the largest group still fits a slot.
 const MAX_REMOVED_COUNT: usize = 64;
@@ -32,27 +27,39 @@ const MAX_REMOVED_COUNT: usize = 64;
 /// Leaves room for the signature and the slot's encryption.
 const MAX_ENTRY_BYTES: usize = SLOT_BYTES - 128;
 
+/// The additions in one overflow slot. They fit it with names of `MAX_NAME_BYTES`.
+const OVERFLOW_SLOT_ADDITIONS: usize = 32;
+
 /// Proposes the first epoch.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FirstEntry {
     author: DeviceId,
-    /// The additions that lead from the author back to the founder, for members that lack them.
+    /// The additions that lead from the author back to the founder, for members that lack them. Those
+    /// that do not fit are in the overflow slots.
     additions: Vec<Entry>,
     members: Vec<PublicIdentity>,
     removed_ids: Vec<DeviceId>,
     secret: SealedSecret,
 }
 
-/// A well-formed [`FirstEntry`].
+/// A decoded [`FirstEntry`] whose author is not verified yet.
+pub(super) struct UnverifiedEntry {
+    entry: FirstEntry,
+    signature: Signature,
+    digest: [u8; 32],
+    /// This device's roster, with the additions that the entry has brought.
+    pub old_roster: OldRoster,
+}
+
+/// A verified proposal for epoch 0.
 pub(super) struct FirstEpoch {
-    author: DeviceId,
-    /// The author is a member. That includes one whose removal this device has only decided, because
-    /// no other member knows of that.
-    pub is_followed: bool,
-    members: Members,
-    removed_ids: Vec<DeviceId>,
+    pub author: DeviceId,
+    pub members: Members,
+    pub removed_ids: Vec<DeviceId>,
+    /// `removed_ids` has every device that the author knows to be removed.
+    pub has_all_removals: bool,
     /// `None` unless this device is one of `members`.
-    welcome: Option<Welcome>,
+    pub welcome: Option<Welcome>,
 }
 
 impl FirstEntry {
@@ -60,146 +67,145 @@ impl FirstEntry {
         Slot::for_entry(&derive_group_secret(backlog), attempt)
     }
 
-    /// Returns the value with which `author` claims `slot` for the members of `roster`.
-    pub(super) fn propose(
-        author: &Identity,
-        (backlog, roster): (&Backlog, &Roster),
-        secret: &Secret,
-        slot: &Slot,
-    ) -> SlotValue {
-        // Concurrent additions could exceed the limit in version 1.
-        let (mut members, author_id) = (roster.copy_members(0), author.device_id);
+    /// Returns the members of `roster` that `author_id` proposes. Concurrent additions could exceed
+    /// [`MAX_GROUP_DEVICES`] in version 1.
+    pub(super) fn select_members(author_id: DeviceId, roster: &Roster) -> Members {
+        let mut members = roster.copy_members(0);
         let peer_ids = Vec::from_iter(members.keys().copied().filter(|&id| id != author_id));
         for peer_id in peer_ids.iter().skip(MAX_GROUP_DEVICES - 1) {
             members.remove(peer_id);
         }
+        members
+    }
+
+    /// Returns the claims of the overflow slots, and the value with which `author` then claims `slot`.
+    ///
+    /// The overflow slots derive from the entry, so no other device can claim them first.
+    pub(super) fn propose(
+        author: &Identity,
+        (backlog, roster): (&Backlog, &Roster),
+        (members, secret): (&Members, &Secret),
+        slot: &Slot,
+    ) -> (Requests, SlotValue) {
+        let old_roster = OldRoster::from_stored(backlog.entries.clone());
         let mut entry = Self {
-            author: author_id,
-            additions: OldRoster::from_stored(backlog.entries.clone()).list_additions(author_id),
-            secret: SealedSecret::new(secret, &members),
-            members: members
-                .into_values()
-                .map(|member| member.public_identity)
+            author: author.device_id,
+            additions: old_roster.list_additions(author.device_id),
+            secret: SealedSecret::new(secret, members),
+            members: (members.values())
+                .map(|member| member.public_identity.clone())
                 .collect(),
             removed_ids: (roster.iterate_listings())
                 .filter_map(|(device_id, listing)| listing.end_epoch.map(|_| device_id))
                 .take(MAX_REMOVED_COUNT)
                 .collect(),
         };
-        while codec::get_encoded_size(&entry) > MAX_ENTRY_BYTES && entry.additions.pop().is_some() {
+        let mut overflow = Vec::new();
+        while codec::get_encoded_size(&entry) > MAX_ENTRY_BYTES
+            && let Some(addition) = entry.additions.pop()
+        {
+            overflow.push(addition);
         }
-        let signature = author.signing_key.sign(&slot.derive_digest(&entry));
-        slot.seal(&(entry, signature))
+        let (digest, mut claims) = (slot.derive_digest(&entry), Requests::default());
+        for (index, additions) in (0..).zip(overflow.chunks(OVERFLOW_SLOT_ADDITIONS)) {
+            let slot = derive_overflow_slot(digest, index);
+            let claim = WriteOperation::ClaimSlot(slot.seal(&additions));
+            claims.push(&slot.get_address(), claim);
+        }
+        (
+            claims,
+            slot.seal(&(entry, author.signing_key.sign(&digest))),
+        )
     }
 }
 
-impl FirstEpoch {
-    /// Returns `None` unless a device of the group has signed `value`.
-    pub fn open(
-        value: &SlotValue,
-        slot: &Slot,
-        identity: &Identity,
-        backlog: &Backlog,
-    ) -> Option<Self> {
+impl UnverifiedEntry {
+    pub fn open(value: &SlotValue, slot: &Slot, backlog: &Backlog) -> Option<Self> {
         let (mut entry, signature): (FirstEntry, Signature) = slot.open(value)?;
         let digest = slot.derive_digest(&entry);
-        let mut old_roster = OldRoster::from_stored(backlog.entries.clone());
-        (entry.additions).retain(|addition| matches!(addition.change, OldChange::Add(_)));
-        old_roster.merge_unordered_entries(&entry.additions);
-        let author_key = old_roster.get_public_identity(entry.author)?.verifying_key;
-        let is_valid = author_key.verify(&digest, &signature)
+        let mut opened = Self {
+            old_roster: OldRoster::from_stored(backlog.entries.clone()),
+            entry: FirstEntry {
+                additions: Vec::new(),
+                members: std::mem::take(&mut entry.members),
+                removed_ids: std::mem::take(&mut entry.removed_ids),
+                ..entry
+            },
+            signature,
+            digest,
+        };
+        opened.merge_additions(entry.additions);
+        Some(opened)
+    }
+
+    pub fn is_author_known(&self) -> bool {
+        (self.old_roster.get_public_identity(self.entry.author)).is_some()
+    }
+
+    pub fn get_overflow_slot(&self, index: u32) -> Slot {
+        derive_overflow_slot(self.digest, index)
+    }
+
+    /// Merges `additions`, and the earlier ones whose authors were unknown.
+    pub fn merge_additions(&mut self, mut additions: Vec<Entry>) {
+        additions.retain(|addition| matches!(addition.change, OldChange::Add(_)));
+        // The founder's addition comes last in the entry.
+        self.entry.additions.extend(additions.into_iter().rev());
+        (self.old_roster).merge_unordered_entries(&self.entry.additions);
+    }
+
+    /// Returns `None` unless a device of the group has signed the entry, and it is well formed.
+    pub fn verify(&self, identity: &Identity, backlog: &Backlog) -> Option<FirstEpoch> {
+        let entry = &self.entry;
+        let author_key = (self.old_roster.get_public_identity(entry.author)?).verifying_key;
+        let is_valid = author_key.verify(&self.digest, &self.signature)
             && entry.members.len() <= MAX_GROUP_DEVICES
             && (entry.members.iter())
                 .all(|public_identity| public_identity.name.len() <= MAX_NAME_BYTES);
         is_valid.then_some(())?;
 
-        let public_identities = entry.members.into_iter();
-        let members = public_identities.map(|public_identity| {
+        let members = entry.members.iter().map(|public_identity| {
             (
                 public_identity.derive_device_id(),
-                Member::new(public_identity, true),
+                Member::new(public_identity.clone(), true),
             )
         });
         let (members, mut welcome) = (Members::from_iter(members), None);
         if members.contains_key(&identity.device_id) {
-            let group_secret = derive_group_secret(backlog);
             welcome = Some(Welcome {
-                group_id: GroupId(derive_bytes("imported group id", &[&group_secret.0])),
+                group_id: derive_group_id(backlog),
                 epoch: 0,
                 secret: entry.secret.open(identity, &members)?,
                 members: members.values().cloned().collect(),
             });
         }
-        Some(Self {
+        Some(FirstEpoch {
             author: entry.author,
-            is_followed: old_roster.is_member(entry.author),
             members,
-            removed_ids: entry.removed_ids,
+            removed_ids: entry.removed_ids.clone(),
+            has_all_removals: entry.removed_ids.len() < MAX_REMOVED_COUNT,
             welcome,
         })
     }
+}
 
-    pub fn iterate_member_ids(&self) -> impl Iterator<Item = DeviceId> {
-        self.members.keys().copied()
-    }
-
-    /// Returns the steps that this device completes, in order, before it follows or skips the epoch.
-    pub fn build_steps(
-        &self,
-        identity: &Identity,
-        context: &mut Context,
-    ) -> StorageResult<VecDeque<Requests>> {
-        match (self.is_followed, &self.welcome) {
-            (true, _) => Ok([self.build_welcomes(identity.device_id)].into()),
-            (false, Some(welcome)) => self.build_author_removal(welcome, identity, context),
-            (false, None) => Ok(VecDeque::new()),
+impl FirstEpoch {
+    /// Returns the epoch of a `welcome` that the member `author` has signed.
+    pub fn from_welcome(author: DeviceId, welcome: Welcome) -> Self {
+        let members = welcome.members.iter().cloned();
+        Self {
+            author,
+            members: members
+                .map(|member| (member.public_identity.derive_device_id(), member))
+                .collect(),
+            removed_ids: Vec::new(),
+            has_all_removals: false,
+            welcome: Some(welcome),
         }
     }
 
-    /// Removes the author from the log that it has started. It may have missed its removal, and would
-    /// otherwise report `synced` for a group that no member writes to.
-    fn build_author_removal(
-        &self,
-        welcome: &Welcome,
-        identity: &Identity,
-        context: &mut Context,
-    ) -> StorageResult<VecDeque<Requests>> {
-        let database: &mut Database = &mut Database::new(MemoryStorage::default());
-        let mut roster = Roster::default();
-        roster.start(welcome.clone(), database)?;
-        let (epoch, slot) = (Epoch::load(0, database)?, roster.get_next_slot(database)?);
-        let change = (ChangeId(context.rng.random()), Change::Remove(self.author));
-        let value = roster.propose(identity, change, &Secret(context.rng.random()), &slot);
-        let steps = value.map(|value| {
-            let mailbox = roster.derive_address(&epoch, self.author);
-            [
-                Requests::new(&slot.get_address(), WriteOperation::ClaimSlot(value)),
-                Requests::new(&mailbox, WriteOperation::Seal),
-            ]
-        });
-        Ok(steps.into_iter().flatten().collect())
-    }
-
-    /// Returns the welcomes that the device `own_id` claims: those of all other members, if it is the
-    /// author. A member whose roster bootstrap was never uploaded, or a backup from before its addition,
-    /// cannot find the first slot.
-    fn build_welcomes(&self, own_id: DeviceId) -> Requests {
-        let mut requests = Requests::default();
-        for (
-            &device_id,
-            Member {
-                public_identity, ..
-            },
-        ) in &self.members
-        {
-            if let Some(welcome) = &self.welcome
-                && self.author == own_id
-                && device_id != own_id
-            {
-                WelcomeWrites::new(welcome, public_identity).push_to(&mut requests);
-            }
-        }
-        requests
+    pub fn get_secret(&self) -> Option<&Secret> {
+        Some(&self.welcome.as_ref()?.secret)
     }
 
     /// Starts the log, and queues the changes of this device's roster that the entry lacks.
@@ -223,7 +229,8 @@ impl FirstEpoch {
             match listing.end_epoch {
                 _ if is_removed || device_id == own_id => {}
                 Some(_) => removals.push(Change::Remove(device_id)),
-                None if is_listed => {}
+                // This device may be a backup from before the removal of one that the entry lacks.
+                None if is_listed || !self.has_all_removals => {}
                 None => additions.push(Change::Add {
                     public_identity: public_identity.clone(),
                     may_change_roster: true,
@@ -244,7 +251,16 @@ impl FirstEpoch {
     }
 }
 
+pub(super) fn derive_group_id(backlog: &Backlog) -> GroupId {
+    let group_secret = derive_group_secret(backlog);
+    GroupId(derive_bytes("imported group id", &[&group_secret.0]))
+}
+
 fn derive_group_secret(backlog: &Backlog) -> Secret {
     let creation = codec::encode(&backlog.entries[0]);
     Secret(derive_bytes("imported group", &[&creation]))
+}
+
+fn derive_overflow_slot(entry_digest: [u8; 32], index: u32) -> Slot {
+    Slot::for_entry(&Secret(entry_digest), index)
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod builder;
 mod confirmation;
+mod first_epoch;
 mod fixtures;
 
 use std::collections::BTreeSet;
@@ -71,7 +72,7 @@ fn skips_first_entry_of_removed_device_and_tells_it() {
     let [mut first, mut second] =
         [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
 
-    assert!(first.events.contains(&Event::UpgradeConflict));
+    assert!(!first.events.contains(&Event::UpgradeConflict));
     relay.run_devices(&mut [&mut removed]);
     assert_eq!(removed.device.get_sync_state(), SyncState::Removed);
     assert_one_group(relay, &mut [&mut first, &mut second]);

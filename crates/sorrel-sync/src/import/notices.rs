@@ -1,0 +1,68 @@
+//! Slots that tell members of a removal of version 1 which they have missed.
+
+use sorrel_wire::mailbox::WriteOperation;
+use sorrel_wire::signature::Signature;
+
+use crate::context::Context;
+use crate::identity::{DeviceId, Identity, PublicIdentity};
+use crate::membership::get_slot_value;
+use crate::request::Requests;
+use crate::roster::{GroupId, Roster, Slot};
+
+/// Reads of the removal notices of some peers.
+pub(crate) struct NoticeReads {
+    peer_ids: Vec<DeviceId>,
+    requests: Requests,
+}
+
+/// Reserves the link code of `public_identity` for no group, so that no member can add it again.
+pub(super) fn push_revocation(public_identity: &PublicIdentity, requests: &mut Requests) {
+    let slot = Slot::for_reservation(public_identity);
+    let claim = WriteOperation::ClaimSlot(slot.seal(&GroupId::default()));
+    requests.push(&slot.get_address(), claim);
+}
+
+/// Returns the claims with which `identity` states that it is no member of `group_id`.
+pub(super) fn build_removal_notice(identity: &Identity, group_id: GroupId) -> Requests {
+    let slot = derive_notice_slot(&identity.public_identity);
+    let signature = identity.signing_key.sign(&slot.derive_digest(&group_id));
+    let claim = WriteOperation::ClaimSlot(slot.seal(&signature));
+    let mut requests = Requests::new(&slot.get_address(), claim);
+    push_revocation(&identity.public_identity, &mut requests);
+    requests
+}
+
+impl NoticeReads {
+    pub fn new(mut peer_ids: Vec<DeviceId>, roster: &Roster) -> Self {
+        let mut requests = Requests::default();
+        peer_ids.retain(|&peer_id| {
+            let public_identity = roster.get_public_identity(peer_id);
+            let address = public_identity.map(|peer| derive_notice_slot(peer).get_address());
+            address
+                .inspect(|address| requests.push(address, WriteOperation::ReadSlot))
+                .is_some()
+        });
+        Self { peer_ids, requests }
+    }
+
+    /// Once all are answered, returns the peers that have signed a notice.
+    pub fn poll(&mut self, roster: &Roster, context: &mut Context) -> Option<Vec<DeviceId>> {
+        let values = self.requests.poll(context)?.into_iter().map(get_slot_value);
+        let pairs = self.peer_ids.iter().zip(values);
+        let signer_ids = pairs.filter_map(|(&peer_id, value)| {
+            let public_identity = roster.get_public_identity(peer_id)?;
+            let slot = derive_notice_slot(public_identity);
+            let signature: Signature = slot.open(&value?)?;
+            let digest = slot.derive_digest(&roster.get_group_id());
+            (public_identity.verifying_key.verify(&digest, &signature)).then_some(peer_id)
+        });
+        Some(signer_ids.collect())
+    }
+}
+
+fn derive_notice_slot(public_identity: &PublicIdentity) -> Slot {
+    let secret = public_identity
+        .bootstrap_secret
+        .derive("removal notice", &[]);
+    Slot::for_entry(&secret, 0)
+}

@@ -1,0 +1,255 @@
+//! Removed devices, backups and relay data loss during the agreement on epoch 0.
+
+use super::*;
+use crate::MAX_NAME_BYTES;
+use crate::identity::Secret;
+
+/// Returns the rosters from before and after the first of `devices` has removed the last.
+fn build_rosters(devices: &[&Identity]) -> [Vec<Entry>; 2] {
+    let stale = found_group(devices);
+    let removal = sign_remove(devices[0], devices[devices.len() - 1], &[]);
+    [stale.clone(), [stale, vec![removal]].concat()]
+}
+
+fn reconnect_device(relay: &mut TestRelay, process: &TestDevice) -> TestDevice {
+    relay.open_device(process.device.get_storage()).unwrap()
+}
+
+#[test]
+fn keeps_group_whole_when_removed_device_upgrades_first() {
+    for is_remover_first in [false, true] {
+        let [remover, unaware, removed] = [1, 2, 3].map(create_identity);
+        let [stale, entries] = build_rosters(&[&remover, &unaware, &removed]);
+        let relay = &mut TestRelay::default();
+        let mut removed = upgrade_device(relay, &removed, &stale);
+        let mut upgrades = [(&unaware, &stale), (&remover, &entries)];
+        upgrades.rotate_left(is_remover_first.into());
+
+        let [mut first, mut second] =
+            upgrades.map(|(owner, entries)| upgrade_device(relay, owner, entries));
+
+        assert_one_group(relay, &mut [&mut first, &mut second]);
+        assert_one_group(relay, &mut [&mut second, &mut first]);
+        relay.run_devices(&mut [&mut removed]);
+        assert_eq!(removed.device.get_sync_state(), SyncState::Removed);
+        assert_eq!(removed.list_inbox(), []);
+        assert!(
+            ![first.events, second.events]
+                .concat()
+                .contains(&Event::UpgradeConflict)
+        );
+    }
+}
+
+#[test]
+fn resumes_removal_from_skipped_log_after_crash_at_any_commit() {
+    let [remover, unaware, removed] = [1, 2, 3].map(create_identity);
+    let [stale, entries] = build_rosters(&[&remover, &unaware, &removed]);
+    for commit_count in 0..20 {
+        let relay = &mut TestRelay::default();
+        upgrade_device(relay, &removed, &stale);
+        let mut unaware = upgrade_device(relay, &unaware, &stale);
+        let storage = build_storage(&remover, &entries, &[]);
+        let mut interrupted = relay.open_device(&storage).unwrap();
+        for _ in 0..commit_count {
+            relay.run_commit(&mut interrupted);
+        }
+
+        let mut remover = upgrade_storage(relay, &storage);
+
+        assert_one_group(relay, &mut [&mut remover, &mut unaware]);
+    }
+}
+
+#[test]
+fn discards_blobs_and_additions_of_removed_device_that_upgrades_first() {
+    let [remover, removed, later] = [1, 2, 3].map(create_identity);
+    let [stale, mut entries] = build_rosters(&[&remover, &removed]);
+    entries.push(sign_add(&remover, &later));
+    let (relay, sender) = (&mut TestRelay::default(), removed.device_id);
+    let mut removed = upgrade_device(relay, &removed, &stale);
+    let mut added = relay.create_device(false);
+    let code = added.device.get_link_code().unwrap();
+    removed.device.add_device(&code, true).unwrap();
+    removed.device.send(None, "injected".into()).unwrap();
+    relay.run_devices(&mut [&mut removed, &mut added]);
+
+    let [mut remover, mut later] =
+        [&remover, &later].map(|owner| upgrade_device(relay, owner, &entries));
+
+    assert_one_group(relay, &mut [&mut later, &mut remover]);
+    assert!(remover.list_blobs_from(sender).is_empty());
+    let (first_seq, last_seq) = (1, 1);
+    assert!(remover.list_inbox().contains(&InboxContent::Lost {
+        sender,
+        first_seq,
+        last_seq
+    }));
+    relay.run_devices(&mut [&mut added]);
+    assert_eq!(added.device.get_sync_state(), SyncState::Removed);
+    assert!(!later.events.contains(&Event::UpgradeConflict));
+}
+
+#[test]
+fn leaves_log_in_which_removed_device_has_removed_member() {
+    let [remover, target, unaware, removed] = [1, 2, 3, 4].map(create_identity);
+    let [stale, entries] = build_rosters(&[&remover, &target, &unaware, &removed]);
+    let relay = &mut TestRelay::default();
+    let [mut removed, mut unaware] =
+        [&removed, &unaware].map(|owner| upgrade_device(relay, owner, &stale));
+    (removed.device.remove_device(target.device_id, true)).unwrap();
+    relay.run_devices(&mut [&mut removed]);
+
+    let [mut remover, mut target] =
+        [&remover, &target].map(|owner| upgrade_device(relay, owner, &entries));
+
+    relay.run_devices(&mut [&mut remover, &mut target, &mut unaware]);
+    for process in [&mut remover, &mut target] {
+        assert!(process.events.contains(&Event::UpgradeConflict));
+        let state = process.device.get_sync_state();
+        assert_eq!(state, SyncState::Synced { members: 3 });
+    }
+    assert_eq!(unaware.list_member_ids().len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.80")]
+fn keeps_group_whole_when_member_that_removed_device_lacks_upgrades_next() {
+    let [remover, unaware, removed, later] = [1, 2, 3, 4].map(create_identity);
+    let [stale, mut entries] = build_rosters(&[&remover, &unaware, &removed]);
+    entries.push(sign_add(&remover, &later));
+    let relay = &mut TestRelay::default();
+    let [_, mut unaware] = [&removed, &unaware].map(|owner| upgrade_device(relay, owner, &stale));
+
+    let [mut later, mut remover] =
+        [&later, &remover].map(|owner| upgrade_device(relay, owner, &entries));
+
+    relay.run_devices(&mut [&mut later, &mut remover, &mut unaware]);
+    assert!(remover.events.contains(&Event::UpgradeConflict));
+    assert_eq!(unaware.list_member_ids().len(), 3, "known issue: 20.80");
+}
+
+#[test]
+fn removes_device_that_knows_of_its_removal() {
+    for is_removed_first in [false, true] {
+        let [remover, unaware, removed] = [1, 2, 3].map(create_identity);
+        let [stale, entries] = build_rosters(&[&remover, &unaware, &removed]);
+        let relay = &mut TestRelay::default();
+        let mut upgrades = [(&unaware, &stale), (&removed, &entries)];
+        upgrades.rotate_left(is_removed_first.into());
+        let mut processes = upgrades.map(|(owner, entries)| upgrade_device(relay, owner, entries));
+        processes.rotate_left(is_removed_first.into());
+        assert_eq!(processes[1].events, [Event::Removed]);
+
+        let mut process = upgrade_storage(relay, processes[0].device.get_storage());
+
+        let expected_ids = [remover.device_id, unaware.device_id];
+        assert_eq!(process.list_member_ids(), expected_ids.into());
+    }
+}
+
+#[test]
+fn backup_adds_no_device_beyond_listed_removals() {
+    let (devices, relay) = (
+        Vec::from_iter((0..81).map(create_identity)),
+        &mut Default::default(),
+    );
+    let mut entries = found_group(&Vec::from_iter(&devices));
+    let backup_entries = entries[..41].to_vec();
+    let removals = devices[1..].iter();
+    entries.extend(removals.map(|removed| sign_remove(&devices[0], removed, &[])));
+    let mut original = upgrade_device(relay, &devices[0], &entries);
+
+    let mut backup = upgrade_device(relay, &devices[0], &backup_entries);
+
+    assert_one_group(relay, &mut [&mut original, &mut backup]);
+}
+
+#[test]
+fn backup_adds_no_removed_device_that_winner_has_not_known() {
+    let [winner, remover, restored, removed] = [1, 2, 3, 4].map(create_identity);
+    let mut entries = found_group(&[&winner, &remover, &restored, &removed]);
+    entries.push(sign_remove(&remover, &removed, &[]));
+    let relay = &mut TestRelay::default();
+    let mut winner = upgrade_device(relay, &winner, &entries[..3]);
+    let mut remover = upgrade_device(relay, &remover, &entries);
+
+    let mut restored = upgrade_device(relay, &restored, &entries[..4]);
+
+    assert_one_group(relay, &mut [&mut restored, &mut winner, &mut remover]);
+}
+
+#[test]
+fn backup_follows_author_with_long_chain_of_adders() {
+    let create = |seed| Identity::new(Secret([seed; 32]), "n".repeat(MAX_NAME_BYTES));
+    let (devices, relay) = (Vec::from_iter((0..50).map(create)), &mut Default::default());
+    let mut entries = found_group(&[&devices[0]]);
+    entries.extend(devices.windows(2).map(|pair| sign_add(&pair[0], &pair[1])));
+    let mut newest = upgrade_device(relay, &devices[49], &entries);
+    newest.device.send(None, "note".into()).unwrap();
+
+    let mut backup = upgrade_device(relay, &devices[0], &entries[..1]);
+
+    relay.run_devices(&mut [&mut newest, &mut backup]);
+    assert_eq!(backup.list_blobs_from(devices[49].device_id), ["note"]);
+    assert!(!backup.events.contains(&Event::UpgradeConflict));
+}
+
+#[test]
+fn continues_backup_without_roster_as_copy() {
+    for is_original_winner in [false, true] {
+        let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
+        let entries = found_group(&[&founder, &added]);
+        upload_bootstrap(relay, &added, &entries);
+        let mut owners = [&founder, &added];
+        owners.rotate_left(is_original_winner.into());
+        let [mut first, mut second] = owners.map(|owner| upgrade_device(relay, owner, &entries));
+
+        let mut backup = upgrade_device(relay, &added, &[]);
+
+        assert!(matches!(backup.events[0], Event::Restored { .. }));
+        assert_one_group(relay, &mut [&mut first, &mut second, &mut backup]);
+    }
+}
+
+/// Returns two upgraded members and the storage of a third, after the relay has lost all its data.
+fn erase_relay_of_partly_upgraded_group(relay: &mut TestRelay) -> ([TestDevice; 2], SharedStorage) {
+    let [first, second, late] = [1, 2, 3].map(create_identity);
+    let entries = found_group(&[&first, &second, &late]);
+    let [mut first, mut second] =
+        [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
+    first.device.send(None, "erased".into()).unwrap();
+    relay.run_devices(&mut [&mut first, &mut second]);
+    relay.erase_data();
+    let processes = [first, second].map(|process| reconnect_device(relay, &process));
+    (processes, build_storage(&late, &entries, &[]))
+}
+
+#[test]
+fn joins_its_group_after_relay_data_loss() {
+    let relay = &mut TestRelay::default();
+    let ([mut first, mut second], storage) = erase_relay_of_partly_upgraded_group(relay);
+    relay.run_devices(&mut [&mut first, &mut second]);
+
+    let mut late = upgrade_storage(relay, &storage);
+
+    assert_one_group(relay, &mut [&mut late, &mut first, &mut second]);
+    assert_eq!(late.list_inbox().len(), 1);
+    assert_eq!(
+        late.list_blobs_from(first.device.get_device_id()),
+        ["erased"]
+    );
+}
+
+#[test]
+fn reports_fork_if_late_device_precedes_recovery() {
+    let relay = &mut TestRelay::default();
+    let ([mut first, mut second], storage) = erase_relay_of_partly_upgraded_group(relay);
+    upgrade_storage(relay, &storage);
+
+    relay.run_devices(&mut [&mut first, &mut second]);
+
+    for process in [first, second, upgrade_storage(relay, &storage)] {
+        assert_eq!(process.device.get_sync_state(), SyncState::Forked);
+    }
+}
