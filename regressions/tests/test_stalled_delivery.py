@@ -12,7 +12,6 @@ def count_cells(cluster):
     return cluster.get_metric("node-0", "cells")
 
 
-@pytest.mark.known_issue("13.1")
 def test_new_device_gets_later_blobs_while_a_member_sleeps(root, has_trigger, timeout_s):
     phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
     phone.send_blobs([b"old note"])

@@ -443,6 +443,7 @@ impl Components {
             recovery: &self.recovery,
             history: &mut self.history,
             exchange: &mut self.exchange,
+            is_initial_sync: self.holdings.is_initial_sync(group.own_id),
         };
         self.repair.drive(inputs, is_new_drain, context)?;
         self.clean_up_fragments(group, is_new_drain, context)?;

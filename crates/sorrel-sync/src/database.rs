@@ -95,6 +95,7 @@ pub(crate) enum Singleton {
     ReadPosition = 70,
     SparedCopies = 51,
     UnreportedRejections = 52,
+    InitialSyncs = 130,
     Recovery = 90,
     ReplayEpoch = 91,
     HeadsEpoch = 92,

@@ -66,6 +66,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         Holdings,
         ReadPosition,
         SparedCopies,
+        InitialSyncs,
         UnreportedRejections,
         Recovery,
         ReplayEpoch,
@@ -109,6 +110,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
         Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
+        Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
         Singleton::UnreportedRejections => {
             Fixtures::assert_samples::<changes::UnreportedRejections>

@@ -18,6 +18,7 @@ pub(crate) use self::gaps::FORK_STEP_LENGTH;
 use self::gaps::{Gaps, OrphanRuns};
 pub use self::inbox::{Cursor, InboxContent, InboxEntry};
 pub(crate) use self::inbox::{InboxBounds, MAX_READ_BYTES, StoredContent};
+pub(crate) use self::losses::RECOVERABLE_LOSS_ID;
 #[cfg(test)]
 pub(crate) use self::predecessors::Trailer;
 pub(crate) use self::records::{Origin, StoredRecord};

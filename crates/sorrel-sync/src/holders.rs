@@ -6,6 +6,7 @@
 
 mod handover;
 mod holdings;
+mod initial_sync;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,9 +16,10 @@ use rangemap::RangeSet;
 pub use self::handover::Handover;
 pub(crate) use self::handover::{HandoverPolls, HandoverSlot};
 use self::holdings::PeerHoldings;
-#[cfg(test)]
-pub(crate) use self::holdings::StoredHoldings;
 pub(crate) use self::holdings::{Holdings, build_sender_lag};
+use self::initial_sync::ReportedSeqs;
+#[cfg(test)]
+pub(crate) use self::{holdings::StoredHoldings, initial_sync::InitialSyncs};
 use crate::changes::Changes;
 use crate::database::Database;
 use crate::history::{BranchId, History};
@@ -28,6 +30,8 @@ use crate::storage::StorageResult;
 
 /// Records on the path of one branch. The range `a..b` has those with `a < seq <= b`.
 pub(crate) type Seqs = RangeSet<u64>;
+
+static NO_REPORTED_SEQS: ReportedSeqs = ReportedSeqs::new();
 
 /// The other members, as of one moment in a transaction.
 pub(crate) struct Holders<'a> {
@@ -49,6 +53,8 @@ struct Member<'a> {
     is_removal_pending: bool,
     /// It has reported its losses since this device joined.
     has_reported_losses: bool,
+    /// The heads that it has reported, while it may be in its initial sync.
+    initial_seqs: Option<&'a ReportedSeqs>,
 }
 
 impl<'a> Holders<'a> {
@@ -70,10 +76,12 @@ impl<'a> Holders<'a> {
         let listings =
             listings.filter(|(id, listing)| *id != own_id && listing.end_epoch.is_none());
         let members = listings.map(|(id, listing)| {
-            let holdings = holdings.get_peer(id);
+            let (initial_seqs, holdings) = (holdings.get_initial_seqs(id), holdings.get_peer(id));
             let holdings_epoch = holdings.map(|holdings| holdings.epoch);
             let reported_epoch = holdings_epoch.max(liveness.get_inventory_epoch(id));
+            let is_new = reported_epoch.is_none() && Some(listing.first_epoch) > own_epoch;
             let member = Member {
+                initial_seqs: initial_seqs.or(is_new.then_some(&NO_REPORTED_SEQS)),
                 holdings,
                 first_epoch: listing.first_epoch,
                 reported_epoch,
@@ -107,12 +115,17 @@ impl<'a> Holders<'a> {
     }
 
     /// Iterates over the members whose losses matter, and whose last full status was read before this
-    /// storage recorded them.
+    /// storage recorded them, or precedes acknowledgments of their initial sync.
     pub fn iterate_unrecorded_ids(&self, history: &History) -> impl Iterator<Item = DeviceId> {
-        let members = self.members.iter().filter(|(_, member)| {
-            member.holdings.is_none()
-                && member.reported_epoch.is_some()
-                && self.has_unknown_losses(history, member)
+        let members = self.members.iter().filter(|&(&member_id, member)| {
+            let has_later_acknowledgment = member.initial_seqs.is_some()
+                && history.iterate_branches().any(|(id, branch)| {
+                    let acknowledged_seq = branch.get_watermarks(member_id).acknowledged;
+                    self.get_max_received_seq(id.author, member_id) < acknowledged_seq
+                });
+            member.reported_epoch.is_some()
+                && (has_later_acknowledgment
+                    || member.holdings.is_none() && self.has_unknown_losses(history, member))
         });
         members.map(|(&id, _)| id)
     }
@@ -258,13 +271,16 @@ impl<'a> Holders<'a> {
                 continue;
             };
             let holds_last = |member_id| self.holds_blob(history, id, range.last.seq, member_id);
-            if holds_last(target_id)
+            if self.may_hold_lost_blob(history, id, range.last.seq, target_id)
                 && !self
                     .iterate_holder_ids()
                     .any(|id| is_counted(id) && holds_last(id))
             {
                 let lost = build_seqs(range.after_seq..range.last.seq);
-                blob_count += count_seqs(&(&lost & &self.list_held(history, id, target_id)));
+                blob_count += match holds_last(target_id) {
+                    true => count_seqs(&(&lost & &self.list_held(history, id, target_id))),
+                    false => count_seqs(&lost),
+                };
             }
         }
         Ok(blob_count)
@@ -281,11 +297,37 @@ impl<'a> Holders<'a> {
         self.list_held(history, id, device_id).contains(&(seq - 1))
     }
 
+    /// Like [`Self::holds_blob`], for a blob that this device has reported as lost. A skip needs no
+    /// answer from `device_id`, which may never have said what it holds.
+    pub fn may_hold_lost_blob(
+        &self,
+        history: &History,
+        id: BranchId,
+        seq: u64,
+        device_id: DeviceId,
+    ) -> bool {
+        let member = &self.members[&device_id];
+        member.reported_epoch.is_none() && member.initial_seqs.is_none()
+            || self.holds_blob(history, id, seq, device_id)
+    }
+
+    /// Returns the record of `author` above which an acknowledgment of `device_id` may hide a skip.
+    fn get_max_received_seq(&self, author: DeviceId, device_id: DeviceId) -> u64 {
+        let seqs = self.members[&device_id]
+            .initial_seqs
+            .filter(|_| author != device_id);
+        seqs.map_or(u64::MAX, |seqs| seqs.get(&author).copied().unwrap_or(0))
+    }
+
     /// Lists the blobs that the member `device_id` holds or has pruned, as far as its losses are known.
     fn list_received(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
         let holdings = self.members[&device_id].holdings;
         let lost_seq = holdings.map_or(0, |holdings| holdings.get_lost_seq(id.author));
-        self.list_acknowledged(history, (id, device_id), lost_seq, |branch| branch.lost_seq)
+        let mut seqs =
+            self.list_acknowledged(history, (id, device_id), lost_seq, |branch| branch.lost_seq);
+        let max_seq = self.get_max_received_seq(id.author, device_id);
+        subtract(&mut seqs, build_seqs(max_seq..u64::MAX));
+        seqs
     }
 
     /// Lists the blobs that the member `device_id` holds or has pruned: none while its losses are unknown.

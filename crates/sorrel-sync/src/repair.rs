@@ -1,9 +1,11 @@
 //! Fetches missing records from holders, and reports those that no member has as lost.
 //!
 //! One holder is asked at a time. Request and answer are both stored by the relay, so the two need
-//! never be online together. Timers decide whom to ask next, and never that a record is lost.
+//! never be online together. Timers decide whom to ask next, and never that a record which was
+//! sent to this device is lost.
 
 mod progress;
+mod skips;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +30,8 @@ use crate::storage::StorageResult;
 use crate::time::{Backoff, Instant};
 use crate::timers::Timer;
 use crate::timing::{
-    FIRST_REPLY_TIMEOUT, MAX_REPAIR_POSTPONEMENT, REORDER_TIMEOUT, REPAIR_BACKOFF, REPLY_TIMEOUT,
+    FIRST_REPLY_TIMEOUT, HISTORY_SKIP_DELAY, MAX_REPAIR_POSTPONEMENT, REORDER_TIMEOUT,
+    REPAIR_BACKOFF, REPLY_TIMEOUT,
 };
 
 /// Most holders that are polled beside the first request, to find one that is online.
@@ -94,6 +97,7 @@ pub(crate) struct RepairInputs<'a> {
     pub recovery: &'a Recovery,
     pub history: &'a mut History,
     pub exchange: &'a mut Exchange,
+    pub is_initial_sync: bool,
 }
 
 impl Repair {
@@ -167,6 +171,9 @@ impl Repair {
         history: &History,
         context: &mut Context,
     ) {
+        if kind == MessageKind::Transfer && context.timers.is_set(Timer::HistorySkip) {
+            (context.timers).restart(Timer::HistorySkip, HISTORY_SKIP_DELAY);
+        }
         let Some(episode) = &mut self.episode else {
             return;
         };
@@ -234,6 +241,7 @@ impl Repair {
         {
             self.report_losses(&mut inputs, context)?;
         }
+        self.skip_history(&mut inputs, context)?;
         if inputs.history.count_missing_records() == 0 {
             let has_finished = self.episode.is_some();
             self.finish_episode(&mut inputs, context);
@@ -309,30 +317,31 @@ impl Repair {
     /// lower gap.
     fn report_losses(&mut self, inputs: &mut RepairInputs, context: &mut Context) -> StorageResult {
         loop {
-            // A report for one of these would precede the records that wait.
-            let blocked_authors = inputs.history.list_blocked_authors(&mut context.database)?;
-            let gaps = inputs.history.list_gaps(&mut context.database)?.values();
-            let is_lost = |range: &&RecordRange| {
-                let ranges = std::slice::from_ref(*range);
-                !blocked_authors.contains(&range.author)
-                    && !inputs
-                        .group
-                        .iterate_peer_ids()
-                        .any(|id| self.may_hold(id, ranges))
+            let last_ids = inputs.history.list_lowest_gaps(&mut context.database)?;
+            let is_lost = |&last: &RecordId| {
+                let mut peer_ids = inputs.group.iterate_peer_ids();
+                peer_ids.all(|peer_id| self.has_answered_lacked(peer_id, last))
             };
-            let Some(range) = gaps.filter_map(|gaps| gaps.ranges.first()).find(is_lost) else {
+            let Some(last) = last_ids.into_iter().find(is_lost) else {
                 return Ok(());
             };
-            let last = range.get_last_id();
-            let lacked = self.stored.peers.values().flat_map(|peer| &peer.lacked);
-            let common_seq = lacked
-                .filter(|lacked| lacked.id == last)
-                .filter_map(|lacked| lacked.common_seq)
-                .max();
-            inputs
-                .history
-                .report_loss(last, common_seq, inputs.roster, context)?;
+            self.report_loss(last, inputs, context)?;
         }
+    }
+
+    fn report_loss(
+        &mut self,
+        last: RecordId,
+        inputs: &mut RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult {
+        let lacked = self.stored.peers.values().flat_map(|peer| &peer.lacked);
+        let common_seq = lacked
+            .filter(|lacked| lacked.id == last)
+            .filter_map(|lacked| lacked.common_seq)
+            .max();
+        self.has_new_answer = true;
+        (inputs.history).report_loss(last, common_seq, inputs.roster, context)
     }
 
     fn finish_episode(&mut self, inputs: &mut RepairInputs, context: &mut Context) {
@@ -349,7 +358,7 @@ impl Repair {
     }
 
     /// A backup or a clone may have what every other member had lost or pruned, so each is asked for it.
-    /// So is a member that has recovered it. Nothing waits for the answer.
+    /// So is a member that has recovered it, or was silent during a skip. Nothing waits for the answer.
     fn request_lost_records(
         &mut self,
         inputs: RepairInputs,
@@ -365,8 +374,11 @@ impl Repair {
         }
         let members = inputs.roster.iterate_members();
         let sources = members.filter(|&(peer_id, member)| {
-            let holds_end =
-                |&(id, seq)| inputs.holders.holds_blob(inputs.history, id, seq, peer_id);
+            let holds_end = |&(id, seq)| {
+                inputs
+                    .holders
+                    .may_hold_lost_blob(inputs.history, id, seq, peer_id)
+            };
             peer_id != inputs.group.own_id
                 && (member.previous_id.is_some() || ends.iter().any(holds_end))
         });
@@ -490,11 +502,14 @@ impl Repair {
 
     /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.
     fn may_hold(&self, peer_id: DeviceId, ranges: &[RecordRange]) -> bool {
+        let mut last_ids = ranges.iter().map(RecordRange::get_last_id);
+        last_ids.any(|id| !self.has_answered_lacked(peer_id, id))
+    }
+
+    fn has_answered_lacked(&self, peer_id: DeviceId, id: RecordId) -> bool {
         let peer = self.stored.peers.get(&peer_id);
         let lacked = peer.map_or(&[][..], |peer| &peer.lacked);
-        ranges
-            .iter()
-            .any(|range| lacked.iter().all(|lacked| lacked.id != range.get_last_id()))
+        lacked.iter().any(|lacked| lacked.id == id)
     }
 }
 

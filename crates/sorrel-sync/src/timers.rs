@@ -1,7 +1,7 @@
 //! The table of a device's timers. `timing` has their delays.
 //!
-//! A timer only decides when something is tried. No deletion, loss report or roster change depends
-//! on one.
+//! A timer only decides when something is tried. No deletion or roster change depends on one, and no
+//! loss report of a blob that was sent to this device.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub(crate) enum Timer {
     Release(DeviceId),
     /// Erases the superseded keys of a link.
     KeyErasure(DeviceId),
-    // The others end with their process.
+    // The others end with their process, unless they say otherwise.
     /// Decides what to release, take over or deposit again.
     CustodyPlan,
     /// Asks a holder, or one more, for missing records.
@@ -51,6 +51,8 @@ pub(crate) enum Timer {
     WakeUp,
     /// Adds a token that follows the last upload of own records.
     UploadToken,
+    /// Skips history that blocks later blobs. It is stored, since it may outlast several short syncs.
+    HistorySkip,
 }
 
 #[derive(Default)]
@@ -150,23 +152,26 @@ impl Timers {
     }
 
     pub fn get_deadline(&self, timer: Timer) -> Option<Instant> {
-        let table = match timer.get_peer_id() {
-            Some(_) => &*self.stored,
-            None => &self.volatile,
+        let table = match timer.is_stored() {
+            true => &*self.stored,
+            false => &self.volatile,
         };
         table.get(&timer).copied()
     }
 
     fn get_table_mut(&mut self, timer: Timer) -> &mut BTreeMap<Timer, Instant> {
-        match timer.get_peer_id() {
-            Some(_) => &mut self.stored,
-            None => &mut self.volatile,
+        match timer.is_stored() {
+            true => &mut self.stored,
+            false => &mut self.volatile,
         }
     }
 }
 
 impl Timer {
-    /// A timer is stored exactly if it has a peer.
+    fn is_stored(self) -> bool {
+        self == Self::HistorySkip || self.get_peer_id().is_some()
+    }
+
     fn get_peer_id(self) -> Option<DeviceId> {
         match self {
             Self::Status(peer_id)

@@ -76,6 +76,9 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// since the request is asked too.
 pub(crate) const FIRST_REPLY_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// Time for an online holder to begin sending history that its author lacks, before that is skipped.
+pub(crate) const HISTORY_SKIP_DELAY: Duration = Duration::from_secs(6);
+
 /// Delay of a custody plan that something waits for. It merges the triggers of a burst.
 pub(crate) const URGENT_PLAN_DELAY: Duration = Duration::from_millis(50);
 

@@ -50,7 +50,10 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
         return
     yield from list_departure_losses(group, event)
     blobs = group.list_reported_blobs(event)
-    lost_blobs = [blob for blob in blobs if find_loss_cause(group, blob)]
+    device_id = group.devices[event.device].device_id
+    lost_blobs = [
+        blob for blob in blobs if find_loss_cause(group, blob) or is_skippable(blob, device_id)
+    ]
     kept_blobs = [blob for blob in blobs if blob not in lost_blobs and blob.seq is not None]
     # After a fork, another branch can have the same numbers, and the device must still get it.
     may_have_forked = any(map(group.is_copied, group.list_directories(event.sender_id)))
@@ -58,6 +61,16 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
         yield f"{event.device} reported {describe_blobs(kept_blobs)} as lost, which is available"
     elif len(lost_blobs) < len(get_lost_seqs(event)):
         yield f"{event.device} reported blobs as lost that it has, or that do not exist: {event}"
+
+
+def is_skippable(blob: Blob, device_id: str) -> bool:
+    """History from before `device_id` joined is skipped if its author has pruned it, and sent more."""
+    author = blob.author
+    return (
+        device_id not in blob.recipient_ids
+        and blob in author.pruned_blobs
+        and any(other not in author.pruned_blobs for other in author.own_blobs)
+    )
 
 
 def check_completeness(group: GroupState, event: events.Event) -> Iterator[str]:

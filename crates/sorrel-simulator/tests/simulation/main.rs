@@ -20,6 +20,7 @@ mod repair;
 mod restores;
 mod schedules;
 mod short_syncs;
+mod skips;
 mod traffic;
 mod wake_ups;
 mod wipes;

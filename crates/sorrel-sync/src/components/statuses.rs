@@ -9,7 +9,7 @@ use crate::custody::find_least_watermarks;
 use crate::database::Database;
 use crate::exchange::{Exchange, StatusPlan};
 use crate::group::Group;
-use crate::history::{BranchId, History, Watermarks};
+use crate::history::{BranchId, History, RECOVERABLE_LOSS_ID, Watermarks};
 use crate::holders::build_sender_lag;
 use crate::identity::DeviceId;
 use crate::links::LinkSummary;
@@ -427,7 +427,8 @@ impl Components {
         let original_ids = listings.filter_map(|(_, listing)| listing.member.previous_id);
         let copied_ids = original_ids
             .chain(self.history.iterate_authors())
-            .filter(|&author| needs_heads && self.history.has_copy(author, &self.roster));
+            .filter(|&author| needs_heads || author == RECOVERABLE_LOSS_ID)
+            .filter(|&author| self.history.has_copy(author, &self.roster));
         let (has_heads, lost_history_epoch) =
             self.compute_heads_state(peer_id, group).encode_fields();
         Ok(Inventory {

@@ -10,11 +10,32 @@ use std::ops::RangeInclusive;
 use super::inbox::StoredContent;
 use super::{History, Stream};
 use crate::context::Context;
+use crate::database::Database;
+use crate::identity::DeviceId;
 use crate::record::RecordId;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
+/// Counts as a copied device once any member has reported a loss without the answers of all others.
+/// Like a copy, that lets a member lack an acknowledged blob which another holds. It is no device's ID.
+pub(crate) const RECOVERABLE_LOSS_ID: DeviceId = DeviceId([0; 16]);
+
 impl History {
+    pub fn record_recoverable_loss(&mut self) {
+        self.record_copy(RECOVERABLE_LOSS_ID);
+    }
+
+    /// Lists the last record of each stream's lowest gap. It omits the streams whose first record waits
+    /// for its predecessor, because a report would precede that record.
+    pub fn list_lowest_gaps(&mut self, database: &mut Database) -> StorageResult<Vec<RecordId>> {
+        let blocked_authors = self.list_blocked_authors(database)?;
+        let gaps = self.list_gaps(database)?.values();
+        let last_ids = gaps.filter_map(|gaps| Some(gaps.ranges.first()?.get_last_id()));
+        Ok(Vec::from_iter(
+            last_ids.filter(|id| !blocked_authors.contains(&id.author)),
+        ))
+    }
+
     /// Records that this device has acknowledged the ancestor `seq` of the missing record `id`.
     pub fn record_common_seq(&mut self, id: RecordId, seq: u64) {
         let common_seq = self.common_seqs.entry(id).or_default();
@@ -94,7 +115,6 @@ fn list_missing_ranges(stream: &Stream, seqs: RangeInclusive<u64>) -> Vec<RangeI
 mod tests {
     use super::*;
     use crate::history::Branch;
-    use crate::identity::DeviceId;
     use crate::record::Position;
 
     #[test]

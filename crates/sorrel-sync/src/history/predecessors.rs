@@ -64,6 +64,25 @@ impl History {
         Ok(authors)
     }
 
+    /// Lists the authors with orphans that may wait for a gap in the stream of `author`.
+    pub fn list_waiting_authors(
+        &self,
+        author: DeviceId,
+        database: &mut Database,
+    ) -> StorageResult<Vec<DeviceId>> {
+        let (mut authors, mut pending) = (Vec::new(), vec![author]);
+        while let Some(author) = pending.pop() {
+            pending.extend(self.list_successors(author, database)?);
+            let stream = self.get_stream(author);
+            authors.extend(
+                stream
+                    .is_some_and(|stream| stream.orphan_count > 0)
+                    .then_some(author),
+            );
+        }
+        Ok(authors)
+    }
+
     /// Stores the predecessor of the new record `id`. It ignores what only a modified member can send: a
     /// predecessor of a later record, or one that would make streams wait for each other.
     pub fn record_predecessor(&mut self, id: RecordId, predecessor: RecordId) {

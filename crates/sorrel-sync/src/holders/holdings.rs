@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::initial_sync::{InitialSyncs, ReportedSeqs, list_reported_seqs};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::exchange::Exchange;
 use crate::group::Group;
@@ -16,7 +17,10 @@ use crate::storage::StorageResult;
 use crate::timers::Timers;
 
 #[derive(Default)]
-pub(crate) struct Holdings(Cached<StoredHoldings>);
+pub(crate) struct Holdings {
+    stored: Cached<StoredHoldings>,
+    initial_syncs: Cached<InitialSyncs>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredHoldings {
@@ -66,23 +70,54 @@ struct LossSummary {
 
 impl Holdings {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.0.transfer(database, Singleton::Holdings, direction)
+        self.initial_syncs
+            .transfer(database, Singleton::InitialSyncs, direction)?;
+        self.stored
+            .transfer(database, Singleton::Holdings, direction)
+    }
+
+    pub fn is_initial_sync(&self, own_id: DeviceId) -> bool {
+        self.initial_syncs.completed_id != Some(own_id)
+    }
+
+    /// Ends the own initial sync if nothing is missing, and tells every peer.
+    pub fn end_initial_sync(
+        &mut self,
+        (group, history): (&Group, &History),
+        exchange: &mut Exchange,
+        timers: &mut Timers,
+    ) {
+        if self.is_initial_sync(group.own_id)
+            && history.has_heads()
+            && history.count_missing_records() == 0
+        {
+            self.initial_syncs.completed_id = Some(group.own_id);
+            for peer_id in group.iterate_peer_ids() {
+                exchange.announce(peer_id, timers);
+            }
+        }
+    }
+
+    /// Returns the heads that `peer_id` has last reported, if it was still in its initial sync.
+    pub(super) fn get_initial_seqs(&self, peer_id: DeviceId) -> Option<&ReportedSeqs> {
+        self.initial_syncs.peers.get(&peer_id)
     }
 
     pub fn get_peer(&self, peer_id: DeviceId) -> Option<&PeerHoldings> {
-        self.0.peers.get(&peer_id)
+        self.stored.peers.get(&peer_id)
     }
 
     pub fn is_handing_over(&self) -> bool {
-        self.0.is_handing_over
+        self.stored.is_handing_over
     }
 
     pub fn set_handing_over(&mut self, is_handing_over: bool) {
-        self.0.is_handing_over = is_handing_over;
+        self.stored.is_handing_over = is_handing_over;
     }
 
     pub fn remove_peer(&mut self, peer_id: DeviceId) {
-        self.0.peers.remove(&peer_id);
+        self.stored.peers.remove(&peer_id);
+        self.initial_syncs.peers.remove(&peer_id);
     }
 
     /// Applies a full `status` of the member `sender`, unless a later one is known.
@@ -97,6 +132,12 @@ impl Holdings {
         let known = self.get_peer(sender);
         if known.is_some_and(|known| (known.epoch, known.counter) > (epoch, counter)) {
             return Ok(());
+        }
+        if known.is_none() || self.get_initial_seqs(sender).is_some() {
+            match list_reported_seqs(status) {
+                Some(seqs) => self.initial_syncs.peers.insert(sender, seqs),
+                None => self.initial_syncs.peers.remove(&sender),
+            };
         }
         let mut members = roster.iterate_members_of(epoch);
         let sender_index = members.position(|(id, _)| id == sender);
@@ -138,7 +179,7 @@ impl Holdings {
             streams: streams.collect(),
         };
         let authors = holdings.streams.keys().copied().collect();
-        self.0.peers.insert(sender, holdings);
+        self.stored.peers.insert(sender, holdings);
         self.locate_branches(&authors, history, database)
     }
 
@@ -150,7 +191,7 @@ impl Holdings {
         database: &mut Database,
     ) -> StorageResult {
         let mut located = Vec::new();
-        for (&peer_id, peer) in &self.0.peers {
+        for (&peer_id, peer) in &self.stored.peers {
             for &author in authors {
                 let branches = peer.get_branches(author).iter().enumerate();
                 for (index, branch) in branches.filter(|(_, branch)| branch.index.is_none()) {
@@ -161,7 +202,7 @@ impl Holdings {
             }
         }
         for (peer_id, index, id) in located {
-            let peer = self.0.peers.get_mut(&peer_id).expect("it was listed");
+            let peer = self.stored.peers.get_mut(&peer_id).expect("it was listed");
             let stream = peer.streams.get_mut(&id.author).expect("it was listed");
             stream.branches[index].index = Some(id.index);
         }
@@ -182,11 +223,11 @@ impl Holdings {
                 losses.head_seq_sum = losses.head_seq_sum.wrapping_add(branch.head.seq);
             }
         }
-        let announced = self.0.announced_losses;
+        let announced = self.stored.announced_losses;
         if losses.loss_count != announced.loss_count
             || losses != announced && history.count_missing_records() == 0
         {
-            self.0.announced_losses = losses;
+            self.stored.announced_losses = losses;
             for peer_id in group.iterate_peer_ids() {
                 exchange.announce(peer_id, timers);
             }

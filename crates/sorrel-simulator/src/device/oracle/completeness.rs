@@ -50,7 +50,10 @@ impl Oracle {
         }
         members.dedup();
         for &device in &members {
-            if let Some(blob) = self.find_missing_blob(device, Duration::MAX) {
+            let missing_blob = self.find_missing_blob(device, Duration::MAX);
+            if let Some(blob) =
+                missing_blob.or_else(|| self.find_unrecovered_blob(device, &members))
+            {
                 return Err(Violation::Incomplete { device, blob });
             }
         }

@@ -1,7 +1,8 @@
 //! Loss reports, the only exemption from delivery.
 //!
 //! A device may go without a blob only if its app has a report that names the blob, and the oracle
-//! finds both that no member can supply the blob and a permitted cause.
+//! finds both that no member can supply the blob and a permitted cause. History from before a device
+//! joined may be skipped while a member holds it, and must then arrive once that member runs.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -128,6 +129,9 @@ impl Oracle {
             return Ok(());
         }
         if let Some(holder_id) = self.find_supplier(device, blob) {
+            if self.is_skippable(device, blob) {
+                return Ok(());
+            }
             return Err(Violation::FalseLoss {
                 device,
                 blob,
@@ -140,6 +144,35 @@ impl Oracle {
         *self.loss_counts.0.entry(reason).or_default() += 1;
         self.installations[device.0].app.lost_blobs.insert(blob);
         Ok(())
+    }
+
+    /// Returns whether the upload of `blob` began before `device` joined, and its author's directory has
+    /// pruned or lacks it, or is no member any more.
+    fn is_skippable(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
+        let (sender_id, epoch) = (
+            self.blobs[blob.0].sender_id,
+            self.blobs[blob.0].upload.epoch,
+        );
+        let mut authors = self.list_installations_of(sender_id).into_iter();
+        !(self.log.list_members(epoch)).contains(&self.get_device_id(device))
+            && (self.log.get_removal(sender_id).is_some()
+                || authors.any(|author| !self.holds_blob(author, blob)))
+    }
+
+    /// Returns a blob that `device` has skipped, and that one of `members` can supply.
+    pub(super) fn find_unrecovered_blob(
+        &mut self,
+        device: DeviceHandle,
+        members: &[DeviceHandle],
+    ) -> Option<BlobId> {
+        self.iterate_blobs().find(|&blob| {
+            let app = self.get_app(device);
+            !app.seen_blobs.contains(&blob)
+                && !app.lost_blobs.contains(&blob)
+                && self.blobs[blob.0].sent.is_some()
+                && self.is_reported_lost(device, blob)
+                && members.iter().any(|&member| self.holds_blob(member, blob))
+        })
     }
 
     /// Returns another member of the epoch of `device` that holds `blob`, and cannot have answered

@@ -1,0 +1,140 @@
+//! History from before a device joined, which blocks later blobs while its only holder is dormant.
+
+use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, SECOND, Simulation};
+use sorrel_sync::{Rejection, SyncState};
+
+use crate::{assert_waiting, send_until_sent, wait_until_synced, wake_and_converge};
+
+/// Returns an author that has pruned the returned blobs, their dormant holder, and a dormant new device.
+fn create_pruned_history(seed: u64) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
+    let mut simulation = Simulation::from_seed(seed);
+    let [author, holder] = simulation.create_group();
+    let history = send_until_sent(&mut simulation, author, 5);
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 5);
+    simulation.set_presence(holder, Presence::Asleep);
+    let new_device = simulation.add_dormant_device(author);
+    (simulation, [author, holder, new_device], history)
+}
+
+#[test]
+fn delivers_later_blobs_first_and_recovers_the_history_without_a_common_session() {
+    for is_author_online in [true, false] {
+        let (mut simulation, [author, holder, new_device], history) = create_pruned_history(1);
+        let later_blobs = send_until_sent(&mut simulation, author, 3);
+        if !is_author_online {
+            simulation.set_presence(author, Presence::Asleep);
+        }
+        simulation.set_presence(new_device, Presence::Online);
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.list_inbox(new_device), later_blobs);
+        let state = simulation.get_sync_state(new_device);
+        assert_eq!(state, SyncState::Synced { members: 3 });
+
+        simulation.set_presence(new_device, Presence::Asleep);
+        simulation.set_presence(holder, Presence::Online);
+        simulation.run_for(MINUTE);
+        simulation.set_presences(&[author, holder], Presence::Asleep);
+        simulation.set_presence(new_device, Presence::Online);
+        simulation.run_for(MINUTE);
+        assert_eq!(
+            simulation.list_inbox(new_device),
+            [later_blobs, history].concat()
+        );
+        wake_and_converge(&mut simulation);
+        simulation.assert_silence();
+    }
+}
+
+#[test]
+fn skips_history_across_syncs_that_are_shorter_than_the_skip_delay() {
+    let (mut simulation, [author, _, new_device], _) = create_pruned_history(2);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    for _ in 0..3 {
+        simulation.restart(new_device);
+        simulation.set_presence(new_device, Presence::Online);
+        simulation.run_for(SECOND);
+        simulation.set_presence(new_device, Presence::Asleep);
+        simulation.run_for(MINUTE);
+    }
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+}
+
+#[test]
+fn keeps_the_order_if_the_holder_is_online() {
+    let (mut simulation, [author, _, new_device], history) = create_pruned_history(3);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    wake_and_converge(&mut simulation);
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [history, later_blobs].concat()
+    );
+}
+
+#[test]
+fn waits_for_an_evicted_blob_that_was_sent_after_the_join() {
+    let (mut simulation, [author, holder, new_device], history) = create_pruned_history(4);
+    simulation.set_presence(holder, Presence::Online);
+    send_until_sent(&mut simulation, author, 2);
+    // The holder deposits the history, and the author evicts the two blobs.
+    simulation.run_sessions(21 * DAY, 21);
+    simulation.set_presence(holder, Presence::Asleep);
+    send_until_sent(&mut simulation, author, 1);
+    simulation.set_presence(author, Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(DAY, 2);
+    assert_waiting(&mut simulation, new_device, 2);
+    assert_eq!(simulation.list_inbox(new_device), history);
+}
+
+#[test]
+fn keeps_the_holder_of_skipped_history_in_the_group() {
+    let (mut simulation, [author, holder, new_device], _) = create_pruned_history(5);
+    send_until_sent(&mut simulation, author, 3);
+    simulation.set_presence(author, Presence::Asleep);
+    simulation.set_presence(new_device, Presence::Online);
+    wait_until_synced(&mut simulation, new_device);
+
+    let result = simulation.remove_device(new_device, holder);
+
+    assert!(
+        matches!(result, Err(Rejection::ExclusiveBlobs { .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn does_not_prune_skipped_history_on_an_aggregate_that_precedes_the_loss_report() {
+    let (mut simulation, [author, holder, new_device], history) = create_pruned_history(6);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.drop_updates(new_device, holder);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_sessions(DAY, 2);
+
+    assert_eq!(simulation.prune(holder), 0);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [later_blobs, history].concat()
+    );
+}
+
+#[test]
+fn a_later_member_does_not_prune_the_history_that_a_dormant_one_has_skipped() {
+    let (mut simulation, [author, holder, new_device], _) = create_pruned_history(7);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    simulation.set_presence(new_device, Presence::Asleep);
+    simulation.set_presence(holder, Presence::Online);
+    let later_device = simulation.add_device(author);
+    wait_until_synced(&mut simulation, later_device);
+    simulation.run_sessions(DAY, 2);
+
+    assert_eq!(simulation.prune(later_device), 0);
+}

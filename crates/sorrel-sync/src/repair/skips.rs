@@ -1,0 +1,87 @@
+//! Skips history from before this device joined, where it blocks later blobs.
+//!
+//! The range is reported as lost although a silent member may hold it, and is recovered when that member
+//! answers. A skip never covers a blob that was sent to this device.
+
+use super::{Repair, RepairInputs};
+use crate::context::Context;
+use crate::identity::DeviceId;
+use crate::record::RecordId;
+use crate::storage::StorageResult;
+use crate::timers::Timer;
+use crate::timing::HISTORY_SKIP_DELAY;
+
+impl Repair {
+    /// Skips the gaps that qualify, once no holder has sent records for [`HISTORY_SKIP_DELAY`].
+    pub(super) fn skip_history(
+        &mut self,
+        inputs: &mut RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult {
+        while let Some(last) = self.find_skippable_gap(inputs, context)? {
+            context.timers.start(Timer::HistorySkip, HISTORY_SKIP_DELAY);
+            if !context.timers.is_expired(Timer::HistorySkip) {
+                return Ok(());
+            }
+            inputs.history.record_recoverable_loss();
+            self.report_loss(last, inputs, context)?;
+            self.report_losses(inputs, context)?;
+        }
+        context.timers.stop(Timer::HistorySkip);
+        Ok(())
+    }
+
+    /// Returns the last record of a stream's lowest gap, if that may be skipped.
+    fn find_skippable_gap(
+        &self,
+        inputs: &mut RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult<Option<RecordId>> {
+        if inputs.history.count_orphans() == 0 {
+            return Ok(None);
+        }
+        for last in inputs.history.list_lowest_gaps(&mut context.database)? {
+            let (history, author) = (&*inputs.history, last.author);
+            // A holder of a part of a skipped range has left this gap.
+            let is_reported = !history.has_copy(author, inputs.roster)
+                && (history.get_stream(author))
+                    .is_some_and(|stream| stream.is_reported_lost(last.position.seq));
+            if is_reported {
+                return Ok(Some(last));
+            }
+            if !inputs.is_initial_sync || !self.precedes_join(last, inputs) {
+                continue;
+            }
+            let mut waiting_ids = history.list_waiting_authors(author, &mut context.database)?;
+            waiting_ids.retain(|&id| !was_removed_before_join(id, inputs));
+            let lacks_record = |&id: &DeviceId| {
+                !inputs.group.peers.contains_key(&id)
+                    || self.has_answered_lacked(id, last)
+                    || last.position.seq <= history.get_pruned_seq(author, id)
+            };
+            if waiting_ids.iter().any(lacks_record) {
+                return Ok(Some(last));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the record `id` was provably sent before this device joined. No member prunes a
+    /// record that a member of its epoch has not received.
+    fn precedes_join(&self, id: RecordId, inputs: &RepairInputs) -> bool {
+        let mut answers = self.stored.peers.values().flat_map(|peer| &peer.lacked);
+        // In a forked stream, a status does not tell a pruned branch from a lost one.
+        let is_pruned_by_author = !inputs.history.has_copy(id.author, inputs.roster)
+            && id.position.seq <= inputs.history.get_pruned_seq(id.author, id.author);
+        is_pruned_by_author
+            || was_removed_before_join(id.author, inputs)
+            || answers.any(|lacked| lacked.id == id && lacked.common_seq.is_some())
+    }
+}
+
+fn was_removed_before_join(device_id: DeviceId, inputs: &RepairInputs) -> bool {
+    let own_listing = inputs.roster.get_listing(inputs.group.own_id);
+    let first_epoch = own_listing.map_or(0, |listing| listing.first_epoch);
+    let listing = inputs.roster.get_listing(device_id);
+    listing.is_none_or(|listing| listing.end_epoch.is_some_and(|epoch| epoch <= first_epoch))
+}
