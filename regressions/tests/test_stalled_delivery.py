@@ -59,7 +59,6 @@ def test_partial_blob_is_evicted_from_a_dormant_mailbox(root, has_trigger, timeo
     assert session.wait_for_event("sent", timeout_s, key=key)
 
 
-@pytest.mark.known_issue("20.9")
 def test_mailbox_far_above_a_lowered_quota_is_evicted(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="5s")

@@ -113,6 +113,7 @@ impl<S: Store + 'static> Node<S> {
             lag: Default::default(),
             incoming_tunnels: Default::default(),
             space: Space::new(options.capacity_cells, store.get_usage()),
+            reserved_limits: Default::default(),
             scheduler: Default::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),

@@ -190,7 +190,13 @@ fn apply_update(
         Operation::ReservedUpdate { .. }
         | Operation::MarkedAppend {
             is_reserved: true, ..
-        } => space::get_reserved_limit(quota_cells),
+        } => {
+            let cell_count = context
+                .store
+                .summarize_mailbox(&write.mailbox_id)
+                .cell_count;
+            (context.reserved_limits).compute_limit(write.mailbox_id, cell_count, quota_cells)
+        }
         _ => space::get_mailbox_limit(level, quota_cells),
     };
     let update = Update {

@@ -155,6 +155,26 @@ fn reserved_writes_stop_at_twice_the_quota_plus_the_reserve() {
 }
 
 #[test]
+fn mailbox_above_twice_the_quota_has_one_reserve() {
+    let config = build_config(3, 3, 1);
+    let mut cluster = Cluster::start(&config, |options| options.mailbox_quota_cells = 40);
+    for index in 0..3 {
+        for start in (0..1000).step_by(50) {
+            cluster.store_cells(index, MAILBOX, start..start + 50);
+        }
+    }
+    let limit = 1000 + RESERVED_CELLS as u32;
+    assert_eq!(
+        append_reserved(&mut cluster, 1000..limit),
+        build_confirmation(true)
+    );
+    assert_eq!(
+        append_reserved(&mut cluster, limit..limit + 1),
+        MAILBOX_FULL
+    );
+}
+
+#[test]
 fn full_cluster_admits_reserved_writes_tokens_acks_slots_and_seals() {
     let mut cluster = start_with_capacity(10);
     assert_eq!(

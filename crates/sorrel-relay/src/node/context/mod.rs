@@ -10,6 +10,7 @@ mod pause_peak;
 mod peers;
 mod position_reports;
 pub mod releases;
+pub mod reserved_limits;
 mod scheduler;
 pub mod space;
 mod store_stall;
@@ -74,6 +75,7 @@ pub struct State<S: ?Sized> {
     pub lag: Lag,
     pub incoming_tunnels: IncomingTunnels,
     pub space: Space,
+    pub reserved_limits: reserved_limits::ReservedLimits,
     pub scheduler: WeightedScheduler,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
@@ -295,6 +297,12 @@ impl Context {
         self.counters.inserted_cells += inserted_count;
         self.counters.duplicate_cells += update.append.len() as u64 - inserted_count;
         self.counters.removed_cells += applied.removed_count;
+        let quota_cells = self.options.mailbox_quota_cells;
+        (self.reserved_limits).record_cell_count(
+            update.mailbox_id,
+            applied.cell_count,
+            quota_cells,
+        );
         self.space
             .record_update(inserted_count, applied.removed_count);
         if applied.position > previous_position {

@@ -5,7 +5,7 @@
 //! mailboxes, which are those whose owners are online.
 
 use sorrel_store::{ShardId, Usage};
-use sorrel_wire::mailbox::{MAX_BATCH_CELLS, RESERVED_CELLS};
+use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 
 use super::Context;
 use crate::message::SpaceLevel;
@@ -85,12 +85,6 @@ pub fn get_mailbox_limit(level: SpaceLevel, quota_cells: u64) -> u64 {
         SpaceLevel::Critical => CRITICAL_MAILBOX_CELLS,
         SpaceLevel::Full => 0,
     })
-}
-
-/// Returns the size up to which a reserved write may grow a mailbox, at every level. Releases follow
-/// such a write, so a mailbox that is far above its level's limit must still take it.
-pub fn get_reserved_limit(quota_cells: u64) -> u64 {
-    quota_cells.saturating_mul(2).saturating_add(RESERVED_CELLS)
 }
 
 /// Returns whether the writers of a mailbox with `cell_count` cells should release what they can.
