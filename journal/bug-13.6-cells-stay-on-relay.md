@@ -1,13 +1,15 @@
-# 13.6 Cells stay on the relay for good after a roster change or a forwarded share
-
-Open.
+# 13.6 Cells stayed on the relay for good after a roster change or a forwarded share
 
 **Found by** a model that tested the device protocol.
 
-**Symptom.** 21,540 cells of repair answers remained after their requester's removal.
+**Symptom.** 21,540 cells of repair answers remained after their requester's removal. Two holders never released a dormant member's copies.
 
-**Cause**, read from the source. `Transfers::enter_epoch` clears the answers with their release keys. Two holders with the same forwarded share count a release without keys as done (`custody/share_exchange.rs`).
+**Cause.** A new epoch cleared the answers with their release keys. A new device that fetched from the only other holder got that holder's share, and a custodian took the first
+answer to its request for shares as final.
 
-**Attempt.** None yet.
+**Fix.** The keys of an answer outlive its epoch until the requester has drained that mailbox, and it is released after `R` or at a removal (`transfers/unread.rs`). An author uploads
+to a new member the blobs that are still in another mailbox, with shares of its own. A custodian asks the other holders after an answer with an equal share. 20.92 remains.
 
-**Test.** `test_removal_releases_a_repair_answer_of_an_earlier_epoch` in `regressions/tests/test_stalled_delivery.py`, an expected failure.
+**Cost.** Two singletons. An author uploads some history that the new device would have fetched.
+
+**Test.** `blockages.rs` in the simulator's tests, and `test_removal_releases_a_repair_answer_of_an_earlier_epoch` on real processes.

@@ -45,7 +45,6 @@ def test_recovered_history_is_served(root, has_trigger, timeout_s):
     assert wait_until(lambda: session.list_blobs() == notes, timeout_s)
 
 
-@pytest.mark.known_issue("13.3")
 def test_partial_blob_is_evicted_from_a_dormant_mailbox(root, has_trigger, timeout_s):
     cluster = Cluster(root, options=["--mailbox-quota", "8MiB"]).start_all()
     phone, tablet, _ = create_group(cluster, "phone tablet laptop")
@@ -124,7 +123,6 @@ def test_restricted_device_can_accept_the_loss_of_dead_members(root, has_trigger
     assert session.wait_for_event("lost", timeout_s)
 
 
-@pytest.mark.known_issue("13.6")
 def test_removal_releases_a_repair_answer_of_an_earlier_epoch(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     phone, tablet = create_group(cluster, "phone tablet", release_after="2s")

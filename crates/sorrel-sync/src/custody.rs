@@ -13,12 +13,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::PlannerInputs;
-pub(crate) use self::releases::{Copies, ReleaseInputs, Releases};
+pub(crate) use self::releases::{Copies, PrefixRelease, ReleaseInputs, Releases};
 pub(crate) use self::share_exchange::ShareExchange;
 #[cfg(test)]
 pub(crate) use self::{
     releases::{SparedCopies, Task},
-    share_exchange::StoredShares,
+    share_exchange::{ShareFailure, StoredShares},
 };
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};

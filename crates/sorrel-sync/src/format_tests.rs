@@ -67,6 +67,9 @@ const ALL_SINGLETONS: &[Singleton] = {
         ReadPosition,
         SparedCopies,
         InitialSyncs,
+        PrefixReleases,
+        RetiredAnswers,
+        ShareFailures,
         UnreportedRejections,
         Recovery,
         ReplayEpoch,
@@ -110,6 +113,11 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
         Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
+        Singleton::ShareFailures => {
+            Fixtures::assert_samples::<BTreeMap<BranchId, custody::ShareFailure>>
+        }
+        Singleton::RetiredAnswers => Fixtures::assert_samples::<Vec<transfers::UnreadAnswer>>,
+        Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
         Singleton::UnreportedRejections => {

@@ -151,11 +151,19 @@ impl Outbox {
         self.stored.refusals.get(&peer_id).copied()
     }
 
+    /// Returns the blob whose upload to `peer_id` is under way, and its confirmed cells.
+    pub fn get_partial_upload(&self, peer_id: DeviceId) -> Option<(BlobId, usize)> {
+        self.stored.partial_uploads.get(&peer_id).copied()
+    }
+
     /// Makes each new member a recipient of all that is not `sent`.
     ///
     /// It fetches earlier blobs from any holder. Those that only their author has are uploaded for it
     /// as well, so that it need not wait for the author's next connection. No holder knows of the new
     /// member yet. If one prunes before it does, the custody plan deposits those blobs.
+    ///
+    /// So are those that are still in another member's mailbox. Only the author can give the new member
+    /// a share of its own, without which it cannot be the second holder in a release.
     pub fn enter_epoch(
         &mut self,
         (group, roster): (&Group, &Roster),
@@ -191,7 +199,11 @@ impl Outbox {
                     let start_seq = if is_copy {
                         u64::MAX
                     } else {
+                        let earlier_ids = stream.cursors.keys().copied();
+                        let settled_seq =
+                            branch.find_least_watermark(earlier_ids, Watermarks::get_settled_seq);
                         find_run_end(&held, branch.pruned_seq)
+                            .min(settled_seq.max(branch.pruned_seq))
                     };
                     history.raise_watermarks(
                         id,

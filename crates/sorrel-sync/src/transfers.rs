@@ -1,6 +1,7 @@
 //! Uploads records that this device holds: in answer to a repair request, or as a redeposit.
 
 mod answer;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use sorrel_wire::mailbox::RefusalReason;
 
 pub(crate) use self::answer::MAX_PACKED_BYTES;
 use self::answer::{Progress, find_lacked_record, omit_outbox, pack_records};
+pub(crate) use self::unread::UnreadAnswer;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::envelope::{CellSealer, MessageKind};
@@ -27,12 +29,10 @@ use crate::storage::StorageResult;
 use crate::timers::Timer;
 use crate::upload::Upload;
 
-/// Most messages of an answer that stay releasable: four times a default mailbox.
-const MAX_RELEASABLE_COUNT: usize = 1024;
-
 #[derive(Default)]
 pub(crate) struct Transfers {
     stored: Cached<StoredTransfers>,
+    retired_answers: Cached<Vec<UnreadAnswer>>,
     uploads: BTreeMap<DeviceId, Upload<Label>>,
     /// The last [`Self::send_records`] has left a blob that is too large for this process.
     has_deferred: bool,
@@ -54,7 +54,7 @@ struct Answer {
     progress: Progress,
     /// `None` until the request is planned.
     lacked: Option<Vec<LackedRecord>>,
-    /// The last confirmed messages.
+    /// The last messages, confirmed or queued.
     messages: VecDeque<MessageKeys>,
 }
 
@@ -69,15 +69,8 @@ pub(crate) struct Redeposit {
 
 /// What the confirmation of a message means.
 enum Label {
-    Answer {
-        nonce: u64,
-        progress: Progress,
-        keys: MessageKeys,
-    },
-    Redeposit {
-        id: BranchId,
-        seq: u64,
-    },
+    Answer { nonce: u64, progress: Progress },
+    Redeposit { id: BranchId, seq: u64 },
 }
 
 /// An answer or a redeposit, with its recipient.
@@ -97,13 +90,10 @@ pub(crate) struct TransferInputs<'a> {
 
 impl Transfers {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.retired_answers
+            .transfer(database, Singleton::RetiredAnswers, direction)?;
         self.stored
             .transfer(database, Singleton::Transfers, direction)
-    }
-
-    /// Forgets the requests. A peer repeats its own after its drains.
-    pub fn enter_epoch(&mut self) {
-        self.stored.answers.clear();
     }
 
     pub fn discard_uploads(&mut self) {
@@ -246,40 +236,6 @@ impl Transfers {
         Ok(())
     }
 
-    /// Returns the ranges of the answer for `peer_id`, if that has put its mailbox under pressure.
-    pub fn list_filling_ranges(&self, peer_id: DeviceId) -> Option<Vec<RecordRange>> {
-        let answer = self.stored.answers.get(&peer_id)?;
-        let lacked = answer
-            .lacked
-            .as_ref()
-            .filter(|_| answer.progress.has_filled_mailbox)?;
-        let is_served =
-            |range: &&RecordRange| lacked.iter().all(|lacked| lacked.id != range.get_last_id());
-        Some(
-            answer
-                .request
-                .ranges
-                .iter()
-                .filter(is_served)
-                .copied()
-                .collect(),
-        )
-    }
-
-    /// Takes the messages of the answer for `peer_id` for their release: all, or the later half.
-    pub fn take_answer_messages(
-        &mut self,
-        peer_id: DeviceId,
-        should_keep_half: bool,
-    ) -> Vec<MessageKeys> {
-        let Some(answer) = self.stored.answers.get_mut(&peer_id) else {
-            return Vec::new();
-        };
-        answer.progress.has_filled_mailbox = false;
-        let kept_count = answer.messages.len().div_ceil(2) * usize::from(should_keep_half);
-        answer.messages.split_off(kept_count).into()
-    }
-
     /// Deposits the records of the branch `id` from `after_seq` through `through_seq` for `owner_id`.
     pub fn start_redeposit(
         &mut self,
@@ -328,13 +284,9 @@ impl Transfers {
             context.counters.request_steps += u64::from(upload.apply_replies(context));
             while let Some(label) = upload.pop_confirmed() {
                 match label {
-                    Label::Answer {
-                        nonce,
-                        progress,
-                        keys,
-                    } => self
+                    Label::Answer { nonce, progress } => self
                         .stored
-                        .record_progress(peer_id, nonce, progress, Some(keys), context),
+                        .record_progress(peer_id, nonce, progress, context),
                     Label::Redeposit { id, seq } => {
                         if let Some(redeposit) = self.stored.redeposits.get_mut(&(peer_id, id)) {
                             redeposit.confirmed_seq = redeposit.confirmed_seq.max(seq);
@@ -409,19 +361,13 @@ impl Transfers {
                 }
                 if !records.is_empty() {
                     let message = pack_records(&records, (peer_id, nonce), inputs, context)?;
-                    let keys = message.keys.clone();
-                    return Ok(Some((
-                        message,
-                        Label::Answer {
-                            nonce,
-                            progress,
-                            keys,
-                        },
-                    )));
+                    let answer = self.stored.answers.get_mut(&peer_id);
+                    answer.expect("it was found").record_message(&message.keys);
+                    return Ok(Some((message, Label::Answer { nonce, progress })));
                 }
                 if queued.is_none() {
                     self.stored
-                        .record_progress(peer_id, nonce, progress, None, context);
+                        .record_progress(peer_id, nonce, progress, context);
                 }
             }
         }
@@ -477,7 +423,6 @@ impl StoredTransfers {
         peer_id: DeviceId,
         nonce: u64,
         progress: Progress,
-        keys: Option<MessageKeys>,
         context: &mut Context,
     ) {
         if let Some(answer) = self
@@ -486,10 +431,6 @@ impl StoredTransfers {
             .filter(|answer| answer.request.nonce == nonce)
         {
             answer.progress = progress;
-            answer.messages.extend(keys);
-            if answer.messages.len() > MAX_RELEASABLE_COUNT {
-                answer.messages.pop_front();
-            }
             if answer.progress.has_filled_mailbox {
                 context
                     .timers

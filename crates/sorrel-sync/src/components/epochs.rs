@@ -162,7 +162,13 @@ impl Components {
             .push_statuses(self.exchange.enter_epoch(group, &mut context.timers));
         self.repair.enter_epoch();
         self.recovery.enter_epoch();
-        self.transfers.enter_epoch();
+        let previous_epoch = self.entered_epoch.map_or(0, |(epoch, _)| epoch);
+        self.transfers.enter_epoch(previous_epoch);
+        for answer in (self.transfers).take_answers_of_removed(|id| !group.peers.contains_key(&id))
+        {
+            self.releases
+                .push_answer(answer.owner_id, answer.epoch, answer.messages);
+        }
         self.shares.enter_epoch();
         self.wake_ups.enter_epoch(group);
         for peer_id in group
@@ -209,10 +215,6 @@ impl Components {
                 };
                 self.releases.push_copies(peer_id, epochs.clone(), copies);
             }
-        }
-        if let Some((epoch, _)) = *self.entered_epoch {
-            let messages = self.transfers.take_answer_messages(peer_id, false);
-            self.releases.push_answer(peer_id, epoch, messages);
         }
         self.history.forget_watermarks(peer_id);
         self.holdings.remove_peer(peer_id);

@@ -356,8 +356,11 @@ impl Components {
         let own_stream = (id == BranchId::first(group.own_id) && !self.needs_heads(peer_id, group))
             .then(|| self.outbox.get_current_stream());
         let seq = own_stream.map_or(branch.head.seq, |own| {
+            let prefix = self.releases.get_prefix_release(peer_id);
+            let prefix = prefix.filter(|release| release.blob_id.sender == own.sender);
             own.get_uploaded_seq(peer_id, &self.history)
                 .max(own.sent_seq)
+                .max(prefix.map_or(0, |release| release.blob_id.seq))
         });
         if seq == 0 {
             return Ok(None);

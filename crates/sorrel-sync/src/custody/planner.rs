@@ -1,5 +1,6 @@
 //! One custody plan: releases, takeovers, and the check that released records still have holders.
 
+mod blockages;
 mod holders;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,7 @@ use crate::outbox::{Outbox, OwnStream};
 use crate::storage::StorageResult;
 use crate::time::Instant;
 use crate::timers::Timer;
-use crate::timing::REPLY_TIMEOUT;
+use crate::timing::{REPLY_TIMEOUT, URGENT_PLAN_DELAY};
 use crate::transfers::Transfers;
 
 /// What a plan reads and schedules of the other components.
@@ -109,6 +110,7 @@ impl Custody {
             }
         }
         planner.release_redeposits();
+        planner.release_retired_answers()?;
         planner.release_unread_answers()
     }
 }
@@ -239,7 +241,10 @@ impl Planner<'_> {
                 .min(uploaded_seq.max(stream.sent_seq));
             if self.start_release(peer, id, through_seq, None) {
                 self.context.timers.stop(timer);
-            } else if is_urgent && through_seq <= peer.after_seq && uploaded_seq > peer.after_seq {
+            } else if is_urgent
+                && through_seq <= peer.after_seq
+                && (self.release_refused_prefix(stream, peer_id) || uploaded_seq > peer.after_seq)
+            {
                 self.poll_next_holder(peer_id);
             }
         }
@@ -407,11 +412,14 @@ impl Planner<'_> {
             .filter(|(range, _)| range.author == id.author)
             .map(|(_, time)| time)
             .max();
-        let candidates = holder_ids.filter(|&holder_id| shares.get_request(holder_id).is_none());
+        let candidates = holder_ids.filter(|&holder_id| {
+            shares.get_request(holder_id).is_none() && !shares.has_failed(id, holder_id)
+        });
         let candidate = candidates.max_by_key(|&holder_id| liveness.get_heard_at(holder_id));
-        if requested_at.is_none_or(|time| self.schedule_unless_due(time + timeout))
-            && let Some(holder_id) = candidate
-        {
+        if !requested_at.is_none_or(|time| self.schedule_unless_due(time + timeout)) {
+            return Ok(());
+        }
+        if let Some(holder_id) = candidate {
             self.inputs.shares.request_shares(
                 holder_id,
                 id,
@@ -420,6 +428,10 @@ impl Planner<'_> {
                 self.context,
             )?;
             self.context.timers.start(Timer::CustodyPlan, timeout);
+        } else if self.inputs.shares.skip_failed_range(id) {
+            self.context
+                .timers
+                .start(Timer::CustodyPlan, URGENT_PLAN_DELAY);
         }
         Ok(())
     }

@@ -16,10 +16,12 @@ use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::outbox::derive_original_keys;
 use crate::outgoing::MessageKeys;
+use crate::record::BlobId;
 use crate::request::Requests;
 use crate::roster::{Epoch, Roster};
 use crate::shares::Dealer;
 use crate::storage::StorageResult;
+use crate::time::Instant;
 use crate::timers::Timer;
 use crate::transfers::derive_redeposit_keys;
 
@@ -35,6 +37,8 @@ pub(crate) struct Releases {
     /// By mailbox owner, in order.
     tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
     spared: Cached<SparedCopies>,
+    /// The last one in each mailbox of this epoch.
+    prefixes: Cached<BTreeMap<DeviceId, PrefixRelease>>,
     active: BTreeMap<DeviceId, Step>,
     /// The tasks that this process has finished, by owner.
     finished_counts: BTreeMap<DeviceId, u64>,
@@ -56,6 +60,16 @@ enum Cells {
     Copies(Copies),
     /// Messages of an unread answer to a repair request.
     Answer(Vec<MessageKeys>),
+    /// That many leading cells of one original copy, whose upload is unfinished.
+    Prefix(Copies, usize),
+}
+
+/// The release of the confirmed cells of a refused copy. The owner's statuses name its blob from then on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PrefixRelease {
+    pub blob_id: BlobId,
+    pub cell_count: usize,
+    pub started_at: Instant,
 }
 
 /// The copies of the records of one branch with `after_seq < seq <= through_seq`.
@@ -94,6 +108,8 @@ pub(crate) struct ReleaseInputs<'a> {
 
 impl Releases {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.prefixes
+            .transfer(database, Singleton::PrefixReleases, direction)?;
         self.spared
             .transfer(database, Singleton::SparedCopies, direction)?;
         self.tasks
@@ -112,6 +128,7 @@ impl Releases {
         }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
         self.spared.retain(|&(owner_id, _), _| is_member(owner_id));
+        self.prefixes.clear();
     }
 
     /// Lists the copies for `owner_id` that need no redeposit, although they count as released.
@@ -161,7 +178,31 @@ impl Releases {
 
     pub fn has_copies(&self, owner_id: DeviceId) -> bool {
         let mut tasks = self.tasks.get(&owner_id).into_iter().flatten();
-        tasks.any(|task| matches!(task.cells, Cells::Copies(_)))
+        tasks.any(|task| matches!(task.cells, Cells::Copies(_) | Cells::Prefix(..)))
+    }
+
+    pub fn has_answer(&self, owner_id: DeviceId) -> bool {
+        let mut tasks = self.tasks.get(&owner_id).into_iter().flatten();
+        tasks.any(|task| matches!(task.cells, Cells::Answer(_)))
+    }
+
+    pub fn get_prefix_release(&self, owner_id: DeviceId) -> Option<PrefixRelease> {
+        self.prefixes.get(&owner_id).copied()
+    }
+
+    pub fn push_prefix(
+        &mut self,
+        owner_id: DeviceId,
+        epoch: u64,
+        copies: Copies,
+        release: PrefixRelease,
+    ) {
+        self.prefixes.insert(owner_id, release);
+        self.push_task(
+            owner_id,
+            epoch..=epoch,
+            Cells::Prefix(copies, release.cell_count),
+        );
     }
 
     pub fn push_copies(&mut self, owner_id: DeviceId, epochs: RangeInclusive<u64>, copies: Copies) {
@@ -217,7 +258,10 @@ impl Releases {
 
     /// Drops the first task for `owner_id`. The next plan decides again.
     fn cancel_task(&mut self, owner_id: DeviceId, context: &mut Context) {
-        self.tasks.entry(owner_id).or_default().remove(0);
+        let task = self.tasks.entry(owner_id).or_default().remove(0);
+        if let (Cells::Prefix(..), Some(release)) = (task.cells, self.prefixes.get_mut(&owner_id)) {
+            release.cell_count = 0;
+        }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
         context
             .timers
@@ -242,7 +286,7 @@ impl Releases {
         }
         let task_count = tasks.len();
         match &mut tasks[0].cells {
-            Cells::Status(_) | Cells::Answer(_) => drop(tasks.remove(0)),
+            Cells::Status(_) | Cells::Answer(_) | Cells::Prefix(..) => drop(tasks.remove(0)),
             Cells::Copies(copies) => {
                 copies.after_seq = step.last_seq;
                 if inputs.group.peers.contains_key(&owner_id) && copies.redeposit.is_none() {
@@ -268,9 +312,13 @@ impl Releases {
 impl Task {
     fn is_ready(&self, owner_id: DeviceId, inputs: &ReleaseInputs) -> bool {
         match self.cells {
-            Cells::Copies(copies) if inputs.group.peers.contains_key(&owner_id) => inputs
-                .exchange
-                .is_confirmed(owner_id, copies.status_counter),
+            Cells::Copies(copies) | Cells::Prefix(copies, _)
+                if inputs.group.peers.contains_key(&owner_id) =>
+            {
+                inputs
+                    .exchange
+                    .is_confirmed(owner_id, copies.status_counter)
+            }
             _ => true,
         }
     }
@@ -278,7 +326,9 @@ impl Task {
     /// Returns whether the holder rule still allows the release. A removed device is owed nothing.
     fn has_second_holder(&self, owner_id: DeviceId, inputs: &ReleaseInputs) -> bool {
         match self.cells {
-            Cells::Copies(copies) if inputs.group.peers.contains_key(&owner_id) => {
+            Cells::Copies(copies) | Cells::Prefix(copies, _)
+                if inputs.group.peers.contains_key(&owner_id) =>
+            {
                 let kept =
                     (inputs.holders)
                         .list_kept(inputs.history, copies.branch_id, owner_id, |_| true);
@@ -292,7 +342,9 @@ impl Task {
         let (messages, last_seq) = match &self.cells {
             Cells::Status(keys) => (vec![(0, keys.clone())], 0),
             Cells::Answer(messages) => (messages.iter().map(|keys| (0, keys.clone())).collect(), 0),
-            Cells::Copies(copies) => copies.list_messages(inputs, &mut context.database)?,
+            Cells::Copies(copies) | Cells::Prefix(copies, _) => {
+                copies.list_messages(inputs, &mut context.database)?
+            }
         };
         Ok(Step {
             task: self.clone(),
@@ -330,9 +382,13 @@ impl Step {
                     .messages
                     .iter()
                     .filter(|(first_epoch, _)| *first_epoch <= number);
-                let keys = Vec::from_iter(
-                    messages.flat_map(|(_, keys)| keys.iterate_release_keys(&address)),
-                );
+                let max_cell_count = match self.task.cells {
+                    Cells::Prefix(_, cell_count) => cell_count,
+                    _ => usize::MAX,
+                };
+                let keys = Vec::from_iter(messages.flat_map(|(_, keys)| {
+                    keys.iterate_release_keys(&address).take(max_cell_count)
+                }));
                 self.key_count += keys.len();
                 self.requests.push_releases(&address, &keys);
             }

@@ -1,6 +1,6 @@
 //! How a custodian gets a second holder's shares, and with them the secrets that release cells.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,18 @@ use crate::timers::Timer;
 use crate::timing::URGENT_PLAN_DELAY;
 
 #[derive(Default)]
-pub(crate) struct ShareExchange(Cached<StoredShares>);
+pub(crate) struct ShareExchange {
+    stored: Cached<StoredShares>,
+    failures: Cached<BTreeMap<BranchId, ShareFailure>>,
+}
+
+/// The holders whose answers have left records through `last_seq` without a secret. A forwarded share
+/// equals that of its forwarder, so another holder may still have a second one.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ShareFailure {
+    last_seq: u64,
+    holder_ids: BTreeSet<DeviceId>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredShares {
@@ -31,21 +42,37 @@ pub(crate) struct StoredShares {
 
 impl ShareExchange {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.0.transfer(database, Singleton::Shares, direction)
+        self.failures
+            .transfer(database, Singleton::ShareFailures, direction)?;
+        self.stored.transfer(database, Singleton::Shares, direction)
     }
 
     pub fn enter_epoch(&mut self) {
-        self.0.requests.clear();
-        self.0.peer_requests.clear();
+        self.stored.requests.clear();
+        self.stored.peer_requests.clear();
     }
 
     pub fn get_secrets_seq(&self, id: BranchId) -> u64 {
-        self.0.secrets_seqs.get(&id).copied().unwrap_or(0)
+        self.stored.secrets_seqs.get(&id).copied().unwrap_or(0)
+    }
+
+    pub fn has_failed(&self, id: BranchId, holder_id: DeviceId) -> bool {
+        let failure = self.failures.get(&id);
+        failure.is_some_and(|failure| failure.holder_ids.contains(&holder_id))
+    }
+
+    /// Continues after the records of the branch `id` for which no holder has had a second share. Returns
+    /// whether there were any.
+    pub fn skip_failed_range(&mut self, id: BranchId) -> bool {
+        let last_seq = self.failures.get(&id).map(|failure| failure.last_seq);
+        last_seq
+            .inspect(|&seq| self.finish_range(id, seq))
+            .is_some()
     }
 
     /// Returns the open request to `peer_id`, and when it was made.
     pub fn get_request(&self, peer_id: DeviceId) -> Option<(RecordRange, Instant)> {
-        self.0.requests.get(&peer_id).copied()
+        self.stored.requests.get(&peer_id).copied()
     }
 
     /// Asks `peer_id` for its shares of the branch `id` above `after_seq`.
@@ -67,7 +94,7 @@ impl ShareExchange {
             after_seq,
             last: last.position,
         };
-        self.0
+        self.stored
             .requests
             .insert(peer_id, (range, context.timers.get_now()));
         context.timers.start(Timer::Status(peer_id), Duration::ZERO);
@@ -75,7 +102,7 @@ impl ShareExchange {
     }
 
     pub fn withdraw_requests(&mut self, author: DeviceId) {
-        self.0
+        self.stored
             .requests
             .retain(|_, (range, _)| range.author != author);
     }
@@ -88,10 +115,10 @@ impl ShareExchange {
         context: &mut Context,
     ) {
         if let Some(range) = request {
-            self.0.peer_requests.insert(peer_id, range);
+            self.stored.peer_requests.insert(peer_id, range);
             context.timers.start(Timer::Status(peer_id), Duration::ZERO);
-        } else if self.0.peer_requests.contains_key(&peer_id) {
-            self.0.peer_requests.remove(&peer_id);
+        } else if self.stored.peer_requests.contains_key(&peer_id) {
+            self.stored.peer_requests.remove(&peer_id);
         }
     }
 
@@ -103,7 +130,7 @@ impl ShareExchange {
         history: &History,
         database: &mut Database,
     ) -> StorageResult<Option<ShareBatch>> {
-        let Some(&range) = self.0.peer_requests.get(&peer_id) else {
+        let Some(&range) = self.stored.peer_requests.get(&peer_id) else {
             return Ok(None);
         };
         let mut shares = BTreeMap::new();
@@ -140,13 +167,14 @@ impl ShareExchange {
         {
             return Ok(());
         }
-        self.0.requests.remove(&peer_id);
+        self.stored.requests.remove(&peer_id);
         context.timers.start(Timer::CustodyPlan, URGENT_PLAN_DELAY);
         let Some(id) = history.locate_record(range.get_last_id(), database)? else {
             return Ok(());
         };
         let stream = history.get_stream_of(id);
         let mut reader = stream.read_branch(id.index, range.after_seq, range.last.seq);
+        let mut is_complete = true;
         while let Some(mut record) = reader.read_next(stream, database)? {
             let shares = record
                 .share
@@ -156,9 +184,21 @@ impl ShareExchange {
                 record.secret = Some(secret);
                 record.save(Table::Record, database)?;
             }
+            is_complete &= record.secret.is_some() || record.share.is_none();
         }
-        let secrets_seq = self.0.secrets_seqs.entry(id).or_default();
-        *secrets_seq = range.last.seq.max(*secrets_seq);
+        if is_complete {
+            self.finish_range(id, range.last.seq);
+        } else {
+            let failure = self.failures.entry(id).or_default();
+            failure.last_seq = range.last.seq.max(failure.last_seq);
+            failure.holder_ids.insert(peer_id);
+        }
         Ok(())
+    }
+
+    fn finish_range(&mut self, id: BranchId, last_seq: u64) {
+        self.failures.remove(&id);
+        let secrets_seq = self.stored.secrets_seqs.entry(id).or_default();
+        *secrets_seq = last_seq.max(*secrets_seq);
     }
 }

@@ -7,7 +7,6 @@ use crate::custody::Takeover;
 use crate::history::{Branch, BranchId};
 use crate::holders::{Seqs, build_seqs, find_run_end};
 use crate::identity::DeviceId;
-use crate::storage::StorageResult;
 use crate::timers::Timer;
 
 impl Planner<'_> {
@@ -126,35 +125,6 @@ impl Planner<'_> {
                 timers.start(Timer::CustodyPlan, timing.get_holder_timeout());
             }
         }
-    }
-
-    /// An answer that its requester leaves unread would keep the mailbox under pressure for good. Half
-    /// of it stays, so that a repair advances however rarely the requester wakes.
-    pub(super) fn release_unread_answers(&mut self) -> StorageResult {
-        let (group, history) = (self.inputs.group, self.inputs.history);
-        for owner_id in group.iterate_peer_ids() {
-            let Some(ranges) = self.inputs.transfers.list_filling_ranges(owner_id) else {
-                continue;
-            };
-            let heard_at = self.inputs.liveness.get_heard_at(owner_id);
-            let mut is_releasable =
-                self.schedule_unless_due(heard_at + self.context.timing.release_after);
-            for range in ranges {
-                let id = history.locate_record(range.get_last_id(), &mut self.context.database)?;
-                is_releasable &= id.is_some_and(|id| {
-                    let branch = &history.get_stream_of(id).branches[id.index];
-                    range.last.seq <= self.find_releasable_seq(branch, owner_id)
-                        && self.find_unheld_seq(id, range.last.seq, owner_id) <= range.after_seq
-                });
-            }
-            if is_releasable {
-                let messages = self.inputs.transfers.take_answer_messages(owner_id, true);
-                self.inputs
-                    .releases
-                    .push_answer(owner_id, group.epoch, messages);
-            }
-        }
-        Ok(())
     }
 
     /// Ends the redeposits that their owner has read, and releases those that have a second holder.

@@ -1,0 +1,151 @@
+//! Cells that no watermark covers: partial copies, unread answers, and copies without a second share.
+
+use sorrel_simulator::device::{
+    BlobId, DAY, DeviceHandle, HOUR, MINUTE, Presence, SECOND, Simulation,
+};
+use sorrel_sync::{BlobState, SyncState};
+
+use crate::{
+    assert_inbox_after_waking, assert_waiting, build_simulation_with_quota, send_until_sent,
+    wake_and_converge,
+};
+
+const QUOTA_CELLS: usize = 400;
+
+/// Returns two holders of blobs of `blob_bytes`, and a dormant device that has requested them.
+fn leave_answers_unread(
+    blob_count: usize,
+    blob_bytes: u32,
+) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
+    let mut simulation = build_simulation_with_quota(1, QUOTA_CELLS);
+    let [author, holder] = simulation.create_group();
+    let blobs = simulation.send_blobs(author, blob_count, blob_bytes);
+    simulation.run_until_converged();
+    let requester = simulation.add_dormant_device(author);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(requester, Presence::Online);
+    assert_waiting(&mut simulation, requester, blob_count as u64);
+    simulation.set_presence(requester, Presence::Asleep);
+    simulation.set_presences(&[author, holder], Presence::Online);
+    simulation.run_for(5 * SECOND);
+    assert!(simulation.count_stored_cells(requester).data_cells > 0);
+    (simulation, [author, holder, requester], blobs)
+}
+
+#[test]
+fn sends_a_blob_above_the_quota_past_a_dormant_member_that_then_waits_for_it() {
+    let mut simulation = build_simulation_with_quota(1, QUOTA_CELLS);
+    let [author, holder, dormant_device] = simulation.create_group();
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    let blobs = simulation.send_blobs(author, 1, 1_000_000);
+    simulation.run_for(10 * MINUTE);
+    assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Sent);
+
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(dormant_device, Presence::Online);
+    simulation.run_for(MINUTE);
+    let state = simulation.get_sync_state(dormant_device);
+    assert!(matches!(state, SyncState::Waiting { .. }), "{state:?}");
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(dormant_device), blobs);
+}
+
+#[test]
+fn releases_no_part_of_a_refused_copy_without_a_second_holder() {
+    let mut simulation = build_simulation_with_quota(2, QUOTA_CELLS);
+    let [author, holder, dormant_device] = simulation.create_group();
+    simulation.set_presences(&[holder, dormant_device], Presence::Asleep);
+    let blobs = simulation.send_blobs(author, 1, 1_000_000);
+    simulation.run_sessions(30 * DAY, 10);
+
+    assert_eq!(simulation.get_relay_traffic().released_cells, 0);
+    assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Queued);
+}
+
+#[test]
+fn releases_unread_answers_that_make_the_relay_refuse_a_blob() {
+    for blob_bytes in [140_000, 280_000, 500_000] {
+        let (mut simulation, [author, _, requester], mut blobs) =
+            leave_answers_unread(5, blob_bytes);
+        blobs.extend(simulation.send_blobs(author, 1, 20_000));
+        // Another holder does not see that refusal, and releases an oversized message after `release_after`.
+        match blob_bytes {
+            500_000 => simulation.run_sessions(8 * DAY, 8),
+            _ => simulation.run_for(HOUR),
+        }
+        assert_eq!(
+            simulation.get_blob_state(blobs[5]),
+            BlobState::Sent,
+            "blob_bytes={blob_bytes}"
+        );
+        assert_inbox_after_waking(&mut simulation, requester, &blobs);
+    }
+}
+
+#[test]
+fn releases_an_answer_of_an_earlier_epoch_after_a_delay_or_a_removal() {
+    for is_removed in [false, true] {
+        let (mut simulation, [author, _, requester], _) = leave_answers_unread(5, 20_000);
+        simulation.add_device(author);
+        if is_removed {
+            simulation.force_removal(author, requester);
+            simulation.run_for(MINUTE);
+        } else {
+            simulation.run_sessions(9 * DAY, 9);
+        }
+        let counts = simulation.count_stored_cells(requester);
+        assert_eq!(counts.data_cells, 0, "is_removed={is_removed}");
+    }
+}
+
+#[test]
+fn a_device_that_its_author_has_added_is_the_second_holder_in_a_release() {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, _, dormant_device] = simulation.create_group();
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 10);
+    simulation.run_for(MINUTE);
+    let new_device = simulation.add_dormant_device(author);
+    simulation.run_for(MINUTE);
+    simulation.destroy(author);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(35 * DAY, 35);
+
+    assert_eq!(simulation.count_stored_cells(dormant_device).data_cells, 0);
+    assert_inbox_after_waking(&mut simulation, dormant_device, &blobs);
+}
+
+/// Returns the data cells of a dormant member after the author's destruction and the addition of a holder.
+fn count_cells_with_forwarded_share(seed: u64, holder_count: usize) -> usize {
+    let mut simulation = Simulation::from_seed(seed);
+    let devices = simulation.create_sized_group(holder_count + 2);
+    let (author, dormant_device, forwarder) = (devices[0], devices[1], devices[2]);
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    send_until_sent(&mut simulation, author, 10);
+    simulation.run_for(MINUTE);
+    simulation.destroy(author);
+    simulation.set_presences(&devices[3..], Presence::Asleep);
+    simulation.add_device(forwarder);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&devices[3..], Presence::Online);
+    simulation.run_sessions(35 * DAY, 35);
+    simulation.count_stored_cells(dormant_device).data_cells as usize
+}
+
+#[test]
+fn asks_a_third_holder_if_the_second_has_the_same_share() {
+    for seed in 0..8 {
+        assert_eq!(count_cells_with_forwarded_share(seed, 2), 0, "seed={seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.92")]
+fn two_holders_with_one_share_release_the_copies_of_a_destroyed_author() {
+    assert_eq!(
+        count_cells_with_forwarded_share(0, 1),
+        0,
+        "known issue: 20.92"
+    );
+}

@@ -1,0 +1,13 @@
+# 20.92 Holders with the same forwarded share release nothing
+
+Open.
+
+**Found by** a model that fixed 13.6.
+
+**Symptom.** The author is destroyed, and its only other holder adds a device. A dormant member's copies stay on the relay until it wakes.
+
+**Cause.** Both holders have one share, and a release key needs two. The addition has sealed that mailbox, so it refuses nothing. It keeps at most one quota.
+
+**Attempt.** None. A second share in each copy would let a single holder release, which is what the shares prevent.
+
+**Test.** `two_holders_with_one_share_release_the_copies_of_a_destroyed_author` in the simulator's tests, an expected failure.
