@@ -72,8 +72,8 @@ def test_mailbox_far_above_a_lowered_quota_is_evicted(root, has_trigger, timeout
     assert phone.try_send(b"note", timeout_s)
 
 
-@pytest.mark.known_issue("13.4")
-def test_device_drains_while_the_shard_of_its_peer_is_unavailable(root, has_trigger, timeout_s):
+def start_beside_dead_nodes(root, has_trigger):
+    """Returns the session of a device with a stored blob. The trigger makes its peer's shard unavailable."""
     cluster = Cluster(root, "aaaaa", ["--shards", 16]).start_all()
     dead_nodes = cluster.nodes[3:]
 
@@ -98,8 +98,16 @@ def test_device_drains_while_the_shard_of_its_peer_is_unavailable(root, has_trig
     else:
         require(False, "no pair has the required placement")
     cluster.stop_processes(*dead_nodes)
+    return Session(laptop)
 
-    assert Session(laptop).wait_for_event("blob", timeout_s)
+
+def test_device_drains_while_the_shard_of_its_peer_is_unavailable(root, has_trigger, timeout_s):
+    assert start_beside_dead_nodes(root, has_trigger).wait_for_event("blob", timeout_s)
+
+
+@pytest.mark.known_issue("20.93")
+def test_device_is_synced_while_the_shard_of_its_peer_is_unavailable(root, has_trigger, timeout_s):
+    assert start_beside_dead_nodes(root, has_trigger).wait_for_event("synced", timeout_s)
 
 
 @pytest.mark.known_issue("13.5")

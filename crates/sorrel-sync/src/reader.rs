@@ -237,10 +237,14 @@ impl Reader {
         identities: &Identities,
         context: &mut Context,
     ) -> StorageResult {
-        let (mut is_replaced, can_ack) = (false, self.are_markers_checked());
+        // Without acks the relay stops pushing, so they do not wait for a peer's unavailable shard. At worst
+        // an undetected copy acks, and its original continues as a copy too.
+        let can_ack = self.are_markers_checked()
+            || self.markers.as_ref().is_some_and(Markers::is_unavailable);
+        let mut is_replaced = false;
         if let Some((source, subscription)) = &self.open
             && subscription.is_caught_up()
-            && can_ack
+            && self.are_markers_checked()
         {
             self.backoff = Backoff::default();
             is_replaced = source.is_final || self.is_sync_requested;

@@ -66,6 +66,11 @@ impl Requests {
         self.0.iter().find_map(|request| request.refusal)
     }
 
+    /// Returns whether the relay has failed one of the unfinished requests.
+    pub fn has_failed(&self) -> bool {
+        self.0.iter().any(|request| request.backoff.has_failed())
+    }
+
     /// Sends what is due. Returns the responses, in request order, once all have one. None of them is
     /// a refusal.
     pub fn poll(&mut self, context: &mut Context) -> Option<Vec<WriteResponse>> {

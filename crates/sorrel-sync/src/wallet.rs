@@ -16,12 +16,18 @@ use crate::timing::FAILURE_BACKOFF;
 /// usually spent long after the issuer has seen its request.
 const MIN_TOKEN_COUNT: usize = 2;
 
+/// Up to this many tokens, the device also asks for more when the ledger was unavailable for each one.
+/// The limit bounds the requests during an outage of the whole relay.
+const MAX_SPARE_TOKEN_COUNT: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Wallet {
-    /// Oldest first.
+    /// Oldest first, except that a token goes last when its ledger shard is unavailable.
     tokens: Cached<Vec<StoredToken>>,
     backoff: Backoff,
     had_token: bool,
+    /// Consecutive redemptions that have found the ledger unavailable.
+    unavailable_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +51,9 @@ impl Wallet {
     }
 
     pub fn is_low(&self, terms: &CreditTerms) -> bool {
-        self.iterate_usable(terms).count() < MIN_TOKEN_COUNT
+        let token_count = self.iterate_usable(terms).count();
+        token_count < MIN_TOKEN_COUNT
+            || token_count <= self.unavailable_count && token_count < MAX_SPARE_TOKEN_COUNT
     }
 
     /// Stores the answer to a redemption, and drops the tokens that are used up or have expired.
@@ -65,10 +73,13 @@ impl Wallet {
         if self.tokens.iter().any(is_worthless) {
             self.tokens.retain(|stored| !is_worthless(stored));
         }
-        let has_token = self.iterate_usable(terms).next().is_some();
+        let token_count = self.iterate_usable(terms).count();
+        let has_token = token_count > 0;
         credit.has_funds = has_token || is_refilling;
         match answer {
             Some((_, RedemptionResult::Granted)) => self.backoff = Backoff::default(),
+            // The next token is probably in another shard.
+            Some((_, RedemptionResult::Unavailable)) if self.unavailable_count < token_count => {}
             Some(_) => context.record_failure(&mut self.backoff, FAILURE_BACKOFF),
             None => {}
         }
@@ -99,11 +110,17 @@ impl Wallet {
     }
 
     fn advance_token(&mut self, redemption: &Redemption, result: RedemptionResult) {
+        let unavailable_count = std::mem::take(&mut self.unavailable_count);
         let next_byte = match result {
             RedemptionResult::Granted => redemption.end_byte,
             RedemptionResult::Spent { next_byte } => next_byte,
             RedemptionResult::Rejected => u32::MAX,
-            RedemptionResult::Unavailable => return,
+            RedemptionResult::Unavailable => {
+                self.unavailable_count = unavailable_count + 1;
+                return self
+                    .tokens
+                    .sort_by_key(|stored| stored.token == redemption.token);
+            }
         };
         for stored in self
             .tokens

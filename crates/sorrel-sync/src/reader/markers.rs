@@ -60,6 +60,11 @@ impl Markers {
         self.is_checked
     }
 
+    /// Returns whether the relay has failed to read them.
+    pub fn is_unavailable(&self) -> bool {
+        self.read.as_ref().is_some_and(Requests::has_failed)
+    }
+
     /// Returns whether the relay has reported a foreign marker since the last commit.
     pub fn find_foreign(&mut self, context: &mut Context) -> StorageResult<bool> {
         let mut tokens = context.session.take_markers();
