@@ -185,3 +185,31 @@ def test_synced_member_gets_blobs_of_a_restored_device_while_another_is_dormant(
     sender_session.require_event("sent", key=sender_session.send_blob(b"new note"))
 
     assert wait_until(lambda: b"new note" in session.list_blobs(), timeout_s)
+
+
+def test_member_gets_blobs_of_backup_that_sends_before_it_connects(root, has_trigger, timeout_s):
+    phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
+    old_id = phone.get_id()
+    phone.send_blobs(create_notes(5))
+    sync_devices([tablet, phone], 2)
+    phone.prune_inbox()
+    restored = phone.copy_directory("restored")
+    phone.send_blobs(create_notes(5, "later"))
+    sync_devices([tablet, phone], 2)
+    phone.prune_inbox()
+    tablet.prune_inbox()
+    laptop = phone.add_device("laptop")
+    with Session(phone), Session(tablet):
+        require_condition(lambda: laptop.receive_inbox(5)[0], "the laptop is not synced")
+    losses = select_events(laptop.receive_inbox()[1], "lost", sender=old_id)
+    require([(e["first_seq"], e["last_seq"]) for e in losses] == [(1, 10)], f"losses={losses}")
+
+    # The tablet is dormant from here on, and the backup replaces the phone.
+    if not has_trigger:
+        sync_devices([restored])
+    restored.run_command("send", data=b"first")
+    restored.remove_device(old_id, "--force")
+    session, sender_session = Session(laptop), Session(restored)
+    sender_session.require_event("sent", key=sender_session.send_blob(b"second"))
+
+    assert wait_until(lambda: session.list_blobs() == [b"first", b"second"], timeout_s)

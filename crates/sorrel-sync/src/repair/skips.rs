@@ -42,24 +42,21 @@ impl Repair {
         }
         for last in inputs.history.list_lowest_gaps(&mut context.database)? {
             let (history, author) = (&*inputs.history, last.author);
-            // A holder of a part of a skipped range has left this gap.
-            let is_reported = !history.has_copy(author, inputs.roster)
-                && (history.get_stream(author))
-                    .is_some_and(|stream| stream.is_reported_lost(last.position.seq));
-            if is_reported {
+            let stream = history.get_stream(author);
+            // The holder of a part of a lost range, or a copy that continues from within it, has left this gap.
+            let is_reported =
+                stream.is_some_and(|stream| stream.is_reported_lost(last.position.seq));
+            if is_reported && !history.has_copy(author, inputs.roster) {
                 return Ok(Some(last));
             }
-            if !inputs.is_initial_sync || !self.precedes_join(last, inputs) {
+            if !(inputs.is_initial_sync || is_reported) || !self.precedes_join(last, inputs) {
                 continue;
             }
-            let mut waiting_ids = history.list_waiting_authors(author, &mut context.database)?;
-            waiting_ids.retain(|&id| !was_removed_before_join(id, inputs));
-            let lacks_record = |&id: &DeviceId| {
-                !inputs.group.peers.contains_key(&id)
-                    || self.has_answered_lacked(id, last)
-                    || last.position.seq <= history.get_pruned_seq(author, id)
-            };
-            if waiting_ids.iter().any(lacks_record) {
+            let waiting_ids = history.list_waiting_authors(author, &mut context.database)?;
+            if waiting_ids
+                .iter()
+                .any(|&id| self.is_lacked_by_author(id, last, inputs))
+            {
                 return Ok(Some(last));
             }
         }
@@ -73,15 +70,18 @@ impl Repair {
         // In a forked stream, a status does not tell a pruned branch from a lost one.
         let is_pruned_by_author = !inputs.history.has_copy(id.author, inputs.roster)
             && id.position.seq <= inputs.history.get_pruned_seq(id.author, id.author);
-        is_pruned_by_author
-            || was_removed_before_join(id.author, inputs)
-            || answers.any(|lacked| lacked.id == id && lacked.common_seq.is_some())
+        is_pruned_by_author || answers.any(|lacked| lacked.id == id && lacked.common_seq.is_some())
     }
-}
 
-fn was_removed_before_join(device_id: DeviceId, inputs: &RepairInputs) -> bool {
-    let own_listing = inputs.roster.get_listing(inputs.group.own_id);
-    let first_epoch = own_listing.map_or(0, |listing| listing.first_epoch);
-    let listing = inputs.roster.get_listing(device_id);
-    listing.is_none_or(|listing| listing.end_epoch.is_some_and(|epoch| epoch <= first_epoch))
+    /// Returns whether `author` is no member, or it or a copy of it has said that it lacks the record `id`.
+    fn is_lacked_by_author(&self, author: DeviceId, id: RecordId, inputs: &RepairInputs) -> bool {
+        let holder_id = inputs.roster.get_holder_id(author);
+        let mut peers = inputs.group.peers.iter();
+        !inputs.group.peers.contains_key(&author)
+            || peers.any(|(&peer_id, peer)| {
+                peer.holder_id == holder_id
+                    && (self.has_answered_lacked(peer_id, id)
+                        || id.position.seq <= inputs.history.get_pruned_seq(id.author, peer_id))
+            })
+    }
 }
