@@ -110,7 +110,6 @@ def test_device_is_synced_while_the_shard_of_its_peer_is_unavailable(root, has_t
     assert start_beside_dead_nodes(root, has_trigger).wait_for_event("synced", timeout_s)
 
 
-@pytest.mark.known_issue("13.5")
 def test_restricted_device_can_accept_the_loss_of_dead_members(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     phone, tablet = create_group(cluster, "phone tablet", release_after="1s")

@@ -177,7 +177,7 @@ fn classify_device_error(error: &DeviceError) -> ErrorKind {
         | DeviceError::DeviceWasRemoved { .. }
         | DeviceError::SelfRemoval => ErrorKind::MembershipRejected,
         DeviceError::UnknownDevice { .. } => ErrorKind::UnknownDevice,
-        DeviceError::NotPermitted => ErrorKind::NotPermitted,
+        DeviceError::NotPermitted | DeviceError::NotRemoved { .. } => ErrorKind::NotPermitted,
         DeviceError::UnknownCursor => ErrorKind::UnknownCursor,
     }
 }

@@ -278,8 +278,10 @@ impl Components {
                         .iterate_peer_ids()
                         .filter(|id| awaited_ids.contains(id)),
                 );
+                let is_awaited = |&id: &DeviceId| !self.repair.is_abandoned(id);
+                silent_ids.retain(is_awaited);
                 if silent_ids.is_empty() {
-                    silent_ids.extend(self.iterate_awaited_recoveries());
+                    silent_ids.extend(self.iterate_awaited_recoveries().filter(is_awaited));
                 }
                 silent_ids.sort();
                 silent_ids.dedup();
@@ -427,7 +429,10 @@ impl Components {
         self.replay
             .drive(&mut self.roster, &self.identities, context)?;
         is_new_drain |= self.abandon_confirmation(group, context)?;
-        let has_inventory = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
+        let has_inventory = |id| {
+            self.liveness.get_inventory_epoch(id) == Some(group.epoch)
+                || self.repair.is_abandoned(id)
+        };
         if group.iterate_peer_ids().all(has_inventory) {
             // The gaps that the last inventory has revealed are reported at once.
             is_new_drain |= self.finish_recovery(group, context)?;

@@ -96,6 +96,7 @@ pub(crate) enum Singleton {
     SparedCopies = 51,
     UnreportedRejections = 52,
     InitialSyncs = 130,
+    AbandonedPeers = 134,
     PrefixReleases = 131,
     RetiredAnswers = 132,
     ShareFailures = 133,

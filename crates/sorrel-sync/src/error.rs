@@ -14,7 +14,7 @@ use crate::roster::MAX_GROUP_DEVICES;
 use crate::storage::StorageError;
 use crate::timing::{MAX_RELEASE_AFTER, MIN_RELEASE_AFTER};
 
-/// Why an operation failed. Apart from [`Self::Storage`], it changed nothing.
+/// Why an operation failed. Apart from [`Self::Storage`] and [`Self::NotRemoved`], it changed nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum DeviceError {
     /// Every operation since the last commit is undone, and the connection must be dropped. The
@@ -94,6 +94,16 @@ pub enum DeviceError {
     /// Make the change on another member.
     #[error("this device was added without the right to change the roster; use another member")]
     NotPermitted,
+
+    /// The result of a forced removal of a silent member, on a device that may not change the roster. The
+    /// device has stopped waiting for that member, and reports the blobs that only it holds as lost.
+    #[error(
+        "this device may not change the roster, so device_id={device_id} stays a member; this device no longer waits for it"
+    )]
+    NotRemoved {
+        /// The member.
+        device_id: DeviceId,
+    },
 
     /// The device was never a member.
     #[error("device_id={device_id} is not a member of this group")]

@@ -67,6 +67,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         ReadPosition,
         SparedCopies,
         InitialSyncs,
+        AbandonedPeers,
         PrefixReleases,
         RetiredAnswers,
         ShareFailures,
@@ -118,6 +119,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::RetiredAnswers => Fixtures::assert_samples::<Vec<transfers::UnreadAnswer>>,
         Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
+        Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
         Singleton::UnreportedRejections => {

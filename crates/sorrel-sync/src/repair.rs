@@ -4,10 +4,11 @@
 //! never be online together. Timers decide whom to ask next, and never that a record which was
 //! sent to this device is lost.
 
+mod abandonment;
 mod progress;
 mod skips;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -40,6 +41,7 @@ const MAX_POLLED_HOLDERS: usize = 8;
 #[derive(Default)]
 pub(crate) struct Repair {
     stored: Cached<StoredRepair>,
+    abandoned_ids: Cached<BTreeSet<DeviceId>>,
     /// Exists while records are missing.
     episode: Option<Episode>,
     has_new_answer: bool,
@@ -102,6 +104,8 @@ pub(crate) struct RepairInputs<'a> {
 
 impl Repair {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.abandoned_ids
+            .transfer(database, Singleton::AbandonedPeers, direction)?;
         self.stored.transfer(database, Singleton::Repair, direction)
     }
 
@@ -223,11 +227,10 @@ impl Repair {
         context: &mut Context,
     ) -> StorageResult {
         if !inputs.history.has_heads()
-            && inputs.recovery.get_recovering_ids().is_empty()
-            && inputs
-                .group
-                .iterate_peer_ids()
-                .all(|id| self.is_without_heads(id))
+            && inputs.group.iterate_peer_ids().all(|id| {
+                let is_recovering = inputs.recovery.get_recovering_ids().contains(&id);
+                self.is_abandoned(id) || self.is_without_heads(id) && !is_recovering
+            })
         {
             inputs
                 .history
@@ -236,7 +239,8 @@ impl Repair {
             // The gaps that are known by now must be reported at once.
             is_new_drain = true;
         }
-        if !self.stored.peers.is_empty() && inputs.history.count_missing_records() > 0
+        let has_answers = !self.stored.peers.is_empty() || !self.abandoned_ids.is_empty();
+        if has_answers && inputs.history.count_missing_records() > 0
             || inputs.group.peers.is_empty()
         {
             self.report_losses(&mut inputs, context)?;
@@ -320,7 +324,7 @@ impl Repair {
             let last_ids = inputs.history.list_lowest_gaps(&mut context.database)?;
             let is_lost = |&last: &RecordId| {
                 let mut peer_ids = inputs.group.iterate_peer_ids();
-                peer_ids.all(|peer_id| self.has_answered_lacked(peer_id, last))
+                peer_ids.all(|id| self.is_abandoned(id) || self.has_answered_lacked(id, last))
             };
             let Some(last) = last_ids.into_iter().find(is_lost) else {
                 return Ok(());
@@ -340,6 +344,10 @@ impl Repair {
             .filter(|lacked| lacked.id == last)
             .filter_map(|lacked| lacked.common_seq)
             .max();
+        let mut peer_ids = inputs.group.iterate_peer_ids();
+        if !peer_ids.all(|peer_id| self.has_answered_lacked(peer_id, last)) {
+            inputs.history.record_recoverable_loss();
+        }
         self.has_new_answer = true;
         (inputs.history).report_loss(last, common_seq, inputs.roster, context)
     }

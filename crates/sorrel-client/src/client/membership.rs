@@ -32,6 +32,7 @@ impl Client {
     }
 
     /// Removes a device whatever this one lacks. Blobs that only it holds are reported as lost.
+    /// On a restricted device it fails, and only ends the wait for a silent member.
     pub async fn force_remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
         self.change_roster(false, move |device| device.remove_device(device_id, true))
             .await

@@ -45,12 +45,15 @@ impl Simulation {
     /// Like [`Self::run_until_converged`], with a user who removes by force each device that a
     /// `waiting` state or a refusal names and that no longer runs as a member.
     ///
-    /// Returns false if the group cannot go on: it has forked or split after a loss of the relay's slots, or
-    /// no running member may change the roster.
+    /// Returns false if the group cannot go on: it has forked or split after a loss of the relay's slots.
     #[track_caller]
     pub fn run_until_converged_with_removals(&mut self) -> bool {
         self.converge_with(true, |simulation| {
-            !simulation.oracle.is_forked() && simulation.remove_awaited_devices()
+            if simulation.oracle.is_forked() {
+                return false;
+            }
+            simulation.remove_awaited_devices();
+            true
         })
     }
 
@@ -108,8 +111,8 @@ impl Simulation {
         full_members.map(|member| member.device_id).collect()
     }
 
-    /// Starts at most one removal. Returns false if one is needed and no member may make it.
-    fn remove_awaited_devices(&mut self) -> bool {
+    /// Starts at most one removal. If no member may make it, the waiting device abandons the member.
+    fn remove_awaited_devices(&mut self) {
         let (states, full_ids) = (self.list_sync_states(), self.list_full_members());
         let has_pending_change = |&(device, _): &(DeviceHandle, SyncState)| {
             let mut results = self.oracle.get_app(device).changes.values();
@@ -120,30 +123,31 @@ impl Simulation {
                 (states.iter()).filter(|(d, _)| self.get_device_id(*d) == device_id);
             own_states.all(|(_, state)| *state == SyncState::Removed)
         };
-        let awaited_id = states.iter().find_map(|(_, state)| match state {
+        let awaited = states.iter().find_map(|(device, state)| match state {
             SyncState::Waiting { silent_members, .. } => {
-                (silent_members.iter().copied()).find(is_gone)
+                Some((Some(*device), silent_members.iter().copied().find(is_gone)?))
             }
             _ => None,
         });
-        let Some(awaited_id) = awaited_id.or_else(|| full_ids.into_iter().find(is_gone)) else {
-            return true;
+        let full = || Some((None, full_ids.into_iter().find(is_gone)?));
+        let Some((waiting_device, awaited_id)) = awaited.or_else(full) else {
+            return;
         };
         let removers: Vec<_> = (states.iter())
             .filter(|(device, state)| {
-                *state != SyncState::Removed && self.oracle.may_change_roster(*device)
+                !matches!(state, SyncState::Removed | SyncState::NotInGroup)
+                    && self.oracle.may_change_roster(*device)
             })
             .collect();
         let remover = removers.iter().find(|(device, _)| {
             self.oracle.is_member(*device) && self.oracle.list_roster(*device).contains(&awaited_id)
         });
-        if let Some(&&(remover, _)) = remover.filter(|remover| !has_pending_change(remover)) {
-            // An error means that the remover has just learned of its own removal.
-            let _ = self.request_removal(remover, awaited_id, true);
+        let remover = remover.filter(|remover| !has_pending_change(remover));
+        let remover = remover.map(|(device, _)| *device);
+        if let Some(device) = remover.or(waiting_device.filter(|_| removers.is_empty())) {
+            // An error means that it has abandoned the member, or has just learned of its own removal.
+            let _ = self.request_removal(device, awaited_id, true);
         }
-        removers
-            .iter()
-            .any(|(_, state)| *state != SyncState::NotInGroup)
     }
 
     /// Lets `duration` pass cheaply: `session_count` times, every device is suspended and then has

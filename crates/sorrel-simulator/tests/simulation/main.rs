@@ -3,6 +3,7 @@
 //! Beside each test's own assertions, the simulator's oracle checks every promise after each step.
 //! Set `SORREL_SIM_TRACE=1` to print the trace of a test.
 
+mod abandonment;
 mod blockages;
 mod checks;
 mod cluster;

@@ -243,6 +243,7 @@ impl Components {
             return;
         }
         self.liveness.record_activity(sender, source.epoch, context);
+        self.repair.end_abandonment(sender);
         self.outbox.retry_refused(sender);
         self.transfers.retry_refused(sender);
         if kind != MessageKind::Status {

@@ -41,7 +41,7 @@ impl Components {
     }
 
     /// Ends the recovery if the log is on the relay again. Every peer has sent a full status in this
-    /// epoch. Returns whether it has ended.
+    /// epoch, or is abandoned. Returns whether it has ended.
     pub(super) fn finish_recovery(
         &mut self,
         group: &Group,
@@ -53,8 +53,11 @@ impl Components {
         }
         self.repair.set_mailbox_lost(false);
         self.advance_blob_states(group);
+        let has_answered = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
+        let is_complete = group.iterate_peer_ids().all(has_answered)
+            && self.recovery.covers_former_members(&self.roster);
         // A device without heads gets such a report with them.
-        if self.history.has_heads() && !self.recovery.covers_former_members(&self.roster) {
+        if self.history.has_heads() && !is_complete {
             self.history
                 .accept_heads(Some(group.epoch), &mut context.database)?;
         }

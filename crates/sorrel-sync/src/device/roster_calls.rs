@@ -44,11 +44,17 @@ impl<S: Storage> Device<S> {
     /// Removes a member. Unless `is_forced`, the change is rejected while this device lacks blobs,
     /// because that member may be their only holder, and while only that member keeps blobs that
     /// another lacks.
+    ///
+    /// A device that may not change the roster removes nobody. If `is_forced` and it waits for that member,
+    /// it stops waiting, and returns [`DeviceError::NotRemoved`].
     pub fn remove_device(
         &mut self,
         device_id: DeviceId,
         is_forced: bool,
     ) -> Result<ChangeId, DeviceError> {
+        if is_forced && self.abandon_member(device_id)? {
+            return Err(DeviceError::NotRemoved { device_id });
+        }
         self.queue_change(Change::Remove(device_id), is_forced, |components| {
             require_permission(components)?;
             if device_id == components.identities.get_current_id() {
@@ -143,6 +149,23 @@ impl<S: Storage> Device<S> {
             }
             Ok(is_safe)
         })
+    }
+
+    /// Stops waiting for `device_id`, if it is silent and this device may not remove it. Returns whether it
+    /// is abandoned.
+    fn abandon_member(&mut self, device_id: DeviceId) -> Result<bool, DeviceError> {
+        let is_abandoned = self.transact(|components, context| {
+            if require_membership(components).is_ok_and(|member| !member.may_change_roster)
+                && components
+                    .list_silent_members(&mut context.database)?
+                    .contains(&device_id)
+            {
+                components.repair.abandon_peer(device_id);
+            }
+            Ok(components.repair.is_abandoned(device_id))
+        })?;
+        self.committed.is_idle &= !is_abandoned;
+        Ok(is_abandoned)
     }
 
     fn queue_change(

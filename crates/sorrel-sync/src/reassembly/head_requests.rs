@@ -128,14 +128,18 @@ impl HeadRequests {
         BTreeMap::from_iter(answered.map(|(sender, request)| (sender, request.change_count)))
     }
 
-    /// Removes the requests to former members. Returns whether one of them had a gap.
-    pub(super) fn remove_former_members(&mut self, group: &Group) -> bool {
+    /// Removes the requests to former members, and the gaps of abandoned ones. Returns whether one of them had a gap.
+    pub(super) fn remove_former_members(
+        &mut self,
+        group: &Group,
+        is_abandoned: impl Fn(DeviceId) -> bool,
+    ) -> bool {
         if self.requests.is_empty() {
             return false;
         }
-        let removed = self
-            .requests
-            .extract_if(.., |sender, _| !group.peers.contains_key(sender));
+        let removed = self.requests.extract_if(.., |sender, request| {
+            !group.peers.contains_key(sender) || request.has_gap && is_abandoned(*sender)
+        });
         removed.filter(|(_, request)| request.has_gap).count() > 0
     }
 

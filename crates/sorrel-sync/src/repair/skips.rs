@@ -23,7 +23,6 @@ impl Repair {
             if !context.timers.is_expired(Timer::HistorySkip) {
                 return Ok(());
             }
-            inputs.history.record_recoverable_loss();
             self.report_loss(last, inputs, context)?;
             self.report_losses(inputs, context)?;
         }

@@ -99,7 +99,8 @@ impl Oracle {
     fn has_failed_with(&mut self, holder: DeviceHandle, blob: BlobId) -> bool {
         let has_failed = self.is_destroyed(holder)
             || self.list_device_ids(holder).iter().any(|&id| {
-                self.has_copies(id) && self.log.get_removal(id).is_some()
+                self.waived_ids.contains(&id)
+                    || self.has_copies(id) && self.log.get_removal(id).is_some()
                     || (self.log.get_removal(id)).is_some_and(|removal| removal.is_forced)
             })
             || self.has_copies(self.get_device_id(holder));

@@ -23,7 +23,7 @@ pub enum LossReason {
     Restored,
     /// A holder was destroyed.
     Destroyed,
-    /// A running holder was removed by force.
+    /// A running holder was removed by force, or any holder was abandoned by a restricted device.
     ForcedRemoval,
     /// The relay lost confirmed cells, which the invariants exclude.
     RelayLoss,
@@ -45,6 +45,11 @@ pub(super) enum LossReport {
 }
 
 impl Oracle {
+    /// Records that a restricted device has stopped waiting for `device_id`, as its user has demanded.
+    pub fn record_abandonment(&mut self, device_id: DeviceId) {
+        self.waived_ids.insert(device_id);
+    }
+
     pub(super) fn record_loss_of_unknown_size(&mut self, device: DeviceHandle) {
         let blob_count = self.blobs.len();
         let reports = &mut self.installations[device.0].app.loss_reports;
@@ -178,12 +183,13 @@ impl Oracle {
     /// Returns another member of the epoch of `device` that holds `blob`, and cannot have answered
     /// otherwise: no installation that has been in that epoch under its ID lacks the blob.
     ///
-    /// A destroyed member counts until it is removed, since only a timeout could tell it from a
+    /// A destroyed member counts until it is removed or abandoned, since only a timeout could tell it from a
     /// dormant one.
     fn find_supplier(&mut self, device: DeviceHandle, blob: BlobId) -> Option<DeviceId> {
         let (own_id, epoch) = (self.get_device_id(device), self.get_epoch(device)?);
-        let member_ids = self.log.list_members(epoch).into_iter();
-        member_ids.filter(|id| *id != own_id).find(|member_id| {
+        let mut member_ids = self.log.list_members(epoch);
+        member_ids.retain(|id| *id != own_id && !self.waived_ids.contains(id));
+        member_ids.into_iter().find(|member_id| {
             let mut has_holder = false;
             for (member, last_epoch) in self.identities[member_id].installations.clone() {
                 match self.holds_blob(member, blob) {
@@ -234,6 +240,9 @@ impl Oracle {
         }
         if devices.len() > 1 && devices.iter().any(|&device| !self.holds_blob(device, blob)) {
             return Some(LossReason::Restored);
+        }
+        if self.waived_ids.contains(&device_id) {
+            return Some(LossReason::ForcedRemoval);
         }
         let removal = self.log.get_removal(device_id)?;
         removal.is_forced.then_some(match removal.was_abandoned {

@@ -146,6 +146,8 @@ pub(super) struct Oracle {
     /// One of those losses has spared the tokens, so that no device could notice it.
     has_partial_relay_loss: bool,
     has_had_wipe: bool,
+    /// The members whose loss the user of a restricted device has accepted.
+    waived_ids: BTreeSet<DeviceId>,
     /// Blobs below this index may have lost their cells in that way.
     first_intact_blob: usize,
 }
@@ -167,6 +169,7 @@ impl Oracle {
             has_recent_relay_loss: false,
             has_partial_relay_loss: false,
             has_had_wipe: false,
+            waived_ids: BTreeSet::new(),
             first_intact_blob: 0,
         }
     }

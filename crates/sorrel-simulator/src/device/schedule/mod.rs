@@ -167,7 +167,7 @@ impl Schedule {
                 | Err(DeviceError::Storage(_) | DeviceError::NotInGroup)
                 | Err(DeviceError::Removed | DeviceError::UnknownDevice { .. })
                 | Err(DeviceError::SelfRemoval) => {}
-                Err(DeviceError::NotPermitted)
+                Err(DeviceError::NotPermitted | DeviceError::NotRemoved { .. })
                     if !self.simulation.oracle.may_change_roster(device) => {}
                 Err(error) => self.simulation.fail(format_args!("{operation:?}: {error}")),
             }

@@ -91,9 +91,23 @@ impl Simulation {
         is_forced: bool,
     ) -> Result<ChangeId, DeviceError> {
         let request = RosterRequest::Remove { is_forced };
-        self.request_change(remover, (request, device_id), |device| {
-            device.remove_device(device_id, is_forced)
-        })
+        self.log(
+            "op",
+            format_args!("{remover:?} requests {:?}", (&request, device_id)),
+        );
+        // An abandonment is committed, so the oracle must know of it before the device runs.
+        let remove = |device: &mut SimulatedDevice| match device.remove_device(device_id, is_forced)
+        {
+            Err(error @ DeviceError::NotRemoved { .. }) => Ok(Err(error)),
+            result => result.map(Ok),
+        };
+        self.call_device(remover, remove, |simulation, result| {
+            match result {
+                Ok(change_id) => simulation.record_change(remover, change_id, (request, device_id)),
+                Err(_) => simulation.oracle.record_abandonment(device_id),
+            }
+            result
+        })?
     }
 
     /// Commits a pending departure of `device`. Virtual time does not advance.
@@ -143,10 +157,19 @@ impl Simulation {
     ) -> Result<ChangeId, DeviceError> {
         self.log("op", format_args!("{device:?} requests {request:?}"));
         self.call_device(device, operation, |simulation, change_id| {
-            simulation.log("op", format_args!("{device:?} has pending {change_id:?}"));
-            let result = simulation.oracle.check_request(device, change_id, request);
-            simulation.enforce(result);
+            simulation.record_change(device, change_id, request);
             change_id
         })
+    }
+
+    fn record_change(
+        &mut self,
+        device: DeviceHandle,
+        change_id: ChangeId,
+        request: (RosterRequest, DeviceId),
+    ) {
+        self.log("op", format_args!("{device:?} has pending {change_id:?}"));
+        let result = self.oracle.check_request(device, change_id, request);
+        self.enforce(result);
     }
 }
