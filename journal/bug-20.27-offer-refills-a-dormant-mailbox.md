@@ -11,10 +11,14 @@ holders had new disks, and the replicas pulled every offer.
 while too few epochs have passed for all such records to be gone. A replica without a record confirms it without a pull. Not offering was rejected: the
 returning node can have the last copy.
 
+Where no proof exists, the cells must return, so devices free the mailbox instead (`custody/residue.rs`). A device whose blobs stay refused probes it for its released and acknowledged
+copies, releases the stored ones under the holder rule, and asks the other authors to do the same.
+
 **Cost.** One metadata value. A move back to the node waits up to 5 s for the offer. Removed cells still return wherever there is no proof: after more epochs,
 a new control group, a restart during the offer, or any earlier record for the shard, and if the shard moves back while a replica does not answer. A store that an earlier
-release has created has no records, so there every offer is pulled (20.70).
+release has created has no records, so there every offer is pulled (20.70). Returned cells stay until a mailbox refuses a blob, and then until their author is online. Those of a destroyed
+author stay unless a custodian has their keys. A refusal costs one probe per 2,048 settled records, and again every `R`/4.
 
 **Test.** `regressions/tests/test_returning_nodes.py`, `lost_node_that_returns_brings_back_no_removed_cell`, and against a loss of data
 `lost_node_that_returns_restores_a_cell_whose_other_copy_was_damaged` and `replaced_node_that_returns_restores_what_all_replicas_have_lost`.
-The remaining case of more epochs is `test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement` in `regressions/tests/test_conditional_offers.py`, expected to fail.
+For more epochs, `test_mailbox_that_a_lost_node_refills_is_evicted_again` and the simulator's `releases_evicted_copies_again_that_have_returned_to_a_mailbox`.

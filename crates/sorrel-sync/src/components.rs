@@ -19,7 +19,9 @@ use sorrel_wire::relay_key::SignedRelayKey;
 
 use crate::changes::{ChangeAction, Changes, CustodyFacts};
 use crate::context::Context;
-use crate::custody::{Custody, PlannerInputs, ReleaseInputs, Releases, ShareExchange};
+use crate::custody::{
+    Custody, PlannerInputs, ReleaseInputs, Releases, ResidueChecks, ShareExchange,
+};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::error::Rejection;
 use crate::exchange::{Exchange, flush_status};
@@ -69,6 +71,7 @@ pub(crate) struct Components {
     pub custody: Custody,
     pub shares: ShareExchange,
     pub releases: Releases,
+    pub residue_checks: ResidueChecks,
     pub wallet: Wallet,
     pub registration: Registration,
     pub wake_ups: WakeUps,
@@ -311,6 +314,7 @@ impl Components {
                 && (self.changes.has_queued()
                     || self.transfers.is_busy()
                     || self.releases.is_busy()
+                    || self.residue_checks.is_busy()
                     || self.replay.is_busy()
                     || peer_ids.any(|peer_id| self.exchange.is_busy(peer_id, &context.timers)))
     }
@@ -494,11 +498,9 @@ impl Components {
     }
 
     fn plan_releases(&mut self, group: &Group, context: &mut Context) -> StorageResult {
-        if !context.timers.take_expired(Timer::CustodyPlan) {
-            return Ok(());
-        }
+        let is_plan_due = context.timers.take_expired(Timer::CustodyPlan);
         let sources = (&self.roster, &self.holdings);
-        let inputs = PlannerInputs {
+        let mut inputs = PlannerInputs {
             holders: &Holders::new(group.own_id, sources, &self.liveness, &self.changes),
             identities: &self.identities,
             group,
@@ -510,7 +512,11 @@ impl Components {
             releases: &mut self.releases,
             transfers: &mut self.transfers,
         };
-        self.custody.plan_releases(inputs, context)
+        self.residue_checks.drive(&mut inputs, context)?;
+        if is_plan_due {
+            self.custody.plan_releases(inputs, context)?;
+        }
+        Ok(())
     }
 
     fn send_copies(&mut self, group: &Group, context: &mut Context) -> StorageResult {

@@ -6,6 +6,7 @@
 
 mod planner;
 mod releases;
+mod residue;
 mod share_exchange;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::PlannerInputs;
 pub(crate) use self::releases::{Copies, PrefixRelease, ReleaseInputs, Releases};
+pub(crate) use self::residue::ResidueChecks;
 pub(crate) use self::share_exchange::ShareExchange;
 #[cfg(test)]
 pub(crate) use self::{

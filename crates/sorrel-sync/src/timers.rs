@@ -53,6 +53,8 @@ pub(crate) enum Timer {
     UploadToken,
     /// Skips history that blocks later blobs. It is stored, since it may outlast several short syncs.
     HistorySkip,
+    /// Probes a mailbox that keeps refusing blobs for released copies. It is stored.
+    ResidueCheck(DeviceId),
 }
 
 #[derive(Default)]
@@ -179,6 +181,7 @@ impl Timer {
             | Self::StatusUpload(peer_id)
             | Self::Probe(peer_id)
             | Self::Release(peer_id)
+            | Self::ResidueCheck(peer_id)
             | Self::KeyErasure(peer_id) => Some(peer_id),
             _ => None,
         }

@@ -131,3 +131,37 @@ impl Wallet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn redeems_the_next_token_and_asks_for_more_while_the_ledger_is_unavailable() {
+        let terms = CreditTerms {
+            oldest_key_epoch: 0,
+            key_epoch: 0,
+            public_key: Bytes::new(),
+            token_bytes: 100,
+        };
+        let tokens = [1, 2, 3].map(|byte| CreditToken(vec![byte].into()));
+        let mut wallet = Wallet::default();
+        wallet.add_tokens(0, &tokens);
+
+        for expected in &tokens {
+            assert!(!wallet.is_low(&terms));
+            let token = wallet.iterate_usable(&terms).next().unwrap().token.clone();
+            assert_eq!(&token, expected);
+            let redemption = Redemption {
+                token,
+                start_byte: 0,
+                end_byte: 10,
+            };
+            wallet.advance_token(&redemption, RedemptionResult::Unavailable);
+        }
+
+        assert!(wallet.is_low(&terms));
+    }
+}

@@ -149,3 +149,38 @@ fn two_holders_with_one_share_release_the_copies_of_a_destroyed_author() {
         "known issue: 20.92"
     );
 }
+
+#[test]
+fn releases_evicted_copies_again_that_have_returned_to_a_mailbox() {
+    for is_author_sending in [true, false] {
+        let mut simulation = build_simulation_with_quota(4, QUOTA_CELLS);
+        let [author, holder, dormant_device] = simulation.create_group();
+        simulation.set_presence(dormant_device, Presence::Asleep);
+        let mut blobs = send_until_sent(&mut simulation, author, 280);
+        let cells = simulation.copy_cells(dormant_device);
+        crate::evict_copies(&mut simulation, dormant_device);
+        simulation.restore_cells(dormant_device, &cells);
+        assert_eq!(
+            simulation.count_stored_cells(dormant_device).data_cells,
+            280
+        );
+
+        // The sender gets no acknowledgment, so the blob has no second holder and needs the room of those copies.
+        let (sender, recipient) = if is_author_sending {
+            (author, holder)
+        } else {
+            (holder, author)
+        };
+        if is_author_sending {
+            simulation.set_presence(recipient, Presence::Asleep);
+        } else {
+            simulation.drop_updates(recipient, sender);
+        }
+        blobs.extend(simulation.send_blobs(sender, 1, 200_000));
+        simulation.run_for(5 * MINUTE);
+
+        assert_eq!(simulation.get_blob_state(blobs[280]), BlobState::Sent);
+        wake_and_converge(&mut simulation);
+        assert_eq!(crate::list_sorted_inbox(&simulation, dormant_device), blobs);
+    }
+}

@@ -329,9 +329,13 @@ impl Task {
             Cells::Copies(copies) | Cells::Prefix(copies, _)
                 if inputs.group.peers.contains_key(&owner_id) =>
             {
-                let kept =
+                let mut kept =
                     (inputs.holders)
                         .list_kept(inputs.history, copies.branch_id, owner_id, |_| true);
+                if copies.redeposit.is_none() {
+                    let watermarks = inputs.history.get_watermarks(copies.branch_id, owner_id);
+                    kept.extend(build_seqs(0..watermarks.acknowledged));
+                }
                 copies.through_seq <= find_run_end(&kept, copies.after_seq)
             }
             _ => true,
@@ -425,7 +429,7 @@ impl Copies {
     }
 
     /// A record whose secret is unknown has no keys: its cells stay until the owner reads them.
-    fn derive_keys(
+    pub(super) fn derive_keys(
         &self,
         record: &StoredRecord,
         identities: &Identities,

@@ -20,6 +20,8 @@ use crate::timing::URGENT_PLAN_DELAY;
 pub(crate) struct ShareExchange {
     stored: Cached<StoredShares>,
     failures: Cached<BTreeMap<BranchId, ShareFailure>>,
+    /// The peers that have asked for a residue check since the last one.
+    residue_requester_ids: BTreeSet<DeviceId>,
 }
 
 /// The holders whose answers have left records through `last_seq` without a secret. A forwarded share
@@ -101,6 +103,32 @@ impl ShareExchange {
         Ok(())
     }
 
+    /// Asks the author of the branch `id` to check full mailboxes for its settled copies, by a request for
+    /// no shares. A device of 0.2.0 only answers it.
+    pub fn request_residue_check(
+        &mut self,
+        id: BranchId,
+        history: &History,
+        context: &mut Context,
+    ) {
+        let (author, last) = (id.author, history.get_stream_of(id).branches[id.index].head);
+        if self.get_request(author).is_none() {
+            let range = RecordRange {
+                author,
+                after_seq: last.seq,
+                last,
+            };
+            self.stored
+                .requests
+                .insert(author, (range, context.timers.get_now()));
+            context.timers.start(Timer::Status(author), Duration::ZERO);
+        }
+    }
+
+    pub fn take_residue_requests(&mut self) -> BTreeSet<DeviceId> {
+        std::mem::take(&mut self.residue_requester_ids)
+    }
+
     pub fn withdraw_requests(&mut self, author: DeviceId) {
         self.stored
             .requests
@@ -115,6 +143,9 @@ impl ShareExchange {
         context: &mut Context,
     ) {
         if let Some(range) = request {
+            if range.after_seq == range.last.seq {
+                self.residue_requester_ids.insert(peer_id);
+            }
             self.stored.peer_requests.insert(peer_id, range);
             context.timers.start(Timer::Status(peer_id), Duration::ZERO);
         } else if self.stored.peer_requests.contains_key(&peer_id) {
@@ -169,7 +200,8 @@ impl ShareExchange {
         }
         self.stored.requests.remove(&peer_id);
         context.timers.start(Timer::CustodyPlan, URGENT_PLAN_DELAY);
-        let Some(id) = history.locate_record(range.get_last_id(), database)? else {
+        let id = history.locate_record(range.get_last_id(), database)?;
+        let Some(id) = id.filter(|_| range.after_seq < range.last.seq) else {
             return Ok(());
         };
         let stream = history.get_stream_of(id);

@@ -97,6 +97,19 @@ impl Simulation {
         }
     }
 
+    /// Returns the cells in the current mailbox of `owner`, for [`Self::restore_cells`].
+    pub fn copy_cells(&mut self, owner: DeviceHandle) -> Vec<Cell> {
+        let mailbox_id = self.get_mailbox_id(owner);
+        let mailboxes = &self.relay.get_model().mailboxes;
+        let cell_ids = mailboxes.list_cell_ids(mailbox_id).into_iter();
+        Vec::from_iter(cell_ids.filter_map(|id| mailboxes.get_cell(mailbox_id, id)))
+    }
+
+    /// Stores those of `cells` again that have no tombstone, as a node does that returns late.
+    pub fn restore_cells(&mut self, owner: DeviceHandle, cells: &[Cell]) {
+        self.store_cells(self.get_mailbox_id(owner), cells);
+    }
+
     /// Claims the slot of the entry after the epoch of `member` with random bytes.
     pub fn inject_invalid_entry(&mut self, member: DeviceHandle) {
         self.log(
