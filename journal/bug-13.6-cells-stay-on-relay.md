@@ -5,10 +5,10 @@
 **Symptom.** 21,540 cells of repair answers remained after their requester's removal. Two holders never released a dormant member's copies.
 
 **Cause.** A new epoch cleared the answers with their release keys. A new device that fetched from the only other holder got that holder's share, and a custodian took the first
-answer to its request for shares as final.
+answer to its request for shares as final. A new device that took over also released only in the epochs that it knew.
 
 **Fix.** The keys of an answer outlive its epoch until the requester has drained that mailbox, and it is released after `R` or at a removal (`transfers/unread.rs`). An author uploads
-to a new member the blobs that are still in another mailbox, with shares of its own. A custodian asks the other holders after an answer with an equal share. 20.92 remains.
+to a new member the blobs that are still in another mailbox, with shares of its own. A custodian asks the other holders after an answer with an equal share. One that joined while the owner was dormant takes over last. 20.92 remains.
 
 **Cost.** Two singletons. An author uploads some history that the new device would have fetched.
 

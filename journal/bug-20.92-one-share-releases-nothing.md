@@ -7,6 +7,7 @@ Open.
 **Symptom.** The author is destroyed, and its only other holder adds a device. A dormant member's copies stay on the relay until it wakes.
 
 **Cause.** Both holders have one share, and a release key needs two. The addition has sealed that mailbox, so it refuses nothing. It keeps at most one quota.
+The same remains if a device that joined later releases before any earlier holder has taken over, since it does not know that mailbox.
 
 **Attempt.** None. A second share in each copy would let a single holder release, which is what the shares prevent.
 

@@ -306,9 +306,13 @@ impl<'a> Holders<'a> {
         seq: u64,
         device_id: DeviceId,
     ) -> bool {
+        self.is_silent_since_join(device_id) || self.holds_blob(history, id, seq, device_id)
+    }
+
+    /// Returns whether `device_id` was a member before this device joined, and has sent it no full status.
+    pub fn is_silent_since_join(&self, device_id: DeviceId) -> bool {
         let member = &self.members[&device_id];
         member.reported_epoch.is_none() && member.initial_seqs.is_none()
-            || self.holds_blob(history, id, seq, device_id)
     }
 
     /// Returns the record of `author` above which an acknowledgment of `device_id` may hide a skip.

@@ -79,7 +79,9 @@ impl Components {
     ) -> StorageResult<bool> {
         let awaited_ids = self.import.get_awaited_ids();
         let is_abandoned = !awaited_ids.is_empty()
-            && !group.iterate_peer_ids().any(|id| awaited_ids.contains(&id));
+            && !group
+                .iterate_peer_ids()
+                .any(|id| awaited_ids.contains(&id) && !self.repair.is_abandoned(id));
         if is_abandoned {
             self.confirm_heads(Some(group.epoch), context)?;
         }

@@ -375,6 +375,14 @@ impl Planner<'_> {
             .filter(|&peer_id| peer_id < group.own_id && peer_id != id.author)
             .count();
         let mut delay = timing.get_takeover_delay(self.responsive_ids.contains(&id.author), rank);
+        // Only an earlier member can reach the mailboxes from before this device joined, so those go first.
+        let holders = self.inputs.holders;
+        if peers
+            .iter()
+            .any(|peer| holders.is_silent_since_join(peer.device_id))
+        {
+            delay += timing.get_takeover_delay(true, group.peers.len());
+        }
         if is_urgent {
             delay = delay.min(timing.get_urgent_takeover_delay(rank));
         }
