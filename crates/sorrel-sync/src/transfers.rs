@@ -19,9 +19,7 @@ use crate::envelope::{CellSealer, MessageKind};
 use crate::group::Group;
 use crate::history::{BranchId, History, StoredRecord};
 use crate::identity::{DeviceId, Identity, Secret};
-use crate::message::{
-    LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairAnswer, RepairRequest, encode_record,
-};
+use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RepairAnswer, RepairRequest, encode_record};
 use crate::outbox::Outbox;
 use crate::outgoing::{MessageKeys, OutgoingMessage};
 use crate::record::RecordId;
