@@ -157,11 +157,13 @@ fn reserved_writes_stop_at_twice_the_quota_plus_the_reserve() {
 #[test]
 fn mailbox_above_twice_the_quota_has_one_reserve() {
     let config = build_config(3, 3, 1);
-    let mut cluster = Cluster::start(&config, |options| options.mailbox_quota_cells = 40);
+    let mut cluster = Cluster::start(&config, |options| options.mailbox_quota_cells = 1000);
+    cluster.store_cells(0, MAILBOX, 0..1000);
+    cluster.options.mailbox_quota_cells = 40;
     for index in 0..3 {
-        for start in (0..1000).step_by(50) {
-            cluster.store_cells(index, MAILBOX, start..start + 50);
-        }
+        let store = cluster.kill_node(index);
+        cluster.start_node(index, store);
+        cluster.wait_until_healthy();
     }
     let limit = 1000 + RESERVED_CELLS as u32;
     assert_eq!(
