@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from .. import events
 from .departures import list_departure_losses
-from .losses import find_loss_cause
+from .losses import find_loss_cause, is_skippable
 from .rule import describe_blobs
 from .state import Blob, DeviceState, GroupState, get_lost_seqs, has_two_holders
 
@@ -61,16 +61,6 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
         yield f"{event.device} reported {describe_blobs(kept_blobs)} as lost, which is available"
     elif len(lost_blobs) < len(get_lost_seqs(event)):
         yield f"{event.device} reported blobs as lost that it has, or that do not exist: {event}"
-
-
-def is_skippable(blob: Blob, device_id: str) -> bool:
-    """History from before `device_id` joined is skipped if its author has pruned it, and sent more."""
-    author = blob.author
-    return (
-        device_id not in blob.recipient_ids
-        and blob in author.pruned_blobs
-        and any(other not in author.pruned_blobs for other in author.own_blobs)
-    )
 
 
 def check_completeness(group: GroupState, event: events.Event) -> Iterator[str]:

@@ -93,3 +93,13 @@ def _is_kept_for_recipient(group: GroupState, blob: Blob, holders: list[DeviceSt
         and has_failed(device)
     }
     return not has_two_holders(failed_holders) or not all(map(has_failed, holders))
+
+
+def is_skippable(blob: Blob, device_id: str) -> bool:
+    """History from before `device_id` joined is skipped if its author has pruned it, and sent more."""
+    author = blob.author
+    return (
+        device_id not in blob.recipient_ids
+        and blob in author.pruned_blobs
+        and any(other not in author.pruned_blobs for other in author.own_blobs)
+    )

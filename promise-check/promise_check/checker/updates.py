@@ -6,7 +6,7 @@ from .. import events
 from ..history import Record
 from .departures import record_departure
 from .group_rules import EARLIER_REMOVAL, find_failure_cause
-from .losses import find_loss_cause, is_intact_holder, update_loss_cause
+from .losses import find_loss_cause, is_intact_holder, is_skippable, update_loss_cause
 from .state import Blob, DeviceState, GroupState, InboxEntry, Removal, Session, get_lost_seqs
 
 HOLDER_EVENTS = (
@@ -270,6 +270,9 @@ def _append_to_inbox(group: GroupState, device: DeviceState, event: InboxEntry) 
             if blob.is_sent:
                 size = "" if event.sender_id else ", of unknown size"
                 group.exemption_counts[f"loss by {cause}{size}"] += 1
+        elif device.is_missing(blob) and event.sender_id and is_skippable(blob, device.device_id):
+            device.lost_blobs.add(blob)
+            group.exemption_counts["skipped history"] += 1
 
 
 def _assign_seq(group: GroupState, blob: Blob, seq: int) -> None:

@@ -74,11 +74,10 @@ impl Repair {
 
     /// Returns whether `author` is no member, or it or a copy of it has said that it lacks the record `id`.
     fn is_lacked_by_author(&self, author: DeviceId, id: RecordId, inputs: &RepairInputs) -> bool {
-        let holder_id = inputs.roster.get_holder_id(author);
-        let mut peers = inputs.group.peers.iter();
+        let mut members = inputs.roster.iterate_members();
         !inputs.group.peers.contains_key(&author)
-            || peers.any(|(&peer_id, peer)| {
-                peer.holder_id == holder_id
+            || members.any(|(peer_id, member)| {
+                (peer_id == author || member.previous_id == Some(author))
                     && (self.has_answered_lacked(peer_id, id)
                         || id.position.seq <= inputs.history.get_pruned_seq(id.author, peer_id))
             })
