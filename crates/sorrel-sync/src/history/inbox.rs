@@ -53,7 +53,8 @@ pub enum InboxContent {
         /// An earlier loss report covers `seq`, so the blob follows later ones of its sender.
         is_recovered: bool,
     },
-    /// Blobs that no member can supply, because all their holders are gone or have pruned them.
+    /// Blobs that no member can supply, because all their holders are gone or have pruned them. It is also
+    /// reported for history that its sender has pruned and that blocks later blobs, while its holders are silent.
     Lost {
         /// The device that sent them.
         sender: DeviceId,

@@ -221,7 +221,7 @@ fn write_entry_text(
             first_seq,
             last_seq,
         } => format!(
-            "{} #{first_seq}-{last_seq} lost: no member has these blobs",
+            "{} #{first_seq}-{last_seq} lost: no member that has answered has these blobs",
             names[sender]
         ),
         InboxContent::LostHistory => {

@@ -76,12 +76,13 @@ async fn flushes_earlier_blobs_while_the_app_sends() {
     .await;
 }
 
-/// Returns an online phone, and a new laptop whose history only an offline tablet may still have.
+/// Returns an online phone, and a new laptop that waits for a blob which only its offline author still has.
 async fn create_waiting_laptop(relay: &TestRelay, release_after: Duration) -> [Client; 3] {
     let [phone, tablet] = relay.create_group(["a", "b"], release_after).await;
-    deliver_blob(&phone, "first").await;
+    deliver_blob(&tablet, "first").await;
     tablet.close().await;
-    phone.prune(None).await.unwrap();
+    let entries = phone.read_inbox(None, 1).await.unwrap();
+    assert_eq!(phone.prune(Some(entries[0].cursor)).await.unwrap(), 1);
     let directory = relay.get_path("c");
     let config = DeviceConfig {
         release_after,
