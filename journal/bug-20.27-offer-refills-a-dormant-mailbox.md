@@ -11,7 +11,7 @@ holders had new disks, and the replicas pulled every offer.
 while too few epochs have passed for all such records to be gone. A replica without a record confirms it without a pull. Not offering was rejected: the
 returning node can have the last copy.
 
-Where no proof exists, the cells must return, so devices free the mailbox instead (`custody/residue.rs`). A device whose blobs stay refused probes it for its released and acknowledged
+Where no proof exists, the cells must return, so devices free the mailbox instead (`custody/residue.rs`). If it stays under pressure after a refusal, the sender probes it for its released and acknowledged
 copies, releases the stored ones under the holder rule, and asks the other authors to do the same.
 
 **Cost.** One metadata value. A move back to the node waits up to 5 s for the offer. Removed cells still return wherever there is no proof: after more epochs,

@@ -1,7 +1,7 @@
 //! Finds copies that are in a full mailbox again, although they were released or acked.
 //!
 //! A relay node that returns after the tombstones have expired can bring them back. No watermark shows
-//! that, so a device whose blobs stay refused probes the mailbox for its settled records. It asks the other
+//! that, so a device probes a mailbox that stays under pressure after a refusal for its settled records. It asks the other
 //! authors to do the same, since only they have the keys of their copies.
 
 use std::collections::BTreeMap;
@@ -49,9 +49,16 @@ impl ResidueChecks {
         let requester_ids = inputs.shares.take_residue_requests();
         for owner_id in group.iterate_peer_ids() {
             let timer = Timer::ResidueCheck(owner_id);
-            if inputs.outbox.get_stored_refusal(owner_id) != Some(RefusalReason::MailboxQuota) {
+            let is_refused =
+                inputs.outbox.get_stored_refusal(owner_id) == Some(RefusalReason::MailboxQuota);
+            // Blobs can pass through the few free cells, so the end of a refusal proves nothing.
+            if !is_refused
+                && !context
+                    .session
+                    .is_under_pressure(group.get_address(owner_id))
+            {
                 context.timers.stop(timer);
-            } else if !context.timers.is_set(timer) {
+            } else if is_refused && !context.timers.is_set(timer) {
                 // An ordinary release, or the owner itself, usually makes room first.
                 context.timers.start(timer, timing.get_answer_timeout());
             }
