@@ -12,6 +12,24 @@ use crate::{
 
 const QUOTA_CELLS: usize = 400;
 
+/// Adds a device that requests the history, and is dormant when the holders answer.
+fn request_history_once(
+    simulation: &mut Simulation,
+    [author, holder]: [DeviceHandle; 2],
+    missing_count: u64,
+) -> DeviceHandle {
+    let requester = simulation.add_dormant_device(author);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(requester, Presence::Online);
+    assert_waiting(simulation, requester, missing_count);
+    simulation.set_presence(requester, Presence::Asleep);
+    simulation.set_presences(&[author, holder], Presence::Online);
+    simulation.run_for(5 * SECOND);
+    assert!(simulation.count_stored_cells(requester).data_cells > 0);
+    requester
+}
+
 /// Returns two holders of blobs of `blob_bytes`, and a dormant device that has requested them.
 fn leave_answers_unread(
     blob_count: usize,
@@ -21,15 +39,7 @@ fn leave_answers_unread(
     let [author, holder] = simulation.create_group();
     let blobs = simulation.send_blobs(author, blob_count, blob_bytes);
     simulation.run_until_converged();
-    let requester = simulation.add_dormant_device(author);
-    simulation.run_for(MINUTE);
-    simulation.set_presences(&[author, holder], Presence::Asleep);
-    simulation.set_presence(requester, Presence::Online);
-    assert_waiting(&mut simulation, requester, blob_count as u64);
-    simulation.set_presence(requester, Presence::Asleep);
-    simulation.set_presences(&[author, holder], Presence::Online);
-    simulation.run_for(5 * SECOND);
-    assert!(simulation.count_stored_cells(requester).data_cells > 0);
+    let requester = request_history_once(&mut simulation, [author, holder], blob_count as u64);
     (simulation, [author, holder, requester], blobs)
 }
 
@@ -183,4 +193,23 @@ fn releases_evicted_copies_again_that_have_returned_to_a_mailbox() {
         wake_and_converge(&mut simulation);
         assert_eq!(crate::list_sorted_inbox(&simulation, dormant_device), blobs);
     }
+}
+
+#[test]
+fn releases_an_unread_answer_for_a_range_whose_start_every_holder_has_pruned() {
+    let mut simulation = build_simulation_with_quota(5, QUOTA_CELLS);
+    let [author, holder] = simulation.create_group();
+    send_until_sent(&mut simulation, author, 1);
+    simulation.run_until_converged();
+    for device in [author, holder] {
+        assert_eq!(simulation.prune(device), 1);
+    }
+    simulation.send_blobs(author, 5, 140_000);
+    simulation.run_until_converged();
+    request_history_once(&mut simulation, [author, holder], 6);
+
+    let blobs = simulation.send_blobs(author, 1, 20_000);
+    simulation.run_for(HOUR);
+
+    assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Sent);
 }

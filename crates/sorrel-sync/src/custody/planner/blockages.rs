@@ -119,7 +119,7 @@ impl Planner<'_> {
         self.inputs.outbox.get_stored_refusal(owner_id) == Some(RefusalReason::MailboxQuota)
     }
 
-    /// Returns whether a second holder keeps for `owner_id` every blob of `ranges`.
+    /// Returns whether a second holder keeps for `owner_id` every blob of `ranges` that this device has.
     fn are_ranges_kept(
         &mut self,
         ranges: &[RecordRange],
@@ -130,8 +130,9 @@ impl Planner<'_> {
             let id = history.locate_record(range.get_last_id(), &mut self.context.database)?;
             let is_kept = id.is_some_and(|id| {
                 let stream = history.get_stream_of(id);
+                let after_seq = range.after_seq.max(stream.find_pruned_seq(id.index));
                 range.last.seq <= self.find_releasable_seq(&stream.branches[id.index], owner_id)
-                    && self.find_unheld_seq(id, range.last.seq, owner_id) <= range.after_seq
+                    && self.find_unheld_seq(id, range.last.seq, owner_id) <= after_seq
             });
             if !is_kept {
                 return Ok(false);
