@@ -23,5 +23,5 @@ link that drops the last request of every sync needs syncs that are half a round
 `session_length_that_sufficed_for_sent_still_suffices_after_a_roster_change` in `sorrel-simulator/tests/simulation/wipes.rs`.
 `waits_after_a_wipe_that_precedes_its_first_token_in_an_epoch` covers a wipe after the token was sent.
 
-## What remains
-The finder's own test, which sends a new blob in every sync, then meets [20.57](bug-20.57-short-syncs-never-reach-sent.md).
+## Related
+The finder's own test, which sends a new blob in every sync, then met [20.57](bug-20.57-short-syncs-never-reach-sent.md).

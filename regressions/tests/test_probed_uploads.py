@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group
 from harness.faults import SlowLink
@@ -11,7 +10,6 @@ from harness.processes import SETUP_TIMEOUT_S, require
 ROUND_TRIP_S = 2
 
 
-@pytest.mark.known_issue("20.57", is_intermittent=True)
 def test_sync_duration_that_sufficed_still_suffices_after_a_roster_change(root, has_trigger):
     phone, laptop, tablet = create_group(Cluster(root).start_all(), "phone laptop tablet")
     link = SlowLink(round_trip_s=ROUND_TRIP_S)

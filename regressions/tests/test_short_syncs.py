@@ -47,7 +47,6 @@ def test_restored_device_drains_a_mailbox_of_over_65536_cells(root, has_trigger,
     assert session.wait_for_event("synced", timeout_s)
 
 
-@pytest.mark.known_issue("12.2")
 def test_upload_continues_in_the_next_sync(root, has_trigger):
     cluster = Cluster(root)
     cluster.set_option(cluster.nodes, "tombstone_retention_s", 1)

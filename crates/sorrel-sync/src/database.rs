@@ -93,6 +93,8 @@ pub(crate) enum Singleton {
     FirstEpochReplay = 112,
     Holdings = 50,
     ReadPosition = 70,
+    ProbedPeers = 71,
+    PartialMessages = 72,
     SparedCopies = 51,
     UnreportedRejections = 52,
     InitialSyncs = 130,

@@ -65,6 +65,8 @@ const ALL_SINGLETONS: &[Singleton] = {
         FirstEpochReplay,
         Holdings,
         ReadPosition,
+        ProbedPeers,
+        PartialMessages,
         SparedCopies,
         InitialSyncs,
         AbandonedPeers,
@@ -138,6 +140,8 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::ReadPosition => {
             Fixtures::assert_samples::<Option<(u64, DeviceId, sorrel_wire::CellId)>>
         }
+        Singleton::ProbedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
+        Singleton::PartialMessages => Fixtures::assert_samples::<transfers::PartialMessages>,
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,

@@ -5,7 +5,7 @@
 
 mod uploads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::mailbox::RefusalReason;
@@ -38,6 +38,8 @@ pub enum BlobState {
 #[derive(Default)]
 pub(crate) struct Outbox {
     stored: Cached<StoredOutbox>,
+    /// The recipients whose upload [has probed](crate::upload::UploadProgress::has_probed).
+    probed_peer_ids: Cached<BTreeSet<DeviceId>>,
     uploads: BTreeMap<DeviceId, PeerUpload>,
 
     /// In a group of one: the token that makes these heads `sent`.
@@ -53,7 +55,7 @@ pub(crate) struct StoredOutbox {
     /// One per identity, oldest first.
     streams: Vec<OwnStream>,
     refusals: BTreeMap<DeviceId, RefusalReason>,
-    /// A large blob whose upload is under way in this epoch, and its confirmed cells.
+    /// A blob whose upload is under way in this epoch, and its confirmed cells.
     partial_uploads: BTreeMap<DeviceId, (BlobId, usize)>,
 }
 
@@ -79,6 +81,8 @@ struct Cursor {
 
 impl Outbox {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.probed_peer_ids
+            .transfer(database, Singleton::ProbedPeers, direction)?;
         self.stored.transfer(database, Singleton::Outbox, direction)
     }
 
@@ -170,6 +174,7 @@ impl Outbox {
         holders: &Holders,
         history: &mut History,
     ) {
+        self.probed_peer_ids.clear();
         let stored = &mut *self.stored;
         stored.partial_uploads.clear();
         stored

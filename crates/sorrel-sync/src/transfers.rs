@@ -25,16 +25,20 @@ use crate::outgoing::{MessageKeys, OutgoingMessage};
 use crate::record::RecordId;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
-use crate::upload::Upload;
+use crate::upload::{Upload, UploadProgress};
 
 #[derive(Default)]
 pub(crate) struct Transfers {
     stored: Cached<StoredTransfers>,
     retired_answers: Cached<Vec<UnreadAnswer>>,
+    partial_messages: Cached<PartialMessages>,
     uploads: BTreeMap<DeviceId, Upload<Label>>,
     /// The last [`Self::send_records`] has left a blob that is too large for this process.
     has_deferred: bool,
 }
+
+/// By recipient: the message whose upload is under way in this epoch.
+pub(crate) type PartialMessages = BTreeMap<DeviceId, (MessageKeys, UploadProgress)>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredTransfers {
@@ -90,6 +94,8 @@ impl Transfers {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.retired_answers
             .transfer(database, Singleton::RetiredAnswers, direction)?;
+        self.partial_messages
+            .transfer(database, Singleton::PartialMessages, direction)?;
         self.stored
             .transfer(database, Singleton::Transfers, direction)
     }
@@ -292,6 +298,14 @@ impl Transfers {
                     }
                 }
             }
+            if let Some(progress) = upload.take_progress() {
+                match upload.get_first_keys() {
+                    Some(keys) => self
+                        .partial_messages
+                        .insert(peer_id, (keys.clone(), progress)),
+                    None => self.partial_messages.remove(&peer_id),
+                };
+            }
         }
     }
 
@@ -315,7 +329,9 @@ impl Transfers {
                     let is_first = upload.is_empty();
                     upload.push_message(message, label);
                     if is_first {
-                        upload.resume_message(0);
+                        let partial = (self.partial_messages.get(&peer_id))
+                            .filter(|(keys, _)| Some(keys) == upload.get_first_keys());
+                        upload.resume_message(partial.map(|partial| partial.1).unwrap_or_default());
                     }
                 }
                 if !upload.prepare_request(context) {

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use sorrel_wire::frame::Tag;
 use sorrel_wire::mailbox::{
     CellState, MAX_BATCH_CELLS, RefusalReason, TokenUpdate, WriteOperation, WriteResponse,
@@ -12,7 +13,7 @@ use sorrel_wire::mailbox::{
 
 use crate::context::{Context, WriteClass};
 use crate::envelope::CellSealer;
-use crate::outgoing::OutgoingMessage;
+use crate::outgoing::{MessageKeys, OutgoingMessage};
 use crate::session::{Address, Reply};
 use crate::time::Backoff;
 use crate::timing::FAILURE_BACKOFF;
@@ -37,11 +38,26 @@ pub(crate) struct Upload<Label> {
     window_cells: usize,
     /// The next cells may be stored already.
     should_probe: bool,
+    /// See [`UploadProgress::has_probed`].
+    has_probed: bool,
+    /// The progress has changed since [`Self::take_progress`].
+    has_new_progress: bool,
     /// The relay has refused a single cell, and has confirmed nothing since.
     refusal: Option<RefusalReason>,
     /// The last attempt was refused before this upload began.
     inherited_refusal: Option<RefusalReason>,
     backoff: Backoff,
+}
+
+/// What another process needs to continue an upload. It cannot rely on probes, because the relay
+/// forgets acked cells.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UploadProgress {
+    /// The confirmed cells of the first message.
+    pub confirmed_cells: usize,
+    /// A probe has led to an append, and none is confirmed since. The next connection skips the probe,
+    /// because it may have time for only one round trip.
+    pub has_probed: bool,
 }
 
 struct Batch {
@@ -66,6 +82,8 @@ impl<Label> Upload<Label> {
             batches: VecDeque::new(),
             window_cells: refusal.map_or(MAX_WINDOW_CELLS, |_| 1),
             should_probe: false,
+            has_probed: false,
+            has_new_progress: false,
             refusal: None,
             inherited_refusal: refusal,
             backoff: Backoff::default(),
@@ -100,9 +118,17 @@ impl<Label> Upload<Label> {
         self.messages.iter().map(|(_, label)| label)
     }
 
-    /// Returns the number of confirmed cells of the first message.
-    pub fn count_confirmed_cells(&self) -> usize {
-        self.confirmed_cells
+    pub fn get_first_keys(&self) -> Option<&MessageKeys> {
+        self.messages.front().map(|(message, _)| &message.keys)
+    }
+
+    /// Returns the progress if it has changed, after [`Self::pop_confirmed`] has returned `None`. Two
+    /// processes that stored it in every commit would keep waking each other.
+    pub fn take_progress(&mut self) -> Option<UploadProgress> {
+        std::mem::take(&mut self.has_new_progress).then_some(UploadProgress {
+            confirmed_cells: self.confirmed_cells,
+            has_probed: self.has_probed,
+        })
     }
 
     pub fn push_message(&mut self, message: OutgoingMessage, label: Label) {
@@ -110,11 +136,12 @@ impl<Label> Upload<Label> {
         self.messages.push_back((message, label));
     }
 
-    /// Says that an earlier upload of the only queued message has had `confirmed_cells` confirmed,
-    /// and may have stored more.
-    pub fn resume_message(&mut self, confirmed_cells: usize) {
-        self.confirmed_cells = confirmed_cells.min(self.queued_cells - 1);
-        self.should_probe = true;
+    /// Says that an earlier upload of the only queued message has made `progress`, and may have
+    /// stored more.
+    pub fn resume_message(&mut self, progress: UploadProgress) {
+        self.confirmed_cells = progress.confirmed_cells.min(self.queued_cells - 1);
+        self.should_probe = !progress.has_probed;
+        self.has_new_progress |= progress.has_probed;
     }
 
     /// Removes the first message if all its cells are confirmed.
@@ -134,7 +161,7 @@ impl<Label> Upload<Label> {
 
     /// Returns whether further cells are confirmed.
     pub fn apply_replies(&mut self, context: &mut Context) -> bool {
-        let previous_cells = self.confirmed_cells;
+        let (previous_cells, had_probed) = (self.confirmed_cells, self.has_probed);
         let mut index = 0;
         while index < self.batches.len() {
             if let BatchState::Open(tag) = self.batches[index].state {
@@ -149,7 +176,9 @@ impl<Label> Upload<Label> {
             self.inherited_refusal = None;
             self.backoff = Backoff::default();
         }
-        self.confirmed_cells > previous_cells
+        let has_confirmed = self.confirmed_cells > previous_cells;
+        self.has_new_progress |= has_confirmed || self.has_probed != had_probed;
+        has_confirmed
     }
 
     /// Returns whether [`Self::send_request`] has a request to send.
@@ -220,18 +249,25 @@ impl<Label> Upload<Label> {
             Reply::Pending => {}
             Reply::Answered(WriteResponse::Confirmed { .. }) => {
                 batch.state = BatchState::Confirmed;
+                self.has_probed = false;
                 self.window_cells = (self.window_cells + batch.cell_count).min(MAX_WINDOW_CELLS);
             }
             Reply::Answered(WriteResponse::Probed(states)) if states.len() == batch.cell_count => {
                 // A removed cell was acked or released. An append could not bring it back, and if
                 // the recipient lacks it all the same, the later probe of the peer leads to repair.
-                let is_needed: Vec<_> = states
+                let mut is_needed: Vec<_> = states
                     .iter()
                     .map(|&state| state == CellState::Unknown)
                     .collect();
                 self.should_probe &= is_needed.contains(&false);
-                if is_needed.contains(&true) {
-                    batch.state = BatchState::Ready(Some(is_needed));
+                if let Some(cell_count) = is_needed.iter().position(|&is_needed| is_needed) {
+                    self.has_probed = true;
+                    batch.cell_count -= cell_count;
+                    batch.state = BatchState::Ready(Some(is_needed.split_off(cell_count)));
+                    if cell_count > 0 {
+                        let state = BatchState::Confirmed;
+                        self.batches.insert(index, Batch { cell_count, state });
+                    }
                 } else {
                     batch.state = BatchState::Confirmed;
                     self.window_cells = self.window_cells.max(MAX_BATCH_CELLS);
@@ -239,6 +275,7 @@ impl<Label> Upload<Label> {
             }
             Reply::Answered(WriteResponse::Refused(reason)) => {
                 let is_final = index == 0 && batch.cell_count == 1;
+                self.has_probed = false;
                 self.window_cells = (batch.cell_count / 4).max(1);
                 // Earlier batches may still be confirmed.
                 self.batches.truncate(index);
@@ -248,9 +285,10 @@ impl<Label> Upload<Label> {
                 }
             }
             reply => {
-                self.should_probe = true;
+                let is_lost = matches!(reply, Reply::Lost);
+                self.should_probe = !(std::mem::take(&mut self.has_probed) && is_lost);
                 self.batches.truncate(index);
-                if !matches!(reply, Reply::Lost) {
+                if !is_lost {
                     context.record_failure(&mut self.backoff, FAILURE_BACKOFF);
                 }
             }

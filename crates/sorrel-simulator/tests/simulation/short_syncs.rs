@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use sorrel_simulator::device::{DeviceHandle, HOUR, LinkProperties, Presence, SECOND, Simulation};
 
-use crate::{SMALL_BLOB_BYTES, send_until_sent, wait_until_sent};
+use sorrel_sync::BlobState;
+
+use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, send_until_sent, wait_until_sent};
 
 const SYNC_DURATION: Duration = SECOND.saturating_mul(10);
 
@@ -46,4 +48,59 @@ fn restored_device_continues_the_backlog_of_its_original() {
     assert_eq!(simulation.list_inbox(restored), blobs);
     let downloaded_bytes = simulation.get_device_traffic(restored).downloaded_bytes;
     assert!(downloaded_bytes < 2_200_000, "{downloaded_bytes}");
+}
+
+#[test]
+fn upload_continues_after_its_acked_cells_are_forgotten() {
+    let mut simulation = Simulation::from_seed(2);
+    let [phone, laptop] = simulation.create_group();
+    limit_link(&mut simulation, phone, 50_000);
+    let blobs = simulation.send_blobs(phone, 1, 900_000);
+
+    run_short_syncs(&mut simulation, &[phone], 4);
+
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+    let uploaded_bytes = simulation.get_device_traffic(phone).uploaded_bytes;
+    assert!(uploaded_bytes < 1_400_000, "{uploaded_bytes}");
+}
+
+#[test]
+fn repair_of_a_blob_above_the_quota_continues_in_turns() {
+    let mut simulation = build_simulation_with_quota(3, 256);
+    let [phone, tablet] = simulation.create_group();
+    let blobs = simulation.send_blobs(phone, 1, 600_000);
+    simulation.run_until_converged();
+    let laptop = simulation.add_dormant_device(phone);
+    simulation.run_for(SYNC_DURATION);
+    simulation.set_presences(&[phone, tablet], Presence::Asleep);
+
+    run_short_syncs(&mut simulation, &[laptop, phone, tablet], 6);
+
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+/// A connection has time for the subscription and one request, but not for a probe too.
+#[test]
+fn syncs_with_time_for_one_request_reach_sent() {
+    for recipient_presence in [Presence::Asleep, Presence::Online] {
+        let mut simulation = Simulation::from_seed(4);
+        let [phone, laptop] = simulation.create_group();
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, recipient_presence);
+        simulation.set_presence(phone, Presence::Asleep);
+        let link = LinkProperties {
+            latency: SECOND,
+            ..LinkProperties::default()
+        };
+        simulation.set_link(phone, link);
+        let mut blobs = simulation.send_blobs(phone, 10, SMALL_BLOB_BYTES);
+
+        for _ in 0..2 {
+            blobs.extend(simulation.send_blobs(phone, 1, SMALL_BLOB_BYTES));
+            simulation.run_short_sync(phone, Duration::from_millis(7500));
+            simulation.skip_time(2 * HOUR);
+        }
+
+        assert!(simulation.get_blob_state(blobs[11]) >= BlobState::Sent);
+    }
 }

@@ -23,14 +23,10 @@ use crate::shares::Dealer;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
 use crate::timing::FULL_RELAY_RETRY_INTERVAL;
-use crate::upload::Upload;
+use crate::upload::{Upload, UploadProgress};
 
 /// Size from which a blob that another upload has loaded is worth searching for.
 const SHARED_PAYLOAD_BYTES: u32 = 64 * 1024;
-
-/// The progress within a blob is stored in steps of this size, because each costs an fsync. After a
-/// restart, probes find the remaining cells that are stored.
-const PROGRESS_STEP_CELLS: usize = 1024;
 
 pub(super) struct PeerUpload {
     upload: Upload<Label>,
@@ -126,17 +122,15 @@ impl Outbox {
             if refusal != stored_refusal {
                 set_entry(&mut self.stored.refusals, peer_id, refusal);
             }
-            // After a refusal it is exact, so that the next process tries only the refused cell.
-            let step_cells = refusal.map_or(PROGRESS_STEP_CELLS, |_| 1);
-            let cell_count = peer.upload.count_confirmed_cells() / step_cells * step_cells;
-            let first_label = peer
-                .upload
-                .iterate_labels()
-                .next()
-                .filter(|_| cell_count > 0);
-            let progress = first_label.map(|label| (label.id, cell_count));
-            if progress != self.stored.partial_uploads.get(&peer_id).copied() {
-                set_entry(&mut self.stored.partial_uploads, peer_id, progress);
+            if let Some(progress) = peer.upload.take_progress() {
+                let first_label = peer.upload.iterate_labels().next();
+                let partial = first_label.map(|label| (label.id, progress.confirmed_cells));
+                let partial = partial.filter(|&(_, cell_count)| cell_count > 0);
+                set_entry(&mut self.stored.partial_uploads, peer_id, partial);
+                match progress.has_probed {
+                    true => self.probed_peer_ids.insert(peer_id),
+                    false => self.probed_peer_ids.remove(&peer_id),
+                };
             }
         }
         self.retry_full_relay(has_relay_recovered, context);
@@ -330,14 +324,12 @@ impl Outbox {
         }
         let (id, is_first) = (BlobId { sender, seq }, peer.upload.is_empty());
         peer.upload.push_message(message, Label { id, payload });
-        if is_first && !is_new {
-            let progress = self
-                .stored
-                .partial_uploads
-                .get(&peer_id)
-                .filter(|progress| progress.0 == id);
-            peer.upload
-                .resume_message(progress.map_or(0, |progress| progress.1));
+        let partial = (self.stored.partial_uploads.get(&peer_id)).filter(|partial| partial.0 == id);
+        if is_first && (!is_new || partial.is_some()) {
+            peer.upload.resume_message(UploadProgress {
+                confirmed_cells: partial.map_or(0, |partial| partial.1),
+                has_probed: self.probed_peer_ids.contains(&peer_id),
+            });
         }
     }
 

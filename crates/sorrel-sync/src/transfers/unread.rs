@@ -26,6 +26,7 @@ impl Transfers {
     /// Forgets the requests of `previous_epoch`, and keeps the keys of their answers. A peer repeats its
     /// request after its drains.
     pub fn enter_epoch(&mut self, previous_epoch: u64) {
+        self.partial_messages.clear();
         for (owner_id, answer) in std::mem::take(&mut self.stored.answers) {
             if !answer.messages.is_empty() {
                 self.retired_answers.push(UnreadAnswer {
@@ -99,6 +100,7 @@ impl Transfers {
         if !answer.progress.ranges.is_empty() {
             answer.progress.ranges.clear();
             self.uploads.remove(&peer_id);
+            self.partial_messages.remove(&peer_id);
             timers.start(Timer::Status(peer_id), Duration::ZERO);
         }
         answer.messages.split_off(kept_count).into()
