@@ -67,7 +67,6 @@ def test_upload_continues_in_the_next_sync(root, has_trigger):
     assert any(is_sent_after_sync() for _ in range(4))
 
 
-@pytest.mark.known_issue("12.3")
 def test_syncs_on_a_slow_link_make_progress(root, has_trigger):
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
     laptop.send_blobs(create_notes(40))

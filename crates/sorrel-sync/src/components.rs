@@ -356,6 +356,7 @@ impl Components {
             .transfer(database, Singleton::RelayKey, direction)?;
         self.entered_epoch
             .transfer(database, Singleton::EnteredEpoch, direction)?;
+        (context.session.slow_link).transfer(database, Singleton::SlowLink, direction)?;
         context.timers.transfer(database, direction)
     }
 

@@ -95,6 +95,7 @@ pub(crate) enum Singleton {
     ReadPosition = 70,
     ProbedPeers = 71,
     PartialMessages = 72,
+    SlowLink = 73,
     SparedCopies = 51,
     UnreportedRejections = 52,
     InitialSyncs = 130,

@@ -67,6 +67,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         ReadPosition,
         ProbedPeers,
         PartialMessages,
+        SlowLink,
         SparedCopies,
         InitialSyncs,
         AbandonedPeers,
@@ -142,6 +143,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::ProbedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::PartialMessages => Fixtures::assert_samples::<transfers::PartialMessages>,
+        Singleton::SlowLink => Fixtures::assert_samples::<session::SlowLink>,
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,

@@ -1,6 +1,6 @@
 //! The device's side of the gateway protocol: requests, the subscription and the response to overload.
 //!
-//! Nothing here is stored. Frames are queued only during a commit, and a failed commit discards
+//! Only [`SlowLink`] is stored. Frames are queued only during a commit, and a failed commit discards
 //! them, so no frame leaves before the state that it reflects is durable.
 
 mod channels;
@@ -8,6 +8,7 @@ mod connection;
 mod credit;
 mod notifier;
 mod ping_schedule;
+mod slow_link;
 mod upload_window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +35,9 @@ use self::channels::Channels;
 use self::connection::{Answer, Connection};
 use self::credit::Credit;
 use self::ping_schedule::PingSchedule;
+pub(crate) use self::slow_link::{SLOW_START_CELLS, SLOW_START_END_CELLS, SlowLink};
 use self::upload_window::UploadWindow;
+use crate::database::Cached;
 use crate::error::CloseReason;
 use crate::time::{Backoff, Instant};
 use crate::timers::{Timer, Timers};
@@ -64,6 +67,7 @@ pub(crate) enum Reply {
 pub(crate) struct Session {
     /// They outlive a connection.
     pub channels: Channels,
+    pub slow_link: Cached<SlowLink>,
     next_tag: u64,
     connection: Option<Connection>,
     upload_window: UploadWindow,
@@ -99,6 +103,7 @@ impl Session {
     pub fn new(pinned_key: VerifyingKey, channel_lifetime: Duration) -> Self {
         Self {
             channels: Channels::new(pinned_key, channel_lifetime),
+            slow_link: Cached::default(),
             next_tag: 0,
             connection: None,
             upload_window: UploadWindow::default(),
@@ -211,6 +216,11 @@ impl Session {
             })
     }
 
+    /// Returns the most cells that the next data request may have.
+    pub fn get_batch_limit(&self) -> usize {
+        self.upload_window.get_batch_limit()
+    }
+
     pub fn can_subscribe(&self) -> bool {
         self.is_established() && !self.is_paused
     }
@@ -285,7 +295,7 @@ impl Session {
         let tag = self.allocate_tag();
         let mailbox_id = request.authorization.derive_write_key().derive_mailbox_id();
         if let Some((channel, connection)) = self.prepare_channel(mailbox_id, now, rng) {
-            connection.subscribe(tag, channel, request, epoch, rng);
+            connection.subscribe(tag, channel, request, epoch, now, rng);
         }
         tag
     }
@@ -351,6 +361,7 @@ impl Session {
     /// Adapts the upload window to the responses since the last commit, and starts the pause that an
     /// overload failure has asked for.
     pub fn begin_commit(&mut self, timers: &mut Timers, rng: &mut impl CryptoRng) {
+        self.update_slow_start();
         if let Some(connection) = &mut self.connection {
             connection.report_latencies(timers.get_now(), &mut self.upload_window);
         }
@@ -369,6 +380,7 @@ impl Session {
     /// Pings an idle connection and closes a dead one.
     pub fn end_commit(&mut self, should_keep_replies: bool, timers: &mut Timers) {
         self.discard_notifications();
+        self.detect_slow_link(timers);
         if !should_keep_replies || !self.is_connected() {
             self.discard_replies();
         }

@@ -55,6 +55,8 @@ pub(crate) enum Timer {
     HistorySkip,
     /// Probes a mailbox that keeps refusing blobs for released copies. It is stored.
     ResidueCheck(DeviceId),
+    /// Records that a request or a first push is late.
+    SlowLink,
 }
 
 #[derive(Default)]

@@ -85,6 +85,10 @@ pub(crate) const URGENT_PLAN_DELAY: Duration = Duration::from_millis(50);
 /// The credit of a subscription covers the cells that the link carries in this time and two round trips.
 pub(crate) const CREDIT_INTERVAL: Duration = Duration::from_secs(4);
 
+/// Time for a request or a subscription's first push, after which later connections start with small
+/// windows. It leaves most of a background sync to the handshake.
+pub(crate) const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Age of a link key at which traffic on the link starts a new key exchange.
 pub(crate) const REKEY_INTERVAL: Duration = DAY.saturating_mul(30);
 

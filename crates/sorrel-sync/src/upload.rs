@@ -193,7 +193,7 @@ impl<Label> Upload<Label> {
         let cell_count = self
             .count_unsent_cells()
             .min(room_cells)
-            .min(MAX_BATCH_CELLS);
+            .min(context.session.get_batch_limit());
         if cell_count == 0 || !self.backoff.is_ready(&context.timers) {
             return false;
         }

@@ -104,3 +104,18 @@ fn syncs_with_time_for_one_request_reach_sent() {
         assert!(simulation.get_blob_state(blobs[11]) >= BlobState::Sent);
     }
 }
+
+#[test]
+fn syncs_at_24_kbit_per_second_download_and_upload() {
+    let mut simulation = Simulation::from_seed(5);
+    let [phone, laptop] = simulation.create_group();
+    simulation.run_until_converged();
+    limit_link(&mut simulation, phone, 3000);
+    let received = send_until_sent(&mut simulation, laptop, 40);
+    let sent = simulation.send_blobs(phone, 70, SMALL_BLOB_BYTES);
+
+    run_short_syncs(&mut simulation, &[phone], 10);
+
+    assert_eq!(simulation.list_inbox(phone), received);
+    assert_eq!(simulation.list_inbox(laptop), sent);
+}

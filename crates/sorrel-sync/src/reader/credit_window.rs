@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use sorrel_wire::mailbox::MAX_CREDIT_CELLS;
 
+use crate::session::{SLOW_START_CELLS, SLOW_START_END_CELLS};
 use crate::time::Instant;
 use crate::timing::CREDIT_INTERVAL;
 
-/// The credit of a new subscription. It holds a blob of 24 KB, and lasts 35 s at 8 kbit/s.
+/// The credit of a new subscription, unless the link is known to be slow. It holds a blob of 24 KB.
 const MIN_WINDOW_CELLS: u64 = 32;
 
 /// Per sample. A traffic shaper lets a short burst pass at the full rate of the network.
@@ -21,6 +22,7 @@ const MAX_SHRINK_DIVISOR: u64 = 2;
 
 pub(super) struct CreditWindow {
     window_cells: u64,
+    min_window_cells: u64,
     /// Totals of the subscription.
     granted_cells: u64,
     received_cells: u64,
@@ -39,6 +41,7 @@ impl Default for CreditWindow {
     fn default() -> Self {
         Self {
             window_cells: MIN_WINDOW_CELLS,
+            min_window_cells: MIN_WINDOW_CELLS,
             granted_cells: 0,
             received_cells: 0,
             sample: None,
@@ -47,6 +50,27 @@ impl Default for CreditWindow {
 }
 
 impl CreditWindow {
+    pub fn new(is_slow: bool) -> Self {
+        let mut window = Self::default();
+        if is_slow {
+            window.min_window_cells = SLOW_START_CELLS as u64;
+            window.window_cells = window.min_window_cells;
+        }
+        window
+    }
+
+    /// Ends the slow start if the window has grown enough, and returns whether it did.
+    pub fn finish_slow_start(&mut self) -> bool {
+        self.window_cells >= SLOW_START_END_CELLS as u64
+            && std::mem::replace(&mut self.min_window_cells, MIN_WINDOW_CELLS) < MIN_WINDOW_CELLS
+    }
+
+    /// Returns the number of cells from which an ack is not delayed. Their credit is then not missed, and
+    /// few of them outlive a node's memory tier only because their ack is late.
+    pub fn get_ack_threshold(&self) -> usize {
+        (self.window_cells.min(MIN_WINDOW_CELLS) / 2) as usize
+    }
+
     pub fn record_cells(&mut self, cell_count: usize, round_trip_time: Duration, now: Instant) {
         self.received_cells += cell_count as u64;
         let has_ended = |sample: &mut RateSample| self.received_cells > sample.granted_cells;
@@ -59,7 +83,7 @@ impl CreditWindow {
                     self.window_cells / MAX_SHRINK_DIVISOR,
                     self.window_cells * MAX_GROWTH_FACTOR,
                 )
-                .clamp(MIN_WINDOW_CELLS, MAX_CREDIT_CELLS.into());
+                .clamp(self.min_window_cells, MAX_CREDIT_CELLS.into());
         }
     }
 

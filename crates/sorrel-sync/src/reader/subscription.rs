@@ -15,10 +15,6 @@ use crate::identity::Identity;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
 
-/// This many cells are acked at once. Their credit is then not missed, and few of them outlive a
-/// node's memory tier only because their ack is late.
-const MAX_DELAYED_CELLS: usize = 16;
-
 pub(crate) struct Subscription {
     tag: Tag,
     token_set: TokenSet,
@@ -51,7 +47,8 @@ impl Subscription {
         let write_key = authorization.derive_write_key();
         let mailbox_id = write_key.derive_mailbox_id();
         let ordering_key = authorization.get_position().map(|_| write_key);
-        let (now, mut credit) = (context.timers.get_now(), CreditWindow::default());
+        let now = context.timers.get_now();
+        let mut credit = CreditWindow::new(context.session.slow_link.is_download_slow);
         let request = SubscribeRequest {
             authorization,
             credit_cells: credit.take_grant(now),
@@ -119,6 +116,9 @@ impl Subscription {
         self.cell_count += cells.len();
         let round_trip_time = context.session.get_round_trip_time();
         (self.credit).record_cells(cells.len(), round_trip_time, context.timers.get_now());
+        if self.credit.finish_slow_start() {
+            context.session.slow_link.is_download_slow = false;
+        }
         if let Some(tokens) = tokens {
             self.token_set.advance_session(tokens, context)?;
             // The ack's token follows every upload so far.
@@ -126,7 +126,8 @@ impl Subscription {
             self.unacked_ids.extend(cells.iter().map(|cell| cell.id));
         }
         // An app that has come online only to drain a backlog may disconnect at once.
-        let is_urgent = is_backlog || !(1..MAX_DELAYED_CELLS).contains(&self.unacked_ids.len());
+        let is_urgent =
+            is_backlog || !(1..self.credit.get_ack_threshold()).contains(&self.unacked_ids.len());
         let delay = context.timing.get_relay_ack_delay() * u32::from(!is_urgent);
         context.timers.start(Timer::RelayAck, delay);
         Ok(Delivery::Cells(cells))

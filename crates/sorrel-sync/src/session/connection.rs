@@ -1,6 +1,6 @@
 //! One gateway connection: its open requests and its subscription, whose payloads it opens.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +14,10 @@ use sorrel_wire::credit::{CreditTerms, Redemption};
 use sorrel_wire::frame::{DeviceFrame, MessageQueue, Tag, UpstreamBody, UpstreamFrame};
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteResponse};
 
-use super::Address;
 use super::credit::Credit;
 use super::ping_schedule::PingSchedule;
 use super::upload_window::UploadWindow;
+use super::{Address, SLOW_START_CELLS};
 use crate::error::CloseReason;
 use crate::time::Instant;
 use crate::timers::{Timer, Timers};
@@ -40,6 +40,12 @@ pub(super) struct Connection {
     subscription: Option<Subscription>,
     /// The cell count and send time of each request that has succeeded since the last commit.
     answered: Vec<(usize, Instant)>,
+    /// The highest tag with a response. The earlier requests have passed the link too.
+    answered_tag: Tag,
+    /// Each frame gets its own message, because the gateway reads only whole ones.
+    pub should_separate_frames: bool,
+    /// They precede `messages`, and take no further frame.
+    closed_messages: VecDeque<Bytes>,
     messages: MessageQueue,
     /// Since the last commit, the connection has opened or queued a frame.
     has_sent: bool,
@@ -75,6 +81,8 @@ struct Subscription {
     channel: Arc<Channel>,
     nonce: Nonce,
     push_chain: PushChain,
+    /// `None` after the first push.
+    requested_at: Option<Instant>,
     credit_cells: usize,
 }
 
@@ -93,6 +101,9 @@ impl Default for Connection {
             round_trip_time: None,
             subscription: None,
             answered: Vec::new(),
+            answered_tag: Tag(0),
+            should_separate_frames: false,
+            closed_messages: VecDeque::new(),
             messages: MessageQueue::default(),
             has_sent: true,
             has_progressed: true,
@@ -110,6 +121,18 @@ impl Connection {
 
     pub fn get_oldest_tag(&self) -> Option<Tag> {
         self.requests.keys().next().copied()
+    }
+
+    /// Returns the send time of the oldest request that may still be on the link, unless the open ones
+    /// fit the window of a slow start.
+    pub fn find_upload_start(&self) -> Option<Instant> {
+        let (_, request) = self.requests.range(self.answered_tag..).next()?;
+        (self.open_cell_count > SLOW_START_CELLS).then_some(request.sent_at)
+    }
+
+    /// Returns the send time of a subscription that has had no push.
+    pub fn find_download_start(&self) -> Option<Instant> {
+        self.subscription.as_ref()?.requested_at
     }
 
     pub fn has_request(&self, tag: Tag) -> bool {
@@ -191,6 +214,7 @@ impl Connection {
         channel: Arc<Channel>,
         request: &SubscribeRequest,
         epoch: Option<u64>,
+        now: Instant,
         rng: &mut impl CryptoRng,
     ) {
         self.unsubscribe();
@@ -202,6 +226,7 @@ impl Connection {
             channel,
             nonce: sealed.nonce,
             push_chain: PushChain::new(sealed.nonce),
+            requested_at: Some(now),
             credit_cells: request.credit_cells as usize,
         });
         self.queue_frame(
@@ -272,7 +297,7 @@ impl Connection {
     }
 
     pub fn pop_message(&mut self) -> Option<Bytes> {
-        self.messages.pop_message()
+        (self.closed_messages.pop_front()).or_else(|| self.messages.pop_message())
     }
 
     /// Returns `None` if `tag` is not an open request.
@@ -287,6 +312,7 @@ impl Connection {
         let request_nonce = request.nonce;
         let context = Context::Response { request_nonce };
         let response = request.channel.open(context, sealed)?;
+        self.answered_tag = self.answered_tag.max(tag);
         self.answered.push((request.cell_count, request.sent_at));
         Ok(Some(Answer {
             response,
@@ -307,6 +333,7 @@ impl Connection {
         let push = subscription
             .push_chain
             .open_push(&subscription.channel, sealed)?;
+        subscription.requested_at = None;
         let credit_cells = subscription.credit_cells.checked_sub(push.cells.len());
         subscription.credit_cells = credit_cells.ok_or(CloseReason::CreditExceeded)?;
         Ok(Some((subscription.epoch, push)))
@@ -363,6 +390,11 @@ impl Connection {
 
     pub fn send_frame(&mut self, frame: &DeviceFrame) {
         self.messages.push_frame(frame);
+        while self.should_separate_frames
+            && let Some(message) = self.messages.pop_message()
+        {
+            self.closed_messages.push_back(message);
+        }
         self.has_sent = true;
     }
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 
+use super::{SLOW_START_CELLS, SLOW_START_END_CELLS};
+
 /// Just below a gateway's default `connection_request_bytes`.
 const MAX_LIMIT_CELLS: usize = 56 * MAX_BATCH_CELLS;
 const INITIAL_LIMIT_CELLS: usize = 16 * MAX_BATCH_CELLS;
@@ -21,17 +23,47 @@ const FAST_LATENCY: Duration = Duration::from_millis(150);
 
 pub(crate) struct UploadWindow {
     limit_cells: usize,
+    /// The limit has started at its minimum, which is lower, and requests are a fraction of it.
+    is_in_slow_start: bool,
 }
 
 impl Default for UploadWindow {
     fn default() -> Self {
         Self {
             limit_cells: INITIAL_LIMIT_CELLS,
+            is_in_slow_start: false,
         }
     }
 }
 
 impl UploadWindow {
+    /// Selects how a new connection starts.
+    pub fn set_slow_start(&mut self, is_slow: bool) {
+        if std::mem::replace(&mut self.is_in_slow_start, is_slow) || is_slow {
+            self.limit_cells = if is_slow {
+                SLOW_START_CELLS
+            } else {
+                INITIAL_LIMIT_CELLS
+            };
+        }
+    }
+
+    pub fn is_in_slow_start(&self) -> bool {
+        self.is_in_slow_start
+    }
+
+    /// Ends the slow start if the limit has grown enough, and returns whether it did.
+    pub fn finish_slow_start(&mut self) -> bool {
+        self.limit_cells >= SLOW_START_END_CELLS && std::mem::take(&mut self.is_in_slow_start)
+    }
+
+    pub fn get_batch_limit(&self) -> usize {
+        match self.is_in_slow_start {
+            true => (self.limit_cells / 2).min(MAX_BATCH_CELLS),
+            false => MAX_BATCH_CELLS,
+        }
+    }
+
     /// The last request may exceed the limit.
     pub fn has_room(&self, open_cell_count: usize) -> bool {
         open_cell_count < self.limit_cells
@@ -49,7 +81,7 @@ impl UploadWindow {
         let decreased_cells = (self.limit_cells.min(open_cell_count + cell_count))
             .saturating_sub(cell_count.div_ceil(2));
         self.limit_cells = if latency > TARGET_LATENCY {
-            decreased_cells.max(MIN_LIMIT_CELLS)
+            decreased_cells.max(self.get_min_limit())
         } else if latency > FAST_LATENCY {
             increased_cells.min(decreased_cells.max(INITIAL_LIMIT_CELLS))
         } else {
@@ -63,7 +95,14 @@ impl UploadWindow {
     }
 
     pub fn record_overload(&mut self) {
-        self.limit_cells = MIN_LIMIT_CELLS;
+        self.limit_cells = self.get_min_limit();
+    }
+
+    fn get_min_limit(&self) -> usize {
+        match self.is_in_slow_start {
+            true => SLOW_START_CELLS,
+            false => MIN_LIMIT_CELLS,
+        }
     }
 }
 
