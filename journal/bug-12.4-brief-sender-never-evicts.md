@@ -1,13 +1,26 @@
 # 12.4 A sender that connects only briefly does not evict from a full mailbox
 
-Open.
+## Found by
 
-**Found by** a model that tested the device protocol.
+A model that tested the device protocol.
 
-**Symptom.** 10 of 10 sends were refused, although a second holder had every blob.
+## Symptom
 
-**Cause**, read from the source. Pressure is not stored, and the plan that a refusal schedules does not count as pending work (`session.rs`, `components.rs`).
+10 of 10 sends were refused, although a second holder had every blob.
 
-**Attempt.** None yet.
+## Cause
 
-**Test.** `test_sender_that_connects_briefly_evicts_under_pressure` in `regressions/tests/test_short_syncs.py`, an expected failure.
+Pressure is not stored, and the plan that a refusal schedules does not count as pending work (`session.rs`, `components.rs`).
+
+## Fix
+
+A refusal, or a process's first report of pressure, runs the custody plan in the same commit, which stores the releases. While a release from a mailbox
+is under way, its refusal is not final (`Outbox::update_evictions`): calls wait for the release and for the attempt that follows it at once.
+
+## Cost
+
+A call reports such a refusal a few round trips later, and none if the release has made room.
+
+## Test
+
+`short_syncs::sender_that_exits_at_a_refusal_evicts` and `test_sender_that_connects_briefly_evicts_under_pressure`.

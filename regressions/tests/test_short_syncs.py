@@ -78,7 +78,6 @@ def test_syncs_on_a_slow_link_make_progress(root, has_trigger):
     assert phone.get_status()["inbox"] > 0
 
 
-@pytest.mark.known_issue("12.4")
 def test_sender_that_connects_briefly_evicts_under_pressure(root, has_trigger):
     cluster = Cluster(root, options=["--mailbox-quota", "1MiB"]).start_all()
 

@@ -407,7 +407,9 @@ impl Components {
         self.releases
             .push_statuses(self.exchange.poll_uploads(context));
         if context.session.has_new_pressure() {
-            context.timers.start(Timer::CustodyPlan, URGENT_PLAN_DELAY);
+            // A short sync may end with this commit, and the plan stores its releases.
+            let delay = URGENT_PLAN_DELAY * u32::from(!context.session.has_urgent_pressure());
+            context.timers.start(Timer::CustodyPlan, delay);
         }
     }
 
@@ -521,6 +523,11 @@ impl Components {
     }
 
     fn send_copies(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        self.outbox.update_evictions(|peer_id| {
+            self.was_drained
+                && self.releases.has_copies(peer_id)
+                && self.exchange.get_refusal(peer_id).is_none()
+        });
         let identity = self.identities.get_current();
         let inputs = OutboxInputs {
             identity,

@@ -86,6 +86,7 @@ pub(crate) struct Session {
     /// The mailboxes whose last update reported pressure or was refused.
     pressured_mailboxes: BTreeSet<MailboxId>,
     has_new_pressure: bool,
+    has_urgent_pressure: bool,
     close_reason: Option<CloseReason>,
 }
 
@@ -118,6 +119,7 @@ impl Session {
             sealed_epoch: None,
             pressured_mailboxes: BTreeSet::new(),
             has_new_pressure: false,
+            has_urgent_pressure: false,
             close_reason: None,
         }
     }
@@ -195,6 +197,11 @@ impl Session {
     /// Returns whether an update since the last commit has reported pressure or was refused.
     pub fn has_new_pressure(&self) -> bool {
         self.has_new_pressure
+    }
+
+    /// Returns whether that was a refusal, or this process's first report for the mailbox.
+    pub fn has_urgent_pressure(&self) -> bool {
+        self.has_urgent_pressure
     }
 
     /// After an overload failure, requests go one at a time until one succeeds.
@@ -408,7 +415,7 @@ impl Session {
     fn discard_notifications(&mut self) {
         self.pushes.clear();
         self.markers.clear();
-        self.has_new_pressure = false;
+        (self.has_new_pressure, self.has_urgent_pressure) = (false, false);
     }
 
     pub fn pop_message(&mut self) -> Option<Bytes> {
@@ -495,7 +502,8 @@ impl Session {
                 is_under_pressure: false,
             } => drop(self.pressured_mailboxes.remove(&answer.mailbox_id)),
             WriteResponse::Confirmed { .. } | WriteResponse::Refused(_) => {
-                self.pressured_mailboxes.insert(answer.mailbox_id);
+                self.has_urgent_pressure |=
+                    self.pressured_mailboxes.insert(answer.mailbox_id) || !is_completed;
                 self.has_new_pressure = true;
             }
             _ => {}

@@ -44,7 +44,7 @@ pub(crate) struct Upload<Label> {
     has_new_progress: bool,
     /// The relay has refused a single cell, and has confirmed nothing since.
     refusal: Option<RefusalReason>,
-    /// The last attempt was refused before this upload began.
+    /// The last attempt was refused, before this upload began or before a release.
     inherited_refusal: Option<RefusalReason>,
     backoff: Backoff,
 }
@@ -156,6 +156,17 @@ impl<Label> Upload<Label> {
     pub fn retry_refused(&mut self) {
         if self.refusal.is_some() {
             self.backoff.skip_delay();
+        }
+    }
+
+    /// Makes the upload busy until the next answer, if the last one was a refusal for lack of space.
+    pub fn suspend_refusal(&mut self, should_retry: bool) {
+        let refusal = self.get_last_refusal();
+        if let Some(RefusalReason::MailboxQuota | RefusalReason::RelayFull) = refusal {
+            (self.refusal, self.inherited_refusal) = (None, refusal);
+            if should_retry {
+                self.backoff.skip_delay();
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sorrel_simulator::device::{DeviceHandle, HOUR, LinkProperties, Presence, SECOND, Simulation};
 
-use sorrel_sync::BlobState;
+use sorrel_sync::{BlobState, Event};
 
 use crate::{SMALL_BLOB_BYTES, build_simulation_with_quota, send_until_sent, wait_until_sent};
 
@@ -118,4 +118,29 @@ fn syncs_at_24_kbit_per_second_download_and_upload() {
 
     assert_eq!(simulation.list_inbox(phone), received);
     assert_eq!(simulation.list_inbox(laptop), sent);
+}
+
+/// Like a command, each process ends as soon as its blob is sent or refused.
+#[test]
+fn sender_that_exits_at_a_refusal_evicts() {
+    let mut simulation = build_simulation_with_quota(6, 64);
+    let [phone, tablet, laptop] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.set_presences(&[phone, tablet, laptop], Presence::Asleep);
+    simulation.skip_time(HOUR);
+
+    for _ in 0..20 {
+        let blob = simulation.send_blobs(phone, 1, 10_000)[0];
+        simulation.clear_events(phone);
+        simulation.restart(phone);
+        simulation.set_presence(phone, Presence::Online);
+        simulation.run_until(|simulation| {
+            let mut events = simulation.list_events(phone).iter();
+            events.any(|event| matches!(event, Event::Refused { .. }))
+                || simulation.get_blob_state(blob) >= BlobState::Sent
+        });
+        simulation.set_presence(phone, Presence::Asleep);
+        assert!(simulation.get_blob_state(blob) >= BlobState::Sent);
+        simulation.run_short_sync(tablet, SYNC_DURATION);
+    }
 }

@@ -34,6 +34,8 @@ pub(super) struct PeerUpload {
     queued_seq: u64,
     /// A queued cell has taken the place of a status with the acknowledgment.
     carries_acknowledgment: bool,
+    /// A release from the recipient's mailbox was under way in the last commit.
+    was_evicting: bool,
 }
 
 struct Label {
@@ -94,6 +96,18 @@ impl Outbox {
     pub fn retry_refused(&mut self, peer_id: DeviceId) {
         if let Some(peer) = self.uploads.get_mut(&peer_id) {
             peer.upload.retry_refused();
+        }
+    }
+
+    /// A refusal for lack of space is not final while this device frees space in that mailbox. So a call
+    /// waits for the release, and for the attempt that follows it.
+    pub fn update_evictions(&mut self, is_evicting: impl Fn(DeviceId) -> bool) {
+        for (&peer_id, peer) in &mut self.uploads {
+            let is_evicting = is_evicting(peer_id);
+            let was_evicting = std::mem::replace(&mut peer.was_evicting, is_evicting);
+            if is_evicting || was_evicting {
+                peer.upload.suspend_refusal(!is_evicting);
+            }
         }
     }
 
@@ -241,6 +255,7 @@ impl Outbox {
                 upload: Upload::new(refusal),
                 queued_seq: 0,
                 carries_acknowledgment: false,
+                was_evicting: false,
             }),
         };
         // An acknowledgment, a release, a loss or another process has moved the starting point.
