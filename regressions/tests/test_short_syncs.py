@@ -100,7 +100,6 @@ def test_sender_that_connects_briefly_evicts_under_pressure(root, has_trigger):
     assert all(count_refusals(index) <= 1 for index in range(30 if has_trigger else 1))
 
 
-@pytest.mark.known_issue("12.5")
 def test_low_memory_sync_acknowledges_beside_a_large_blob(root, has_trigger):
     phone, tablet, laptop = create_group(Cluster(root).start_all(), "phone tablet laptop")
     tablet.send_blobs([os.urandom(2 * MIB if has_trigger else MIB // 2)])

@@ -10,6 +10,7 @@ mod probes;
 mod receive;
 mod recovery;
 mod statuses;
+mod unassembled;
 mod upgrade;
 mod wake_ups;
 
@@ -205,6 +206,8 @@ impl Components {
             self.announce_push_state(&group, context);
             if is_drained {
                 self.run_drained(&group, is_new_drain, context)?;
+            } else if self.has_read_mailboxes(context) {
+                self.run_unassembled(&group, context)?;
             }
             if !self.changes.has_imported() {
                 self.send_copies(&group, context)?;
@@ -319,8 +322,8 @@ impl Components {
                     || peer_ids.any(|peer_id| self.exchange.is_busy(peer_id, &context.timers)))
     }
 
-    /// Returns whether uploads wait for a process with a higher memory limit. Statuses do while a
-    /// received message is unassembled.
+    /// Returns whether uploads wait for a process with a higher memory limit. Full statuses do
+    /// while a received message is unassembled.
     pub fn has_deferred_uploads(&self) -> bool {
         self.outbox.has_deferred()
             || self.transfers.has_deferred()
@@ -463,8 +466,12 @@ impl Components {
         self.exchange_holdings(group, context);
         // Records may have arrived in commits that did not get here.
         let changed_authors = (!is_new_drain).then_some(&changed_authors);
-        self.transfers
-            .plan_answers(changed_authors, (&self.history, &self.outbox), context)?;
+        self.transfers.plan_answers(
+            changed_authors,
+            true,
+            (&self.history, &self.outbox),
+            context,
+        )?;
         self.plan_releases(group, context)?;
         self.drive_upgrade(group, is_new_drain, context)?;
         self.probe_peers(group, context)?;
@@ -481,6 +488,14 @@ impl Components {
             history: &mut self.history,
         };
         self.releases.drive(inputs, context)?;
+        self.send_transfers(group, context)?;
+        // An answer without records is complete at once.
+        self.send_statuses(group, context)?;
+        self.drive_changes(group, context)?;
+        self.claim_handover_barrier(context)
+    }
+
+    fn send_transfers(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         let identity = self.identities.get_current();
         let inputs = TransferInputs {
             identity,
@@ -494,10 +509,7 @@ impl Components {
         if !self.changes.has_imported() {
             self.transfers.send_records(inputs, context)?;
         }
-        // An answer without records is complete at once.
-        self.send_statuses(group, context)?;
-        self.drive_changes(group, context)?;
-        self.claim_handover_barrier(context)
+        Ok(())
     }
 
     fn plan_releases(&mut self, group: &Group, context: &mut Context) -> StorageResult {

@@ -30,6 +30,8 @@ pub(crate) struct Exchange {
     peers: Cached<BTreeMap<DeviceId, PeerExchange>>,
     /// The counter and the requests of each status in flight.
     uploads: BTreeMap<DeviceId, (u64, Requests)>,
+    /// The counter of the last [interim](StatusPlan::is_interim) status of this process.
+    interim_counters: BTreeMap<DeviceId, u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub(crate) struct StatusPlan {
     pub counter: u64,
     pub is_poll: bool,
     pub is_full: bool,
+    /// It is from a process that may send no full status. It replaces none, and counts as none.
+    pub is_interim: bool,
     pub echoes: Vec<RecordId>,
 }
 
@@ -116,6 +120,7 @@ impl Exchange {
 
     pub fn discard_uploads(&mut self) {
         self.uploads.clear();
+        self.interim_counters.clear();
     }
 
     /// Makes a full status due. Returns its counter, for [`Self::is_confirmed`].
@@ -230,9 +235,37 @@ impl Exchange {
                 counter: peer.get_next_counter(),
                 is_poll: peer.poll != PendingFlag::Clear,
                 is_full: peer.full != PendingFlag::Clear,
+                is_interim: false,
                 echoes: peer.echoes.clone(),
             }
         })
+    }
+
+    /// Returns the plan of an interim status, if an acknowledgment is due and no status is in flight.
+    pub fn plan_interim_status(&self, peer_id: DeviceId, timers: &Timers) -> Option<StatusPlan> {
+        let kinds = [Timer::Acknowledgment, Timer::StatusUpload];
+        let is_due = kinds.iter().any(|kind| timers.is_expired(kind(peer_id)));
+        let plan = self.plan_status(peer_id, timers)?;
+        (is_due && !self.uploads.contains_key(&peer_id)).then_some(StatusPlan {
+            is_poll: false,
+            is_full: false,
+            is_interim: true,
+            ..plan
+        })
+    }
+
+    /// Records that the last uploaded status is an interim one. A regular status stays due, and the peer's
+    /// sight of this one clears no flag.
+    pub fn record_interim_status(&mut self, peer_id: DeviceId, timers: &mut Timers) {
+        timers.start(Timer::Status(peer_id), Duration::ZERO);
+        let peer = self.get_peer_mut(peer_id);
+        for flag in [&mut peer.poll, &mut peer.full] {
+            if *flag != PendingFlag::Clear {
+                *flag = PendingFlag::Unsent;
+            }
+        }
+        let counter = peer.sent_counter;
+        self.interim_counters.insert(peer_id, counter);
     }
 
     /// Starts the upload of `status`, which publishes the own stream's `watermarks`.
@@ -310,11 +343,13 @@ impl Exchange {
                 .get_mut(&peer_id)
                 .filter(|_| are_confirmed(&responses))
             {
-                peer.confirmed_counter = peer.confirmed_counter.max(*counter);
-                let replaced = peer
-                    .stored
-                    .extract_if(.., |status| status.counter < *counter);
-                obsolete.extend(replaced.map(|status| status.retire(peer_id)));
+                if self.interim_counters.get(&peer_id) != Some(counter) {
+                    peer.confirmed_counter = peer.confirmed_counter.max(*counter);
+                    let replaced = peer
+                        .stored
+                        .extract_if(.., |status| status.counter < *counter);
+                    obsolete.extend(replaced.map(|status| status.retire(peer_id)));
+                }
                 if peer.sent_counter == *counter {
                     context.timers.stop(Timer::StatusUpload(peer_id));
                 }

@@ -181,10 +181,11 @@ impl Transfers {
     }
 
     /// Serves the requested ranges that this device has, or has gained in the streams of
-    /// `changed_authors`. All its mailboxes are drained, so it may say that it lacks the others.
+    /// `changed_authors`. All its mailboxes are drained. Unless `may_lack`, a request for any other waits.
     pub fn plan_answers(
         &mut self,
         changed_authors: Option<&BTreeSet<DeviceId>>,
+        may_lack: bool,
         (history, outbox): (&History, &Outbox),
         context: &mut Context,
     ) -> StorageResult {
@@ -213,7 +214,7 @@ impl Transfers {
                     None => gained.push(range),
                 }
             }
-            if answer.lacked.is_some() && gained.is_empty() {
+            if answer.lacked.is_some() && gained.is_empty() || !may_lack && !lacked.is_empty() {
                 continue;
             }
             let answer = self

@@ -52,3 +52,24 @@ fn leaves_a_large_blob_in_the_outbox_to_the_app() {
 
     assert_eq!(simulation.list_inbox(recipient), blobs);
 }
+
+#[test]
+fn acknowledges_other_blobs_beside_an_unassembled_one() {
+    let mut simulation = Simulation::from_seed(3);
+    let [author, other_author, holder] = simulation.create_group();
+    simulation.restart_processes(holder, &[ProcessKind::LowMemory]);
+    let large_blob = simulation.send_blobs(other_author, 1, 2 * LOW_MEMORY_BLOB_BYTES)[0];
+    simulation.run_for(MINUTE);
+
+    let blobs = simulation.send_blobs(author, 5, SMALL_BLOB_BYTES);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.get_blob_state(blobs[4]), BlobState::Delivered);
+    assert_eq!(simulation.get_blob_state(large_blob), BlobState::Sent);
+
+    let added = simulation.add_dormant_device(author);
+    simulation.set_presence(added, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(added).len(), 6);
+    crate::wake_and_converge(&mut simulation);
+}

@@ -26,11 +26,9 @@ impl Components {
     }
 
     /// Returns whether an own blob through `head_seqs`, or one of `transfer_ids`, is being uploaded.
-    /// Transfers do not advance while a received message is unassembled.
     pub fn is_uploading_data(&self, head_seqs: &[u64], transfer_ids: &[TransferId]) -> bool {
         let mut ids = self.list_attempted_ids().into_iter().zip(head_seqs);
-        ids.any(|(id, &head_seq)| id.seq < head_seq)
-            || self.reassembly.count_unassembled() == 0 && self.transfers.is_busy_with(transfer_ids)
+        ids.any(|(id, &head_seq)| id.seq < head_seq) || self.transfers.is_busy_with(transfer_ids)
     }
 
     /// Lists the control requests that make the device [busy](Self::is_busy).

@@ -25,28 +25,40 @@ impl Components {
     /// Starts the upload of each status that is due. All mailboxes are drained.
     pub(super) fn send_statuses(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         for peer_id in group.iterate_peer_ids() {
-            if context.session.can_send_control()
-                && let Some(plan) = self.exchange.plan_status(peer_id, &context.timers)
-                && let Some(link) = self.links.summarize(peer_id, &mut self.reader)
-            {
-                let status = self.build_status(peer_id, plan, link, group, context)?;
-                self.wake_ups
-                    .record_sent_status(peer_id, status.is_listening);
-                let own_branch = self.history.find_branch(BranchId::first(group.own_id));
-                let watermarks =
-                    own_branch.map_or((0, 0), |branch| find_least_watermarks(branch, group));
-                let sealer = self.links.create_status_sealer(
-                    self.identities.get_current(),
-                    peer_id,
-                    &self.roster,
-                );
-                self.exchange.upload_status(
-                    peer_id,
-                    (&status, watermarks),
-                    &sealer,
-                    group,
-                    context,
-                );
+            let plan = self.exchange.plan_status(peer_id, &context.timers);
+            self.send_status(peer_id, plan, group, context)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_status(
+        &mut self,
+        peer_id: DeviceId,
+        plan: Option<StatusPlan>,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult {
+        if context.session.can_send_control()
+            && let Some(plan) = plan
+            && let Some(link) = self.links.summarize(peer_id, &mut self.reader)
+        {
+            let is_interim = plan.is_interim;
+            let status = self.build_status(peer_id, plan, link, group, context)?;
+            self.wake_ups
+                .record_sent_status(peer_id, status.is_listening);
+            let own_branch = self.history.find_branch(BranchId::first(group.own_id));
+            let watermarks =
+                own_branch.map_or((0, 0), |branch| find_least_watermarks(branch, group));
+            let sealer = self.links.create_status_sealer(
+                self.identities.get_current(),
+                peer_id,
+                &self.roster,
+            );
+            self.exchange
+                .upload_status(peer_id, (&status, watermarks), &sealer, group, context);
+            if is_interim {
+                self.exchange
+                    .record_interim_status(peer_id, &mut context.timers);
             }
         }
         Ok(())
@@ -294,7 +306,10 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult<Status> {
         let (is_listening, database) = (self.is_listening(context), &mut context.database);
-        let repair_answer = self.transfers.get_answer(peer_id);
+        let repair_answer = self
+            .transfers
+            .get_answer(peer_id)
+            .filter(|_| !plan.is_interim);
         let is_full = plan.is_full || repair_answer.is_some();
         let mut report =
             build_acknowledgment(peer_id, group, &self.roster, &self.history, &self.exchange);
