@@ -15,7 +15,6 @@ from harness.processes import MIB, map_in_parallel, require
 TIME_LIMIT = timedelta(seconds=240)
 
 
-@pytest.mark.known_issue("17.4")
 def test_low_memory_sync_serves_repairs_within_15_mib(root, has_trigger):
     phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
     phone.send_blobs([os.urandom(MIB) for _ in range(5)])

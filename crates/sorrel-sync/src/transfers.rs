@@ -27,6 +27,9 @@ use crate::storage::StorageResult;
 use crate::timers::Timer;
 use crate::upload::{Upload, UploadProgress};
 
+/// No message is loaded while those for all recipients have the size of this many largest blobs.
+const MAX_QUEUED_BLOB_COUNT: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Transfers {
     stored: Cached<StoredTransfers>,
@@ -90,6 +93,13 @@ pub(crate) struct TransferInputs<'a> {
     pub create_sealer: &'a mut dyn FnMut(DeviceId) -> CellSealer,
 }
 
+impl TransferId {
+    fn get_peer_id(self) -> DeviceId {
+        let (Self::Answer { peer_id, .. } | Self::Redeposit { peer_id, .. }) = self;
+        peer_id
+    }
+}
+
 impl Transfers {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.retired_answers
@@ -130,8 +140,9 @@ impl Transfers {
     /// Like [`Self::is_busy`], for the transfers `ids`.
     pub fn is_busy_with(&self, ids: &[TransferId]) -> bool {
         self.iterate_ids().filter(|id| ids.contains(id)).any(|id| {
-            let (TransferId::Answer { peer_id, .. } | TransferId::Redeposit { peer_id, .. }) = id;
-            self.uploads.get(&peer_id).is_some_and(Upload::is_busy)
+            self.uploads
+                .get(&id.get_peer_id())
+                .is_some_and(Upload::is_busy)
         })
     }
 
@@ -316,14 +327,28 @@ impl Transfers {
         let peer_ids = BTreeSet::from_iter(self.stored.answers.keys().copied().chain(owner_ids));
         self.uploads.retain(|peer_id, _| peer_ids.contains(peer_id));
         self.has_deferred = false;
+        let due_ids = BTreeSet::from_iter(self.iterate_ids().map(TransferId::get_peer_id));
+        let max_queued_bytes = context.max_blob_bytes.saturating_mul(MAX_QUEUED_BLOB_COUNT);
+        if self.count_queued_bytes() >= max_queued_bytes {
+            let paused = self
+                .uploads
+                .values_mut()
+                .filter(|upload| upload.is_paused(context));
+            paused.for_each(Upload::unload_messages);
+        }
         for peer_id in peer_ids {
             let mut upload = self
                 .uploads
                 .remove(&peer_id)
                 .unwrap_or_else(|| Upload::new(None));
-            let mut sealer = None;
+            let (mut sealer, other_bytes) = (None, self.count_queued_bytes());
+            let may_load = |upload: &Upload<Label>, context: &Context| {
+                other_bytes + upload.count_queued_bytes() < max_queued_bytes
+                    && !upload.is_paused(context)
+            };
             loop {
                 while upload.has_room()
+                    && may_load(&upload, context)
                     && let Some((message, label)) =
                         self.build_message(peer_id, &upload, &inputs, context)?
                 {
@@ -341,9 +366,14 @@ impl Transfers {
                 let sealer = sealer.get_or_insert_with(|| (inputs.create_sealer)(peer_id));
                 upload.send_request(inputs.group.get_address(peer_id), sealer, None, context);
             }
+            upload.is_unloaded = due_ids.contains(&peer_id) && !may_load(&upload, context);
             self.uploads.insert(peer_id, upload);
         }
         Ok(())
+    }
+
+    fn count_queued_bytes(&self) -> usize {
+        self.uploads.values().map(Upload::count_queued_bytes).sum()
     }
 
     /// Builds the message that follows those in `upload`.

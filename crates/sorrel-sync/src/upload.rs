@@ -12,7 +12,7 @@ use sorrel_wire::mailbox::{
 };
 
 use crate::context::{Context, WriteClass};
-use crate::envelope::CellSealer;
+use crate::envelope::{CellSealer, FRAGMENT_BYTES};
 use crate::outgoing::{MessageKeys, OutgoingMessage};
 use crate::session::{Address, Reply};
 use crate::time::Backoff;
@@ -40,6 +40,8 @@ pub(crate) struct Upload<Label> {
     should_probe: bool,
     /// See [`UploadProgress::has_probed`].
     has_probed: bool,
+    /// Messages are due, and wait for memory.
+    pub is_unloaded: bool,
     /// The progress has changed since [`Self::take_progress`].
     has_new_progress: bool,
     /// The relay has refused a single cell, and has confirmed nothing since.
@@ -83,6 +85,7 @@ impl<Label> Upload<Label> {
             window_cells: refusal.map_or(MAX_WINDOW_CELLS, |_| 1),
             should_probe: false,
             has_probed: false,
+            is_unloaded: false,
             has_new_progress: false,
             refusal: None,
             inherited_refusal: refusal,
@@ -96,7 +99,22 @@ impl<Label> Upload<Label> {
 
     /// Returns whether messages are queued and no refusal holds them up.
     pub fn is_busy(&self) -> bool {
-        !self.is_empty() && self.refusal.is_none()
+        (!self.is_empty() || self.is_unloaded) && self.refusal.is_none()
+    }
+
+    pub fn count_queued_bytes(&self) -> usize {
+        self.queued_cells * FRAGMENT_BYTES
+    }
+
+    /// Returns whether no request is open, and the next waits for a delay.
+    pub fn is_paused(&self, context: &Context) -> bool {
+        self.batches.is_empty() && !self.backoff.is_ready(&context.timers)
+    }
+
+    /// Frees the messages of a paused upload. The caller has stored its progress.
+    pub fn unload_messages(&mut self) {
+        self.messages.clear();
+        (self.queued_cells, self.confirmed_cells, self.has_probed) = (0, 0, false);
     }
 
     /// Returns whether more messages would make the next batch larger.

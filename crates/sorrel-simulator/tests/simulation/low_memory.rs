@@ -73,3 +73,26 @@ fn acknowledges_other_blobs_beside_an_unassembled_one() {
     assert_eq!(simulation.list_inbox(added).len(), 6);
     crate::wake_and_converge(&mut simulation);
 }
+
+/// Each mailbox takes half of the blob, so the refused uploads must make room for the others.
+#[test]
+fn serves_more_requesters_than_fit_its_memory() {
+    let mut simulation = crate::build_simulation_with_quota(4, 256);
+    let [author, holder] = simulation.create_group();
+    let blobs = simulation.send_blobs(author, 1, LOW_MEMORY_BLOB_BYTES - 2000);
+    simulation.run_until_converged();
+    simulation.set_presence(author, Presence::Asleep);
+    let requesters = [(); 5].map(|()| simulation.add_dormant_device(holder));
+    simulation.set_presence(holder, Presence::Asleep);
+
+    for _ in 0..5 {
+        for requester in requesters {
+            run_session(&mut simulation, requester, ProcessKind::App);
+        }
+        run_session(&mut simulation, holder, ProcessKind::LowMemory);
+    }
+
+    for requester in requesters {
+        assert_eq!(simulation.list_inbox(requester), blobs);
+    }
+}

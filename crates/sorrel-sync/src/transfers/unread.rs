@@ -79,7 +79,9 @@ impl Transfers {
             .flat_map(|upload| upload.iterate_labels());
         let queued_count = labels
             .filter(|label| matches!(label, Label::Answer { .. }))
-            .count();
+            .count()
+            // A partly uploaded message may be unloaded.
+            .max(self.partial_messages.contains_key(&peer_id).into());
         let answer = self.stored.answers.get(&peer_id);
         answer.map_or(0, |answer| {
             answer.messages.len().saturating_sub(queued_count)
