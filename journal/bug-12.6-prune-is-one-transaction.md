@@ -1,13 +1,25 @@
 # 12.6 `prune` fails on a nearly full disk, and delays `suspend`
 
-Open.
+## Found by
 
-**Found by** a model that tested the clients.
+A model that tested the clients.
 
-**Symptom.** Pruning 40 MiB failed with 30 MiB free, and `suspend` took 4 to 8 s beside 220,000 blobs.
+## Symptom
 
-**Cause**, read from the source. One transaction deletes everything, and `secure_delete` writes each freed page to the log (`device/reading.rs`).
+Pruning 40 MiB failed with 30 MiB free, and `suspend` took 4 to 8 s beside 220,000 blobs.
 
-**Attempt.** None yet.
+## Cause
 
-**Test.** `test_prune_needs_less_space_than_it_frees` in `regressions/tests/test_short_syncs.py`, an expected failure.
+One transaction deletes everything, and `secure_delete` writes each freed page to the log (`device/reading.rs`).
+
+## Fix
+
+`Client::prune` commits in steps of 2 MiB (`Device::prune_step`), truncates the log after each, and returns free pages 256 at a time. Other calls and `suspend` run between the steps.
+
+## Cost
+
+`prune` is no longer atomic, and has a few fsyncs per step. It still needs free space for its largest blob. `sorrel-sync` gains `prune_step`.
+
+## Test
+
+`test_prune_needs_less_space_than_it_frees`.

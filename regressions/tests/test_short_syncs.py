@@ -4,7 +4,6 @@ import os
 import shutil
 import time
 
-import pytest
 from harness.background_sync import sync_in_background
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes, sync_devices
@@ -112,7 +111,6 @@ def test_low_memory_sync_acknowledges_beside_a_large_blob(root, has_trigger):
     assert phone.get_status()["outbox"]["delivered"] == 5
 
 
-@pytest.mark.known_issue("12.6")
 def test_prune_needs_less_space_than_it_frees(root, has_trigger):
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
     phone.send_blobs([os.urandom(MIB) for _ in range(20)])

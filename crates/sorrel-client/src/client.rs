@@ -2,6 +2,7 @@
 
 mod blob_selector;
 mod membership;
+mod pruning;
 mod push;
 mod startup;
 mod syncing;
@@ -181,23 +182,6 @@ impl Client {
     /// Returns the members, the outbox by state and recipient, and the number of missing blobs.
     pub async fn get_status(&self) -> Result<Status, ClientError> {
         self.read_device(|device| Ok(device.get_status()?)).await
-    }
-
-    /// Deletes the inbox entries up to `through`, and the records that every member has
-    /// acknowledged, and returns their space to the file system. Returns the number of deleted
-    /// records. A later device gets them from another member, or else a loss report.
-    pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
-        let record_count = self
-            .call_device(move |device| device.prune(through))
-            .await?;
-        let (reply, receiver) = oneshot::channel::<()>();
-        let release_pages = |worker: &mut Worker| {
-            worker.release_free_pages();
-            drop(reply);
-        };
-        let _ = self.submit_call(Call::Read(Box::new(release_pages))).await;
-        let _ = receiver.await;
-        Ok(record_count)
     }
 
     /// Returns a stream of the events from now on, which holds up to `capacity` unread ones. Those

@@ -190,10 +190,10 @@ impl Worker {
         Ok(self.get_storage().write_relay_url(&relay_url.to_string())?)
     }
 
-    /// Returns the space of deleted entries to the file system. After a failure it stays available
-    /// to later writes, and the next call tries again.
-    pub(crate) fn release_free_pages(&self) {
-        let _ = self.get_storage().release_free_pages();
+    /// Returns some space of deleted entries to the file system, and whether to call it again. After a
+    /// failure the space stays available to later writes, and the next prune tries again.
+    pub(crate) fn release_free_pages(&self) -> bool {
+        self.get_storage().release_next_pages().unwrap_or(false)
     }
 
     fn get_storage(&self) -> &SqliteStorage {
@@ -339,7 +339,7 @@ impl Worker {
         }
     }
 
-    fn truncate_wal(&mut self) {
+    pub(crate) fn truncate_wal(&mut self) {
         // After a failure the log is not empty, so the truncation is scheduled again.
         let _ = self.get_storage().truncate_wal();
         self.wal_truncation_deadline = None;

@@ -30,6 +30,18 @@ use crate::record::RecordId;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
+/// What the pruning of an inbox entry or a record writes, apart from the blob, about.
+const PRUNED_ENTRY_BYTES: usize = 1024;
+
+/// The result of [`Device::prune_step`](crate::Device::prune_step).
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PruneStep {
+    /// The number of blobs that it has deleted.
+    pub blob_count: u64,
+    /// Nothing is left for another step.
+    pub is_finished: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct History {
     stored: Cached<StoredHistory>,
@@ -322,41 +334,50 @@ impl History {
     }
 
     /// Deletes the inbox entries up to `through`, and then the blobs that are out of the inbox, up to
-    /// each branch's `get_prunable_seq`. Returns the number of those blobs.
+    /// each branch's `get_prunable_seq`. It stops after about `max_bytes` of writes.
     ///
     /// A pruned record keeps its header, so that positions stay resolvable.
     pub fn prune(
         &mut self,
         through: Cursor,
         get_prunable_seq: impl Fn(BranchId) -> u64,
+        max_bytes: usize,
         database: &mut Database,
-    ) -> StorageResult<u64> {
-        let streams = &mut self.streams;
-        self.stored.inbox.prune(database, through, |database, id| {
-            let record = StoredRecord::load(Table::Record, id, database)?;
-            if let Some((record, stream)) = record.zip(streams.get_mut(&id.author)) {
-                stream.branches[record.branch_index].consumed_seq = id.position.seq;
-            }
-            Ok(())
-        })?;
-        let mut pruned_count = 0;
+    ) -> StorageResult<PruneStep> {
+        let (streams, max_count) = (&mut self.streams, max_bytes.div_ceil(PRUNED_ENTRY_BYTES));
+        self.stored
+            .inbox
+            .prune(database, through, max_count, |database, id| {
+                let record = StoredRecord::load(Table::Record, id, database)?;
+                if let Some((record, stream)) = record.zip(streams.get_mut(&id.author)) {
+                    stream.branches[record.branch_index].consumed_seq = id.position.seq;
+                }
+                Ok(())
+            })?;
+        let (mut pruned_count, mut written_bytes) = (0, 0);
         for id in Vec::from_iter(self.iterate_branches().map(|(id, _)| id)) {
             let stream = self.get_stream_of(id);
             let branch = &stream.branches[id.index];
             let mut pruned_seq = branch.pruned_seq;
             let mut reader = stream.read_branch(id.index, pruned_seq, get_prunable_seq(id));
-            while let Some(mut record) = reader.read_next(stream, database)?
+            while written_bytes < max_bytes
+                && let Some(mut record) = reader.read_next(stream, database)?
                 && (record.is_local() || record.id.position.seq <= branch.consumed_seq)
             {
                 pruned_seq = record.id.position.seq;
                 pruned_count += u64::from(record.has_payload());
+                written_bytes += PRUNED_ENTRY_BYTES + record.header.payload_bytes as usize;
                 (record.payload_salt, record.share, record.secret) = (None, None, None);
                 database.delete(record.get_key(Table::Payload))?;
                 record.save(Table::Record, database)?;
             }
             self.get_stream_mut(id.author).branches[id.index].pruned_seq = pruned_seq;
         }
-        Ok(pruned_count)
+        Ok(PruneStep {
+            blob_count: pruned_count,
+            is_finished: written_bytes < max_bytes
+                && self.stored.inbox.get_pruned_cursor() == through,
+        })
     }
 
     /// Returns the stream of `author`, which is created if need be.

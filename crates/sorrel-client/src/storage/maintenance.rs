@@ -10,6 +10,9 @@ use super::{SqliteStorage, convert_error};
 /// The value of `PRAGMA auto_vacuum` with which free pages can be returned in place.
 const INCREMENTAL_VACUUM: u32 = 2;
 
+/// The pages that one transaction returns. It may move as many, through the write-ahead log.
+const VACUUM_STEP_PAGES: u32 = 256;
+
 /// A database without that mode is rewritten once at least one in this many pages is free.
 const REWRITE_PAGE_RATIO: u32 = 16;
 
@@ -34,11 +37,18 @@ impl SqliteStorage {
     /// A database that release 0.1.0 created is rewritten the first time, which needs room for two
     /// more copies of its contents: one in the directory, and one in `TMPDIR`.
     pub fn release_free_pages(&self) -> Result<(), StorageError> {
+        while self.release_next_pages()? {}
+        Ok(())
+    }
+
+    /// Runs one transaction of [`Self::release_free_pages`], and returns whether another is needed.
+    pub(crate) fn release_next_pages(&self) -> Result<bool, StorageError> {
         let free_page_count: u32 = self.query_value("PRAGMA freelist_count")?;
         if free_page_count == 0 {
-            return Ok(());
+            return Ok(false);
         }
-        if self.query_value::<u32>("PRAGMA auto_vacuum")? == INCREMENTAL_VACUUM {
+        let is_incremental = self.query_value::<u32>("PRAGMA auto_vacuum")? == INCREMENTAL_VACUUM;
+        if is_incremental {
             self.run_transaction(|| self.vacuum_incrementally().map_err(convert_error))?;
         } else if free_page_count
             >= self.query_value::<u32>("PRAGMA page_count")? / REWRITE_PAGE_RATIO
@@ -47,7 +57,8 @@ impl SqliteStorage {
             self.run_transaction(|| Ok(()))?;
             self.rewrite_database().map_err(convert_error)?;
         }
-        self.truncate_wal().map(drop)
+        self.truncate_wal()?;
+        Ok(is_incremental && free_page_count > VACUUM_STEP_PAGES)
     }
 
     /// Makes every commit up to `data_version` durable. SQLite recovers a commit whose process was
@@ -86,7 +97,7 @@ impl SqliteStorage {
 
     fn vacuum_incrementally(&self) -> rusqlite::Result<()> {
         // Each row is one freed page, and the statement stops unless all are read.
-        (self.connection).pragma_query(None, "incremental_vacuum", |_| Ok(()))
+        (self.connection).pragma(None, "incremental_vacuum", VACUUM_STEP_PAGES, |_| Ok(()))
     }
 
     fn rewrite_database(&self) -> rusqlite::Result<()> {

@@ -9,7 +9,7 @@ use crate::changes::RequestedChange;
 use crate::components::Components;
 use crate::database::Database;
 use crate::error::DeviceError;
-use crate::history::{Cursor, InboxEntry};
+use crate::history::{Cursor, InboxEntry, PruneStep};
 use crate::holders::Holders;
 use crate::identity::DeviceId;
 use crate::roster::Member;
@@ -94,6 +94,16 @@ impl<S: Storage> Device<S> {
     /// it. A later member gets a loss report for the blobs that every member has pruned. The only member
     /// of a group keeps its own blobs, which no other device has ever had.
     pub fn prune(&mut self, through: Option<Cursor>) -> Result<u64, DeviceError> {
+        Ok(self.prune_step(through, usize::MAX)?.blob_count)
+    }
+
+    /// Does the next part of [`Self::prune`]: about `max_bytes` of writes, and at least one blob. With a
+    /// commit after each step, neither the time nor the space of a transaction grows with the history.
+    pub fn prune_step(
+        &mut self,
+        through: Option<Cursor>,
+        max_bytes: usize,
+    ) -> Result<PruneStep, DeviceError> {
         self.transact(|components, context| {
             let through = validate_cursor(through, components, &mut context.database)?;
             let (holders, history) = (components.build_holders(), &components.history);
@@ -122,7 +132,12 @@ impl<S: Storage> Device<S> {
                 }
                 received_seqs[&id].min(sent_seqs.get(&id).copied().unwrap_or(u64::MAX))
             };
-            Ok(history.prune(through, get_prunable_seq, &mut context.database)?)
+            Ok(history.prune(
+                through,
+                get_prunable_seq,
+                max_bytes.max(1),
+                &mut context.database,
+            )?)
         })
     }
 

@@ -206,15 +206,19 @@ impl InboxBounds {
         Ok(entry.map(|(_, content)| content))
     }
 
-    /// Deletes the entries up to `through`, and passes each blob's record to `consume`.
+    /// Deletes the entries up to `through`, at most `max_count`, and passes each blob's record to `consume`.
     pub fn prune(
         &mut self,
         database: &mut Database,
         through: Cursor,
+        max_count: usize,
         mut consume: impl FnMut(&mut Database, RecordId) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut scan = scan_entries(self.pruned, through);
-        while let Some((key, (cursor, content))) = scan.read_next(database)? {
+        for _ in 0..max_count {
+            let Some((key, (cursor, content))) = scan.read_next(database)? else {
+                break;
+            };
             database.delete(key)?;
             if let StoredContent::Blob { id, .. } = content {
                 consume(database, id)?;

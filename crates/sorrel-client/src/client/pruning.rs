@@ -1,0 +1,59 @@
+//! [`Client::prune`], in short transactions.
+//!
+//! Each freed page is overwritten through the write-ahead log. One transaction would need as much free
+//! space as it deletes, and would hold up every other call and process.
+
+use sorrel_sync::{Cursor, DeviceError};
+use tokio::sync::oneshot;
+
+use super::{Client, SqliteDevice};
+use crate::ClientError;
+use crate::worker::{Call, Worker};
+
+/// The writes of one transaction, unless a single blob is larger.
+const PRUNE_STEP_BYTES: usize = 2 * 1024 * 1024;
+
+impl Client {
+    /// Deletes the inbox entries up to `through`, and the records that every member has
+    /// acknowledged, and returns their space to the file system. Returns the number of deleted
+    /// records. A later device gets them from another member, or else a loss report.
+    ///
+    /// It commits in steps, so a call that fails or is cancelled may have done a part. Repeat it then.
+    pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
+        let (mut record_count, mut is_first_step) = (0, true);
+        loop {
+            let run_step = move |device: &mut SqliteDevice| {
+                match device.prune_step(through, PRUNE_STEP_BYTES) {
+                    // Another call has pruned past `through` since the first step.
+                    Err(DeviceError::UnknownCursor) if !is_first_step => {
+                        device.prune_step(None, PRUNE_STEP_BYTES)
+                    }
+                    result => result,
+                }
+            };
+            let step = self.call_device(run_step).await?;
+            record_count += step.blob_count;
+            self.run_between_commits(Worker::truncate_wal).await;
+            if step.is_finished {
+                break;
+            }
+            is_first_step = false;
+        }
+        while self
+            .run_between_commits(|worker| worker.release_free_pages())
+            .await
+        {}
+        Ok(record_count)
+    }
+
+    /// Returns the default if the client has closed.
+    async fn run_between_commits<T: Default + Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Worker) -> T + Send + 'static,
+    ) -> T {
+        let (reply, receiver) = oneshot::channel();
+        let read = |worker: &mut Worker| drop(reply.send(operation(worker)));
+        let _ = self.submit_call(Call::Read(Box::new(read))).await;
+        receiver.await.unwrap_or_default()
+    }
+}
