@@ -6,7 +6,6 @@ import subprocess
 import threading
 from collections.abc import Iterator, Sequence
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import Device, Session, create_group
 from harness.faults import SlowLink
@@ -46,7 +45,6 @@ def start_command(device: Device, command: str, *arguments: str) -> subprocess.P
     return subprocess.Popen(words, stdout=subprocess.DEVNULL)
 
 
-@pytest.mark.known_issue("20.37")
 def test_recv_ends_once_it_has_the_blobs_that_were_due(root, has_trigger, timeout_s):
     laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
     blob_sizes = (60_000, 20)
@@ -59,7 +57,6 @@ def test_recv_ends_once_it_has_the_blobs_that_were_due(root, has_trigger, timeou
         assert process.poll() == 0, phone.get_status()
 
 
-@pytest.mark.known_issue("20.37")
 def test_forced_removal_ends_while_its_target_sends(root, has_trigger, timeout_s):
     stolen, phone = create_group(Cluster(root).start_all(), "stolen phone")
     stolen_id = stolen.get_id()

@@ -192,6 +192,20 @@ impl Changes {
         }
     }
 
+    /// Returns whether the first queued change is a forced removal that the app has requested, and that
+    /// this process has begun to check for the next slot. No cell of the mailbox can change its result.
+    pub fn is_checking_forced_removal(&self, roster: &Roster) -> bool {
+        let subject = self.check.as_ref().map(|check| check.subject);
+        self.stored.queued.front().is_some_and(|queued| {
+            queued.is_forced
+                && matches!(queued.change, Change::Remove(_))
+                && !self.has_imported()
+                && subject.is_some_and(|(id, position)| {
+                    (id, Some(position)) == (queued.id, roster.get_position())
+                })
+        })
+    }
+
     pub fn count_pending(&self) -> usize {
         self.stored.queued.len() + self.stored.logged.len()
     }
@@ -237,7 +251,8 @@ impl Changes {
         }
     }
 
-    /// Advances the first queued change. The mailbox is drained, and no claim is open.
+    /// Advances the first queued change. No claim is open. The mailbox is drained, or its tokens are checked
+    /// while [`Self::is_checking_forced_removal`].
     pub fn drive(
         &mut self,
         own_id: DeviceId,

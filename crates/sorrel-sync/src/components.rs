@@ -208,6 +208,12 @@ impl Components {
                 self.run_drained(&group, is_new_drain, context)?;
             } else if self.has_read_mailboxes(context) {
                 self.run_unassembled(&group, context)?;
+            } else if self.changes.is_checking_forced_removal(&self.roster)
+                && self.reader.is_freshly_checked()
+                && self.knows_heads()
+            {
+                // Its target could otherwise postpone the seal by filling the mailbox.
+                self.drive_changes(&group, context)?;
             }
             if !self.changes.has_imported() {
                 self.send_copies(&group, context)?;

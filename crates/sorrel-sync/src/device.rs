@@ -242,7 +242,7 @@ impl<S: Storage> Device<S> {
             components.run(requests, context)?;
             let mut sync_state = components.compute_sync_state(context)?;
             components.repair.count_state_step(&sync_state, context);
-            syncs.end_commit(&sync_state, components, context);
+            syncs.end_commit(&sync_state, components, context)?;
             if syncs.has_pending_drain() {
                 sync_state.forget_drain();
             }

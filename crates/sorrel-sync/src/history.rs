@@ -1,6 +1,7 @@
 //! Every record that a device has or knows of, who else has it, and the inbox.
 
 mod arrival;
+mod cutoff;
 mod gaps;
 mod inbox;
 mod losses;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::arrival::{parse_records, take_record};
+pub(crate) use self::cutoff::Cutoff;
 pub(crate) use self::gaps::FORK_STEP_LENGTH;
 use self::gaps::{Gaps, OrphanRuns};
 pub use self::inbox::{Cursor, InboxContent, InboxEntry};

@@ -121,6 +121,11 @@ impl Reader {
         self.get_current().is_some_and(Subscription::is_checked)
     }
 
+    /// Like [`Self::is_checked`], for a subscription that has followed the last [`Self::request_sync`].
+    pub fn is_freshly_checked(&self) -> bool {
+        !self.is_sync_requested && self.is_checked()
+    }
+
     /// Returns whether every cell has arrived that was confirmed, in any epoch, before the last
     /// [`Self::request_sync`] and before this connection opened.
     pub fn is_drained(&self) -> bool {

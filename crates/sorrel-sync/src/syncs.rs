@@ -1,7 +1,7 @@
 //! The app's syncs: when each gets its drain, and which uploads it waits for.
 //!
 //! A sync has a cutoff, so that it ends while members keep writing. Its drain is one that starts after
-//! the request. Its flush covers the own blobs as of the request, the transfers as of the drain's
+//! the request, and it waits for the records that are missing then. Its flush covers the own blobs as of the request, the transfers as of the drain's
 //! end, and a bounded number of rounds of control requests. Nothing here is stored.
 
 use std::collections::BTreeMap;
@@ -10,8 +10,10 @@ use std::sync::{Arc, Weak};
 
 use crate::components::{AppRequests, Components, SyncState};
 use crate::context::Context;
+use crate::history::Cutoff;
 use crate::identity::DeviceId;
 use crate::record::BlobId;
+use crate::storage::StorageResult;
 use crate::transfers::TransferId;
 
 /// A control request can cause another: a roster change a status, and that a release or a wake-up.
@@ -30,7 +32,7 @@ pub struct SyncHandle(Arc<SyncId>);
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SyncReport {
     /// [`SyncState::Draining`] until the sync's drain has ended. Then it is the last state of a drained
-    /// device, which later syncs do not reset.
+    /// device, which later syncs do not reset. It ignores the gaps that later blobs cause.
     pub state: SyncState,
     /// The requested [flush](crate::Device::flush_sync) has ended.
     pub is_flushed: bool,
@@ -74,6 +76,8 @@ struct RunningSync {
     state: SyncState,
     /// The head of each own stream at the request.
     head_seqs: Option<Vec<u64>>,
+    /// The records that were missing when the drained device first knew of all that it is owed.
+    cutoff: Option<Cutoff>,
     /// The transfers that were due when the drain ended.
     transfer_ids: Option<Vec<TransferId>>,
     flush: Flush,
@@ -111,6 +115,7 @@ impl Syncs {
             handle: Arc::downgrade(&handle.0),
             state: SyncState::Draining,
             head_seqs: None,
+            cutoff: None,
             transfer_ids: None,
             flush: Flush::Unrequested,
         };
@@ -163,7 +168,7 @@ impl Syncs {
         state: &SyncState,
         components: &Components,
         context: &mut Context,
-    ) {
+    ) -> StorageResult {
         let open_tags = context.session.get_open_tags();
         let is_drained = *state != SyncState::Draining;
         if is_drained && self.drained_count < self.started_count {
@@ -185,10 +190,11 @@ impl Syncs {
         for (id, sync) in &mut self.running {
             (sync.head_seqs).get_or_insert_with(|| components.list_own_head_seqs());
             if is_final || is_drained && id.0 <= self.drained_count {
-                sync.state = state.clone();
+                sync.state = sync.apply_cutoff(state, components, context)?;
                 self.is_flush_due |= sync.advance_flush(components, context);
             }
         }
+        Ok(())
     }
 
     fn is_drain_due(&self) -> bool {
@@ -199,6 +205,26 @@ impl Syncs {
 }
 
 impl RunningSync {
+    /// Returns the device's `state` without the gaps that this sync does not wait for.
+    fn apply_cutoff(
+        &mut self,
+        state: &SyncState,
+        components: &Components,
+        context: &mut Context,
+    ) -> StorageResult<SyncState> {
+        match (state, components.find_state_without_gaps()) {
+            (SyncState::Synced { .. }, _) => self.cutoff = Some(Cutoff::default()),
+            (SyncState::Waiting { .. }, Some(synced_state)) => {
+                let cutoff = (self.cutoff).get_or_insert_with(|| Cutoff::new(&components.history));
+                if cutoff.is_reached(&components.history, &mut context.database)? {
+                    return Ok(synced_state);
+                }
+            }
+            _ => self.cutoff = None,
+        }
+        Ok(state.clone())
+    }
+
     /// Returns whether a round starts, for which the delayed acknowledgments must become due.
     fn advance_flush(&mut self, components: &Components, context: &mut Context) -> bool {
         let transfer_ids =

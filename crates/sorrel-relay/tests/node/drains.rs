@@ -115,6 +115,28 @@ fn new_cells_beyond_the_arrival_queue_are_pushed_once() {
     assert!(pushed_ids.eq(build_ids(0..20_000)));
 }
 
+/// A writer adds five times as many cells as the reader takes, ahead of the scan.
+#[test]
+fn drain_ends_beside_a_faster_writer() {
+    for has_priority in [false, true] {
+        let mut cluster = Cluster::start_three();
+        cluster.store_cells(0, MAILBOX, 10_000..10_100);
+        let tag = cluster.subscribe(0, MAILBOX, 1);
+        cluster.run_for(SECOND);
+        for round in 0..27 {
+            let indexes = 1000 + round * 50..1050 + round * 50;
+            if has_priority {
+                store_priority_cells(&mut cluster, indexes);
+            } else {
+                cluster.store_cells(0, MAILBOX, indexes);
+                cluster.store_cells(0, MAILBOX, 20_000 + round * 50..20_050 + round * 50);
+            }
+            grant_credit(&mut cluster, tag, 10);
+        }
+        assert!(cluster.is_caught_up(tag), "has_priority={has_priority}");
+    }
+}
+
 fn subscribe_in_order(cluster: &mut Cluster, after: Option<CellId>) -> Tag {
     let tag = cluster.allocate_tag();
     let request = MailboxSubscription {

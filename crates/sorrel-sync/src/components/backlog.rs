@@ -1,6 +1,6 @@
 //! Tells [`Syncs`](crate::syncs::Syncs) what is left to upload, apart from what is refused or delayed.
 
-use super::Components;
+use super::{Components, SyncState};
 use crate::context::Context;
 use crate::record::BlobId;
 use crate::syncs::{ControlBacklog, ControlTask};
@@ -29,6 +29,17 @@ impl Components {
     pub fn is_uploading_data(&self, head_seqs: &[u64], transfer_ids: &[TransferId]) -> bool {
         let mut ids = self.list_attempted_ids().into_iter().zip(head_seqs);
         ids.any(|(id, &head_seq)| id.seq < head_seq) || self.transfers.is_busy_with(transfer_ids)
+    }
+
+    /// Returns the state that a [waiting](SyncState::Waiting) device would have without its missing
+    /// records, unless it waits for something else too.
+    pub fn find_state_without_gaps(&self) -> Option<SyncState> {
+        let group = self.get_group()?;
+        let is_complete = self.reassembly.count_unassembled() == 0
+            && self.knows_heads()
+            && self.reader.has_confirmed_token(group.epoch);
+        let members = group.peers.len() + 1;
+        is_complete.then_some(SyncState::Synced { members })
     }
 
     /// Lists the control requests that make the device [busy](Self::is_busy).

@@ -5,6 +5,9 @@
 //! 3. A second pass takes the rest of the mailbox.
 //! 4. Other new cells, in arrival order, so that a large upload completes its messages one by one.
 //!
+//! The passes omit the new cells, and a new cell overtakes older ones only within an allowance. So the
+//! time to the end of the passes, or to any waiting cell, does not depend on how fast a writer continues.
+//!
 //! An ordered subscription has only the two passes, and may start within either.
 
 use std::collections::VecDeque;
@@ -22,12 +25,19 @@ const PAGE_SIZE: usize = MAX_BATCH_CELLS + 1;
 /// Further new cells of a class wait for another scan.
 const MAX_QUEUED_COUNT: usize = 1 << 14;
 
+/// Beyond this many cells, new ones get no more credit than those that they overtake.
+const MAX_OVERTAKING_COUNT: usize = MAX_BATCH_CELLS;
+
 #[derive(Default)]
 pub struct Scan {
     /// `None` after the passes, or in a scan of new cells only.
     cursor: Option<Cursor>,
     priority_queue: ArrivalQueue,
     other_queue: ArrivalQueue,
+    /// The cells of both queues, during the passes.
+    queued_ids: CellSet,
+    /// The cells that have overtaken older ones, less the older ones that were pushed since.
+    overtaking_count: usize,
     /// The scan has found a cell for which there is no credit.
     needs_credit: bool,
 }
@@ -91,6 +101,18 @@ impl Scan {
         self.cursor.is_none()
     }
 
+    /// Returns how many new cells may be pushed before the waiting ones.
+    pub fn get_overtaking_limit(&self) -> usize {
+        match self.cursor.is_some() || !self.other_queue.cell_ids.is_empty() {
+            true => MAX_OVERTAKING_COUNT.saturating_sub(self.overtaking_count),
+            false => usize::MAX,
+        }
+    }
+
+    pub fn record_overtaking(&mut self, cell_count: usize) {
+        self.overtaking_count = (self.overtaking_count + cell_count).min(MAX_OVERTAKING_COUNT);
+    }
+
     /// Takes a new cell that could not be pushed on arrival.
     pub fn defer_cell(&mut self, write_key: &WriteKey, cell_id: CellId) {
         let queue = match write_key.has_priority(&cell_id) {
@@ -100,6 +122,9 @@ impl Scan {
         queue.has_overflowed |= queue.cell_ids.len() == MAX_QUEUED_COUNT;
         if !queue.has_overflowed {
             queue.cell_ids.push_back(cell_id);
+            if self.cursor.is_some() && !self.queued_ids.contains(&cell_id) {
+                self.queued_ids.insert(cell_id);
+            }
         }
     }
 
@@ -110,11 +135,12 @@ impl Scan {
         request: &MailboxSubscription,
         unacked: &CellSet,
     ) -> Result<Page, StoreError> {
-        let has_priority_cells = !self.priority_queue.cell_ids.is_empty();
+        let overtaking_limit = self.get_overtaking_limit();
+        let has_priority_cells = !self.priority_queue.cell_ids.is_empty() && overtaking_limit > 0;
         if let Some(cursor) = self.cursor
             && !(cursor.is_second_pass && has_priority_cells)
         {
-            return cursor.select_page(store, request, unacked);
+            return cursor.select_page(store, request, unacked, &self.queued_ids);
         }
         let limit = MAX_BATCH_CELLS.min(request.credit_cells as usize);
         let mut page = Page {
@@ -122,9 +148,13 @@ impl Scan {
             needs_credit: limit == 0,
             ..Page::default()
         };
-        let (queue, taken_count) = match has_priority_cells {
-            true => (&self.priority_queue, &mut page.priority_count),
-            false => (&self.other_queue, &mut page.other_count),
+        let (queue, taken_count, limit) = match has_priority_cells {
+            true => (
+                &self.priority_queue,
+                &mut page.priority_count,
+                limit.min(overtaking_limit),
+            ),
+            false => (&self.other_queue, &mut page.other_count, limit),
         };
         *taken_count = limit.min(queue.cell_ids.len());
         for cell_id in queue.cell_ids.range(..*taken_count) {
@@ -138,7 +168,16 @@ impl Scan {
 
     /// Moves past `page`. Returns false if no cell is left.
     pub fn skip_page(&mut self, page: &Page) -> bool {
-        self.priority_queue.cell_ids.drain(..page.priority_count);
+        for cell_id in self.priority_queue.cell_ids.drain(..page.priority_count) {
+            self.queued_ids.remove(&cell_id);
+        }
+        match page.priority_count {
+            0 => self.overtaking_count = self.overtaking_count.saturating_sub(page.cell_ids.len()),
+            cell_count => self.record_overtaking(cell_count),
+        }
+        if page.next_cursor.is_none() {
+            self.queued_ids = CellSet::default();
+        }
         self.other_queue.cell_ids.drain(..page.other_count);
         (self.cursor, self.needs_credit) = (page.next_cursor, page.needs_credit);
         let queues = [&self.priority_queue, &self.other_queue];
@@ -156,6 +195,7 @@ impl Cursor {
         store: &mut dyn Store,
         request: &MailboxSubscription,
         unacked: &CellSet,
+        queued_ids: &CellSet,
     ) -> Result<Page, StoreError> {
         let credit_cells = request.credit_cells as usize;
         if self.after.is_none() && !self.is_ordered {
@@ -167,11 +207,11 @@ impl Cursor {
         let mut page = Page::default();
         for cell_id in &listed_ids {
             let is_in_first_pass = || request.write_key.has_priority(cell_id);
-            let was_pushed = match self.is_ordered {
+            let is_omitted = match self.is_ordered {
                 true => self.is_second_pass && is_in_first_pass(),
-                false => unacked.contains(cell_id),
+                false => unacked.contains(cell_id) || queued_ids.contains(cell_id),
             };
-            if !was_pushed {
+            if !is_omitted {
                 if !self.is_second_pass && !is_in_first_pass() {
                     self.has_skipped = true;
                 } else if page.cell_ids.len() < MAX_BATCH_CELLS.min(credit_cells) {

@@ -223,12 +223,20 @@ impl Subscription {
         if !self.has_pushed || self.position.is_some() || matches!(self.phase, Phase::Reading(_)) {
             return 0;
         }
+        let overtaking_limit = match &self.phase {
+            Phase::Scanning(scan) => scan.get_overtaking_limit(),
+            _ => usize::MAX,
+        };
         let limit = room
+            .min(overtaking_limit)
             .min(self.request.credit_cells as usize)
             .min(MAX_UNACKED_COUNT.saturating_sub(self.unacked.count_cells()));
         // A cell that was discarded as corrupt after its push is inserted a second time.
         let fresh = (cells.by_ref()).filter(|cell| !self.is_unacked(&cell.id));
         let pushed: Vec<_> = fresh.take(limit).cloned().collect();
+        if let Phase::Scanning(scan) = &mut self.phase {
+            scan.record_overtaking(pushed.len());
+        }
         for cell in cells {
             if self.is_live() {
                 self.phase = Phase::Scanning(Box::default());
