@@ -26,8 +26,9 @@ pub struct SimulateArguments {
 /// Runs the seeds, prints each failing one and a summary, and fails if any seed does.
 pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(
-        !arguments.cluster || arguments.profile != Profile::RelayWipe,
-        "--profile relay-wipe needs the model relay, so it excludes --cluster"
+        !arguments.cluster
+            || !matches!(arguments.profile, Profile::RelayWipe | Profile::ShortSyncs),
+        "--profile relay-wipe needs the model relay, as does short-syncs, so it excludes --cluster"
     );
     let run_seed = |seed| {
         let options = ScheduleOptions {

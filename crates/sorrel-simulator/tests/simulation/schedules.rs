@@ -58,6 +58,12 @@ fn wakes_every_registered_member_after_random_faults() {
 }
 
 #[test]
+fn delivers_every_blob_in_short_syncs() {
+    let summaries = run_seeds(0..30, Profile::ShortSyncs);
+    assert!(summaries.iter().map(|run| run.copy_count).sum::<u64>() >= 3);
+}
+
+#[test]
 fn the_same_seed_gives_the_same_trace() {
     let list_digests = || -> Vec<u64> {
         let summaries = run_seeds(0..10, Profile::Lifecycle);

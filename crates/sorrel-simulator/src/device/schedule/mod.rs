@@ -9,13 +9,14 @@ mod cluster_rounds;
 mod departures;
 mod idle_clone;
 mod operations;
+mod short_syncs;
 mod wake_ups;
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use sorrel_sync::DeviceError;
+use sorrel_sync::{DEFAULT_RELEASE_AFTER, DeviceError};
 use sorrel_workload::{SeededRng, derive_rng};
 
 use self::operations::Operation;
@@ -43,6 +44,8 @@ pub enum Profile {
     WakeUps,
     /// `Lifecycle`, with long backlogs behind partial uploads, and with low-memory processes.
     Backlog,
+    /// Connections of 10 s on slow links, hours apart, beside a member that never stops sending.
+    ShortSyncs,
 }
 
 /// Selects one random schedule.
@@ -104,7 +107,10 @@ struct Schedule {
 pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
     let mut rng = derive_rng(options.seed, "schedule", 0);
     let mut simulation = Simulation::new(SimulationConfig {
-        release_after: sample_release_after(&mut rng),
+        release_after: match options.profile {
+            Profile::ShortSyncs => DEFAULT_RELEASE_AFTER,
+            _ => sample_release_after(&mut rng),
+        },
         // A channel per request triples the time of a run.
         channel_lifetime: match rng.random_range(0..20) {
             0 => Duration::ZERO,
@@ -145,6 +151,10 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
 impl Schedule {
     /// Returns whether the group has converged.
     fn run_round(&mut self, profile: Profile) -> bool {
+        if profile == Profile::ShortSyncs {
+            self.check_short_syncs();
+            return true;
+        }
         let weights = Operation::sample_weights(profile, &mut self.rng);
         self.start_cluster_faults();
         // Without faults, the operations interleave more tightly.
