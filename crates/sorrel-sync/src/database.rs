@@ -96,6 +96,7 @@ pub(crate) enum Singleton {
     ProbedPeers = 71,
     PartialMessages = 72,
     SlowLink = 73,
+    RewoundSeqs = 74,
     SparedCopies = 51,
     UnreportedRejections = 52,
     InitialSyncs = 130,

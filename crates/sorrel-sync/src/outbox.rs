@@ -40,6 +40,8 @@ pub(crate) struct Outbox {
     stored: Cached<StoredOutbox>,
     /// The recipients whose upload [has probed](crate::upload::UploadProgress::has_probed).
     probed_peer_ids: Cached<BTreeSet<DeviceId>>,
+    /// By recipient and own stream: the last record whose copy [`Self::rewind_once`] has repeated.
+    rewound_seqs: Cached<BTreeMap<DeviceId, Vec<u64>>>,
     uploads: BTreeMap<DeviceId, PeerUpload>,
 
     /// In a group of one: the token that makes these heads `sent`.
@@ -83,6 +85,8 @@ impl Outbox {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.probed_peer_ids
             .transfer(database, Singleton::ProbedPeers, direction)?;
+        self.rewound_seqs
+            .transfer(database, Singleton::RewoundSeqs, direction)?;
         self.stored.transfer(database, Singleton::Outbox, direction)
     }
 
@@ -175,6 +179,7 @@ impl Outbox {
         history: &mut History,
     ) {
         self.probed_peer_ids.clear();
+        self.rewound_seqs.clear();
         let stored = &mut *self.stored;
         stored.partial_uploads.clear();
         stored
@@ -224,10 +229,40 @@ impl Outbox {
 
     /// Makes the copies for `peer_id` that are not settled unconfirmed, because the relay has lost some.
     pub fn rewind(&mut self, peer_id: DeviceId) {
+        self.rewound_seqs.remove(&peer_id);
         self.stored.partial_uploads.remove(&peer_id);
         for stream in &mut self.stored.streams {
             stream.cursors.insert(peer_id, Cursor::default());
         }
+    }
+
+    /// Like [`Self::rewind`], unless the copies that the last call has repeated are not settled yet.
+    ///
+    /// A probe cannot tell a lost cell from one that was acked long ago, by a peer that is still draining.
+    /// Further repetitions would keep it from ever finishing. If they are lost again, it asks for them.
+    pub fn rewind_once(&mut self, peer_id: DeviceId, history: &History) {
+        let streams = &self.stored.streams;
+        let is_unsettled = |(stream, &seq): (&OwnStream, &u64)| {
+            history
+                .get_watermarks(stream.get_branch_id(), peer_id)
+                .get_settled_seq()
+                < seq
+        };
+        let rewound_seqs = self.rewound_seqs.get(&peer_id).into_iter().flatten();
+        if streams.iter().zip(rewound_seqs).any(is_unsettled) {
+            return;
+        }
+        let partial_id = self
+            .stored
+            .partial_uploads
+            .get(&peer_id)
+            .map(|partial| partial.0);
+        let seqs = Vec::from_iter(streams.iter().map(|stream| {
+            let partial_id = partial_id.filter(|id| id.sender == stream.sender);
+            (stream.get_uploaded_seq(peer_id, history)).max(partial_id.map_or(0, |id| id.seq))
+        }));
+        self.rewind(peer_id);
+        self.rewound_seqs.insert(peer_id, seqs);
     }
 
     /// Advances `sent` and `delivered`. The epoch is usable, and its tokens are checked.

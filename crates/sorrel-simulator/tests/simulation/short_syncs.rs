@@ -144,3 +144,22 @@ fn sender_that_exits_at_a_refusal_evicts() {
         simulation.run_short_sync(tablet, SYNC_DURATION);
     }
 }
+
+#[test]
+fn sender_repeats_a_backlog_at_most_once_while_its_recipient_drains() {
+    let mut simulation = Simulation::from_seed(7);
+    let [phone, laptop] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.run_for(HOUR);
+    limit_link(&mut simulation, phone, 10_000);
+    let blobs = simulation.send_blobs(laptop, 20, 20_000);
+
+    for _ in 0..16 {
+        simulation.run_for(2 * HOUR);
+        simulation.run_short_sync(phone, SYNC_DURATION);
+    }
+
+    assert_eq!(simulation.list_inbox(phone), blobs);
+    let downloaded_bytes = simulation.get_device_traffic(phone).downloaded_bytes;
+    assert!(downloaded_bytes < 1_300_000, "{downloaded_bytes}");
+}

@@ -45,7 +45,7 @@ impl Components {
                 self.exchange.poll(peer_id, &mut context.timers);
             }
             if result.has_lost_cells {
-                self.outbox.rewind(peer_id);
+                self.outbox.rewind_once(peer_id, &self.history);
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
             self.replay_log(peer_id, result.has_unknown_cell);
