@@ -16,6 +16,7 @@ Pressure is not stored, and the plan that a refusal schedules does not count as 
 
 A refusal, or a process's first report of pressure, runs the custody plan in the same commit, which stores the releases. While a release from a mailbox
 is under way, its refusal is not final (`Outbox::update_evictions`): calls wait for the release and for the attempt that follows it at once.
+A refused sender no longer waits for a recipient that it heard within 10 s, unless that was on the current connection.
 
 ## Cost
 

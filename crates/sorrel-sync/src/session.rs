@@ -181,6 +181,11 @@ impl Session {
         (connection.and_then(|connection| connection.round_trip_time)).unwrap_or_default()
     }
 
+    /// Returns whether the connection was established after `time`.
+    pub fn is_established_after(&self, time: Instant) -> bool {
+        self.is_connected_and(|connection| connection.first_ping_at > Some(time))
+    }
+
     pub fn is_subscribed(&self, tag: Tag) -> bool {
         self.is_connected_and(|connection| connection.is_subscribed(tag))
     }

@@ -227,9 +227,13 @@ impl Planner<'_> {
             let (peer_id, timer) = (peer.device_id, Timer::Release(peer.device_id));
             start_release_timer(peer_id, branch.get_watermarks(peer_id), self.context);
             // An online peer empties its mailbox by itself.
-            let absent_at =
-                self.inputs.liveness.get_heard_at(peer_id) + timing.get_presence_timeout();
-            let is_urgent = self.is_under_pressure(peer_id) && self.schedule_unless_due(absent_at);
+            let heard_at = self.inputs.liveness.get_heard_at(peer_id);
+            // A refused sender waits only for a peer that this connection has heard, since it may be short.
+            let is_unheard = self.inputs.outbox.get_stored_refusal(peer_id).is_some()
+                && self.context.session.is_established_after(heard_at);
+            let is_urgent = self.is_under_pressure(peer_id)
+                && (is_unheard
+                    || self.schedule_unless_due(heard_at + timing.get_presence_timeout()));
             let deadline = self.context.timers.get_deadline(timer);
             if !is_urgent && !deadline.is_some_and(|deadline| self.schedule_unless_due(deadline)) {
                 continue;
