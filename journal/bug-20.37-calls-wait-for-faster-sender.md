@@ -17,12 +17,14 @@ either: the node pushes new cells first (`push_new_cells`), and its scan include
 
 - The node's passes omit the cells that arrive meanwhile, and new cells overtake waiting ones at most one for one, after the first 64 (`subscriptions/scan.rs`).
 - A sync records what is missing once it is drained and has the heads, and is `Synced` when that has arrived (`history/cutoff.rs`). The device's own state is unchanged.
-- A forced removal claims its slot after the token check of its second subscription. The seal then stops the target, and the final drain reads the rest.
+- A forced removal claims its slot after the token check of a new subscription, without a drain. The seal then stops the target, and the final drain reads the rest.
 
 ## Cost
 
 Beyond 64, new small blobs share the link with a backlog instead of overtaking all of it. A node keeps up to 32,768 more cell IDs for a subscription that is behind.
 A call still reads the later blobs that precede a small one which has overtaken its drain, and a removal all that was written before its seal.
+
+`SyncReport` gains `is_roster_checked`.
 
 ## Test
 

@@ -192,18 +192,12 @@ impl Changes {
         }
     }
 
-    /// Returns whether the first queued change is a forced removal that the app has requested, and that
-    /// this process has begun to check for the next slot. No cell of the mailbox can change its result.
-    pub fn is_checking_forced_removal(&self, roster: &Roster) -> bool {
-        let subject = self.check.as_ref().map(|check| check.subject);
-        self.stored.queued.front().is_some_and(|queued| {
-            queued.is_forced
-                && matches!(queued.change, Change::Remove(_))
-                && !self.has_imported()
-                && subject.is_some_and(|(id, position)| {
-                    (id, Some(position)) == (queued.id, roster.get_position())
-                })
-        })
+    /// Returns whether the first queued change is a forced removal that the app has requested. No cell of
+    /// the mailbox can change its result.
+    pub fn is_forced_removal_next(&self) -> bool {
+        let is_forced_removal =
+            |queued: &QueuedChange| queued.is_forced && matches!(queued.change, Change::Remove(_));
+        !self.has_imported() && self.stored.queued.front().is_some_and(is_forced_removal)
     }
 
     pub fn count_pending(&self) -> usize {
@@ -252,7 +246,7 @@ impl Changes {
     }
 
     /// Advances the first queued change. No claim is open. The mailbox is drained, or its tokens are checked
-    /// while [`Self::is_checking_forced_removal`].
+    /// while [`Self::is_forced_removal_next`].
     pub fn drive(
         &mut self,
         own_id: DeviceId,

@@ -208,7 +208,7 @@ impl Components {
                 self.run_drained(&group, is_new_drain, context)?;
             } else if self.has_read_mailboxes(context) {
                 self.run_unassembled(&group, context)?;
-            } else if self.changes.is_checking_forced_removal(&self.roster)
+            } else if self.changes.is_forced_removal_next()
                 && self.reader.is_freshly_checked()
                 && self.knows_heads()
             {
@@ -606,7 +606,7 @@ impl Components {
             ) {
                 ChangeAction::Wait => {}
                 ChangeAction::Drain => {
-                    self.reader.request_sync();
+                    self.reader.restart_sync();
                     self.reader.drive(&self.roster, &self.identities, context)?;
                     self.was_drained = false;
                 }

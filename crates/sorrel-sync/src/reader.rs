@@ -40,6 +40,8 @@ pub(crate) struct Reader {
     backoff: Backoff,
     /// Only a subscription that opens from now on counts as a drain.
     is_sync_requested: bool,
+    /// That subscription does not wait for the end of the open one's backlog.
+    should_restart: bool,
     /// The final drain of this epoch is being repeated.
     repeated_epoch: Option<u64>,
     /// The epoch of [`Checkpoint::Heads`], until a token is confirmed.
@@ -114,6 +116,11 @@ impl Reader {
 
     pub fn request_sync(&mut self) {
         self.is_sync_requested = true;
+    }
+
+    /// Like [`Self::request_sync`], but it replaces a subscription that has not caught up too.
+    pub fn restart_sync(&mut self) {
+        (self.is_sync_requested, self.should_restart) = (true, true);
     }
 
     /// Returns whether the current mailbox's tokens and the markers are known, and none is foreign.
@@ -263,6 +270,7 @@ impl Reader {
             }
         }
         self.is_continuous &= (self.open.as_ref()).is_some_and(|open| open.1.is_open(context));
+        is_replaced |= std::mem::take(&mut self.should_restart);
         let next_source = self.find_next_source(roster, identities, context);
         if let Some((source, subscription)) = &mut self.open {
             is_replaced |= Some(*source) != next_source;

@@ -34,6 +34,8 @@ pub struct SyncReport {
     /// [`SyncState::Draining`] until the sync's drain has ended. Then it is the last state of a drained
     /// device, which later syncs do not reset. It ignores the gaps that later blobs cause.
     pub state: SyncState,
+    /// The relay has answered the sync's subscription, so the roster is current. Its drain may continue.
+    pub is_roster_checked: bool,
     /// The requested [flush](crate::Device::flush_sync) has ended.
     pub is_flushed: bool,
 }
@@ -74,6 +76,7 @@ pub(crate) struct Syncs {
 struct RunningSync {
     handle: Weak<SyncId>,
     state: SyncState,
+    is_roster_checked: bool,
     /// The head of each own stream at the request.
     head_seqs: Option<Vec<u64>>,
     /// The records that were missing when the drained device first knew of all that it is owed.
@@ -114,6 +117,7 @@ impl Syncs {
         let sync = RunningSync {
             handle: Arc::downgrade(&handle.0),
             state: SyncState::Draining,
+            is_roster_checked: false,
             head_seqs: None,
             cutoff: None,
             transfer_ids: None,
@@ -132,6 +136,7 @@ impl Syncs {
     pub fn list_reports(&self) -> BTreeMap<SyncId, SyncReport> {
         let build_report = |sync: &RunningSync| SyncReport {
             state: sync.state.clone(),
+            is_roster_checked: sync.is_roster_checked,
             is_flushed: matches!(sync.flush, Flush::Finished),
         };
         let syncs = self.running.iter();
@@ -189,6 +194,8 @@ impl Syncs {
         let is_final = matches!(state, SyncState::Removed | SyncState::Forked);
         for (id, sync) in &mut self.running {
             (sync.head_seqs).get_or_insert_with(|| components.list_own_head_seqs());
+            sync.is_roster_checked |=
+                id.0 <= self.started_count && components.is_freshly_checked(context);
             if is_final || is_drained && id.0 <= self.drained_count {
                 sync.state = sync.apply_cutoff(state, components, context)?;
                 self.is_flush_due |= sync.advance_flush(components, context);

@@ -6,6 +6,16 @@ use super::waiting::ConnectionLease;
 use super::{Client, SqliteDevice};
 use crate::ClientError;
 
+/// What precedes the request of a roster change.
+#[derive(Clone, Copy)]
+enum Preparation {
+    /// No drain, which the target of a removal could prolong.
+    RosterCheck,
+    Drain,
+    /// Peers can answer too.
+    Sync,
+}
+
 /// A roster change needs the relay, but no other device. Each call connects if the client is
 /// offline, drains the mailbox, and returns when the change is complete, or fails with
 /// [`ClientError::Rejected`]. If it ends earlier, at its time limit for example, it may not have stored the
@@ -27,15 +37,19 @@ impl Client {
     /// this device lacks blobs, since the removed one may be their last holder, and while only that
     /// one keeps blobs that another member lacks.
     pub async fn remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
-        self.change_roster(true, move |device| device.remove_device(device_id, false))
-            .await
+        self.change_roster(Preparation::Sync, move |device| {
+            device.remove_device(device_id, false)
+        })
+        .await
     }
 
     /// Removes a device whatever this one lacks. Blobs that only it holds are reported as lost.
     /// On a restricted device it fails, and only ends the wait for a silent member.
     pub async fn force_remove_device(&self, device_id: DeviceId) -> Result<(), ClientError> {
-        self.change_roster(false, move |device| device.remove_device(device_id, true))
-            .await
+        self.change_roster(Preparation::RosterCheck, move |device| {
+            device.remove_device(device_id, true)
+        })
+        .await
     }
 
     /// Removes this device from its group. It is rejected, and changes nothing, while this device
@@ -94,21 +108,24 @@ impl Client {
     ) -> Result<DeviceId, ClientError> {
         let device_id = code.get_device_id();
         let propose = move |device: &mut SqliteDevice| device.add_device(&code, may_change_roster);
-        self.change_roster(false, propose).await?;
+        self.change_roster(Preparation::Drain, propose).await?;
         Ok(device_id)
     }
 
-    /// The drain comes first, so that `propose` sees the current roster, and so that nothing is left
-    /// pending when the relay is unreachable. With `should_sync`, peers can answer before it too.
+    /// `preparation` comes first, so that `propose` sees the current roster, and so that nothing is left
+    /// pending when the relay is unreachable.
     async fn change_roster(
         &self,
-        should_sync: bool,
+        preparation: Preparation,
         propose: impl FnOnce(&mut SqliteDevice) -> Result<ChangeId, DeviceError> + Send + 'static,
     ) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
         self.limit_time(async {
-            let sync = self.drain_mailbox().await?;
-            if should_sync {
+            let sync = match preparation {
+                Preparation::RosterCheck => self.check_roster().await?,
+                Preparation::Drain | Preparation::Sync => self.drain_mailbox().await?,
+            };
+            if let Preparation::Sync = preparation {
                 self.flush_while_peers_answer(&sync).await?;
             }
             let change_id = self.call_device(propose).await?;
@@ -137,7 +154,12 @@ impl Client {
     }
 
     async fn leave(&self, is_forced: bool) -> Result<(), ClientError> {
-        let change = self.change_roster(!is_forced, move |device| device.leave_group(is_forced));
+        let preparation = if is_forced {
+            Preparation::Drain
+        } else {
+            Preparation::Sync
+        };
+        let change = self.change_roster(preparation, move |device| device.leave_group(is_forced));
         match change.await {
             Err(ClientError::Device(error)) if matches!(*error, DeviceError::Removed) => Ok(()),
             result => result,

@@ -123,14 +123,25 @@ impl Client {
 
     /// Starts a sync and waits for the end of its drain. The caller holds a [`ConnectionLease`].
     pub(super) async fn drain_mailbox(&self) -> Result<SyncHandle, ClientError> {
+        self.start_sync(false).await
+    }
+
+    /// Like [`Self::drain_mailbox`], but it waits only until the roster is current.
+    pub(super) async fn check_roster(&self) -> Result<SyncHandle, ClientError> {
+        self.start_sync(true).await
+    }
+
+    async fn start_sync(&self, is_roster_sufficient: bool) -> Result<SyncHandle, ClientError> {
         let was_connected = self.progress.borrow().connection.is_connected();
         let sync = self.call_device(|device| Ok(device.start_sync())).await?;
-        let is_drained =
-            |progress: &Progress| *progress.get_sync_state(&sync) != SyncState::Draining;
+        let is_answered = |progress: &Progress| {
+            let report = &progress.sync_reports[&sync.get_id()];
+            report.state != SyncState::Draining || is_roster_sufficient && report.is_roster_checked
+        };
         if was_connected {
-            self.replace_connection_if_silent(is_drained).await?;
+            self.replace_connection_if_silent(is_answered).await?;
         }
-        self.wait_for_sync(&sync, is_drained).await?;
+        self.wait_for_sync(&sync, is_answered).await?;
         Ok(sync)
     }
 

@@ -31,6 +31,12 @@ impl Components {
         ids.any(|(id, &head_seq)| id.seq < head_seq) || self.transfers.is_busy_with(transfer_ids)
     }
 
+    /// Returns whether the relay has shown, since the last requested drain began, that the roster is current
+    /// and that this storage is no copy.
+    pub fn is_freshly_checked(&self, context: &Context) -> bool {
+        self.is_writable(context) && self.reader.is_freshly_checked()
+    }
+
     /// Returns the state that a [waiting](SyncState::Waiting) device would have without its missing
     /// records, unless it waits for something else too.
     pub fn find_state_without_gaps(&self) -> Option<SyncState> {
