@@ -85,6 +85,10 @@ pub(crate) const URGENT_PLAN_DELAY: Duration = Duration::from_millis(50);
 /// The credit of a subscription covers the cells that the link carries in this time and two round trips.
 pub(crate) const CREDIT_INTERVAL: Duration = Duration::from_secs(4);
 
+/// The same on a slow link. The end of a short sync loses the push in transit, and the confirmations of
+/// uploads wait behind it.
+pub(crate) const SLOW_CREDIT_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Time for a request or a subscription's first push, after which later connections start with small
 /// windows. It leaves most of a background sync to the handshake.
 pub(crate) const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(3);

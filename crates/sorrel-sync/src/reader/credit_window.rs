@@ -9,7 +9,7 @@ use sorrel_wire::mailbox::MAX_CREDIT_CELLS;
 
 use crate::session::{SLOW_START_CELLS, SLOW_START_END_CELLS};
 use crate::time::Instant;
-use crate::timing::CREDIT_INTERVAL;
+use crate::timing::{CREDIT_INTERVAL, SLOW_CREDIT_INTERVAL};
 
 /// The credit of a new subscription, unless the link is known to be slow. It holds a blob of 24 KB.
 const MIN_WINDOW_CELLS: u64 = 32;
@@ -76,7 +76,11 @@ impl CreditWindow {
         let has_ended = |sample: &mut RateSample| self.received_cells > sample.granted_cells;
         if let Some(sample) = self.sample.take_if(has_ended) {
             let elapsed_ms = now.duration_since(sample.started_at).as_millis().max(1);
-            let interval_ms = (CREDIT_INTERVAL + 2 * round_trip_time).as_millis();
+            let interval = match self.min_window_cells < MIN_WINDOW_CELLS {
+                true => SLOW_CREDIT_INTERVAL,
+                false => CREDIT_INTERVAL,
+            };
+            let interval_ms = (interval + 2 * round_trip_time).as_millis();
             let sampled_cells = u128::from(self.received_cells - sample.received_cells);
             self.window_cells = ((sampled_cells * interval_ms / elapsed_ms) as u64)
                 .clamp(

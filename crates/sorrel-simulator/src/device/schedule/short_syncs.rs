@@ -20,8 +20,8 @@ const SYNC_DURATION: Duration = SECOND.saturating_mul(10);
 /// Twice the lifetime of a tombstone.
 const SYNC_INTERVAL: Duration = HOUR.saturating_mul(2);
 
-/// The syncs per device after which the blobs must have arrived. Their bytes need up to about 15.
-const MAX_SYNC_COUNT: usize = 60;
+/// The syncs per device for joining, repair requests and finding that the link is slow.
+const SETUP_SYNC_COUNT: u64 = 20;
 
 /// The links may carry this multiple of the cells that the blobs need, once up and once down.
 const MAX_TRAFFIC_FACTOR: u64 = 3;
@@ -103,11 +103,16 @@ impl Schedule {
         }
 
         let initial_bytes = self.count_link_bytes(&devices);
-        let sync_count = self.sync_until_delivered(&devices, &mut workload);
-        let link_bytes = self.count_link_bytes(&devices) - initial_bytes;
         let member_count = self.simulation.get_status(sender).members.len() as u64;
-        let copy_cell_count = workload.cell_count * (member_count - 1) + history_cell_count;
-        let needed_bytes = 2 * copy_cell_count * CELL_BYTES as u64;
+        let count_copy_bytes = |workload: &Workload| {
+            (workload.cell_count * (member_count - 1) + history_cell_count) * CELL_BYTES as u64
+        };
+        let sync_bytes = u64::from(bytes_per_second) * SYNC_DURATION.as_secs();
+        let max_sync_count =
+            SETUP_SYNC_COUNT + MAX_TRAFFIC_FACTOR * count_copy_bytes(&workload) / sync_bytes;
+        let sync_count = self.sync_until_delivered(&devices, max_sync_count, &mut workload);
+        let link_bytes = self.count_link_bytes(&devices) - initial_bytes;
+        let needed_bytes = 2 * count_copy_bytes(&workload);
         let max_bytes =
             MAX_TRAFFIC_FACTOR * needed_bytes + sync_count * member_count * SYNC_OVERHEAD_BYTES;
         self.simulation.log("op", format_args!("short syncs end: sync_count={sync_count} link_bytes={link_bytes} needed_bytes={needed_bytes}"));
@@ -150,10 +155,15 @@ impl Schedule {
         self.simulation.send_blobs(sender, 1, blob_bytes)[0]
     }
 
-    /// Returns the number of syncs. The first of `devices` is the one that keeps sending.
-    fn sync_until_delivered(&mut self, devices: &[DeviceHandle], workload: &mut Workload) -> u64 {
+    /// Gives each device up to `max_sync_count` syncs, and returns the total. The first of `devices` is the one that keeps sending.
+    fn sync_until_delivered(
+        &mut self,
+        devices: &[DeviceHandle],
+        max_sync_count: u64,
+        workload: &mut Workload,
+    ) -> u64 {
         let (sender, mut sync_count) = (devices[0], 0);
-        for _ in 0..MAX_SYNC_COUNT {
+        for _ in 0..max_sync_count {
             if self.find_missing_blob(devices, workload).is_none() {
                 return sync_count;
             }
@@ -174,7 +184,7 @@ impl Schedule {
         }
         if let Some((device, blob)) = self.find_missing_blob(devices, workload) {
             self.simulation.fail(format_args!(
-                "no progress: {device:?} lacks {blob:?} after sync_count={MAX_SYNC_COUNT}"
+                "no progress: {device:?} lacks {blob:?} after max_sync_count={max_sync_count}"
             ));
         }
         sync_count
