@@ -61,6 +61,8 @@ pub(super) struct MailboxRecord {
     sealed_at: Option<Duration>,
     /// The cells that every sealing drain has accounted for. No other may be confirmed.
     final_cells: Option<BTreeSet<CellIndex>>,
+    /// The cells that ordered subscriptions have pushed.
+    ordered_cells: BTreeSet<CellIndex>,
     claimed_values: Vec<SlotValue>,
     /// The first value that the slot has answered with, and when.
     pub slot_answer: Option<(SlotValue, Duration)>,
@@ -126,6 +128,9 @@ impl Oracle {
                     "{tag:?} subscribes {mailbox:?} at {node_id:?} should_seal={should_seal}"
                 ));
                 self.open_subscription(now, tag, mailbox, should_seal);
+                if let Some(position) = request.authorization.get_position() {
+                    self.resume_subscription(tag, position);
+                }
             }
             Observation::Push(push) => self.check_push(world, tag, &push)?,
             Observation::Ack(ack) => self.record_ack(tag, &ack),
@@ -158,6 +163,7 @@ impl Oracle {
             is_seal_requested: false,
             sealed_at: None,
             final_cells: None,
+            ordered_cells: BTreeSet::new(),
             claimed_values: Vec::new(),
             slot_answer: None,
         });

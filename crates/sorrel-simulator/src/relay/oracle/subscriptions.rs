@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sorrel_wire::ReaderToken;
 use sorrel_wire::frame::Tag;
 use sorrel_wire::mailbox::{Ack, Push};
+use sorrel_wire::{ReadPosition, ReaderToken};
 
 use super::{CellIndex, CellRecord, MailboxIndex, Oracle};
 use crate::relay::violation::Violation;
@@ -20,6 +20,7 @@ pub(super) struct SubscriptionRecord {
     mailbox: MailboxIndex,
     opened_at: Duration,
     should_seal: bool,
+    is_ordered: bool,
     has_pushed: bool,
     is_sealed: bool,
     pushed_cells: BTreeSet<CellIndex>,
@@ -56,6 +57,19 @@ impl Oracle {
         self.subscriptions.insert(tag, record);
     }
 
+    /// Makes the subscription `tag` an ordered one. Of the cells through `position`, it may omit only
+    /// those that an earlier one has pushed.
+    pub fn resume_subscription(&mut self, tag: Tag, position: ReadPosition) {
+        let subscription = (self.subscriptions.get_mut(&tag)).expect("the subscription is open");
+        let mailbox = &self.mailboxes[subscription.mailbox.0];
+        let rank_cell = |cell_id| mailbox.write_key.rank_cell(cell_id);
+        let is_passed = |index: &&CellIndex| {
+            Some(rank_cell(self.cells[index.0].id)) <= position.after.map(rank_cell)
+        };
+        subscription.is_ordered = true;
+        (subscription.pushed_cells).extend(mailbox.ordered_cells.iter().filter(is_passed));
+    }
+
     pub fn record_ack(&mut self, tag: Tag, ack: &Ack) {
         let Some(update) = &ack.token_update else {
             return;
@@ -87,6 +101,9 @@ impl Oracle {
             if !is_new && !self.cells[index.0].is_removal_requested() {
                 return Err(Violation::DuplicatePush(tag, *index));
             }
+        }
+        if subscription.is_ordered {
+            self.mailboxes[mailbox.0].ordered_cells.extend(cells);
         }
         let tokens = &self.mailboxes[mailbox.0].tokens;
         for token in &push.tokens {
