@@ -543,7 +543,7 @@ impl Components {
     fn send_copies(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         self.outbox.update_evictions(|peer_id| {
             self.was_drained
-                && self.releases.has_copies(peer_id)
+                && (self.releases.has_copies(peer_id) || self.releases.has_answer(peer_id))
                 && self.exchange.get_refusal(peer_id).is_none()
         });
         let identity = self.identities.get_current();

@@ -248,6 +248,10 @@ impl Outbox {
         if first_id.is_none() && self.stored.refusals.contains_key(&peer_id) {
             self.stored.refusals.remove(&peer_id);
         }
+        let partial = self.stored.partial_uploads.get(&peer_id);
+        if partial.is_some_and(|partial| Some(partial.0) != first_id) {
+            self.stored.partial_uploads.remove(&peer_id);
+        }
         let refusal = self.get_stored_refusal(peer_id);
         let peer = match self.uploads.entry(peer_id) {
             Entry::Vacant(_) if first_id.is_none() => return Ok(()),
