@@ -139,8 +139,7 @@ impl Client {
 
     async fn query_targets(&self, targets: Vec<Target>) -> Reports {
         let queries = targets.into_iter().map(|(node_id, address)| async move {
-            let request = Request::GET_BRIEF_REPORT;
-            let report = self.fetch_report((node_id, &address), &request).await?;
+            let report = self.fetch_detailed_report((node_id, &address)).await?;
             Some((node_id, report))
         });
         let reports = stream::iter(queries.collect::<Vec<_>>());
@@ -203,6 +202,17 @@ impl Client {
             links.retain(|link| link.used_at.elapsed() < IDLE_TIMEOUT);
             !links.is_empty()
         });
+    }
+
+    async fn fetch_detailed_report(&self, target: (NodeId, &str)) -> Option<Report> {
+        match (self.call_node(target, &Request::GetDetailedReport, QUERY_TIMEOUT)).await {
+            Ok(Response::DetailedReport(mut report, details)) => {
+                report.status.details = details;
+                Some(*report)
+            }
+            Err(CallError::Link(_)) => self.fetch_report(target, &Request::GET_BRIEF_REPORT).await,
+            _ => None,
+        }
     }
 
     async fn fetch_report(&self, target: (NodeId, &str), request: &Request) -> Option<Report> {

@@ -35,8 +35,8 @@ impl ControlPlane {
         }
     }
 
-    /// Registers this node if the map lacks it, and reports neighbors that are due for replacement
-    /// and its own fullness.
+    /// Registers this node if the map lacks it, and reports neighbors that are due for replacement,
+    /// and its own disk if that is stalled or full.
     pub(super) async fn send_periodic_requests(&self) -> Infallible {
         loop {
             sleep(REQUEST_INTERVAL).await;
@@ -50,7 +50,10 @@ impl ControlPlane {
             {
                 let changes = vec![MapChange::AddNode(member.clone())];
                 self.send_to_leader(Request::Propose(changes)).await;
-            } else if silences.any(|(_, silence)| *silence >= self.config.get_replace_timeout()) {
+            } else if silences.any(|(_, silence)| *silence >= self.config.get_replace_timeout())
+                || status.is_disk_stalled
+                || !self.is_writable()
+            {
                 self.send_to_leader(Request::ReportSilence).await;
             } else if status.used_percent > MAX_KEPT_PERCENT {
                 self.send_to_leader(Request::ReportFullness).await;

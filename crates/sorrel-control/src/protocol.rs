@@ -10,7 +10,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::raft::{Admission, MemberId, RaftRequest, RaftResponse, VoterView, WriteCounts};
 use sorrel_relay::map::{ChangeError, ClusterMap, GroupId, MapChange, MapVersion};
-use sorrel_relay::{MemberConfig, NodeStatus};
+use sorrel_relay::{MemberConfig, NodeStatus, StatusDetails};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -18,7 +18,7 @@ pub enum Request {
     GetReport { known_version: MapVersion },
     /// To the leader. Answered by `Outcomes` once the changes are committed.
     Propose(Vec<MapChange>),
-    /// To the leader: a neighbor has been silent for long enough to be replaced.
+    /// To the leader: a neighbor has been silent for long enough to be replaced, or this node's disk is stalled.
     ReportSilence,
     /// From the leader: start an empty member.
     Invite(Admission),
@@ -36,6 +36,8 @@ pub enum Request {
     ReportFullness,
     /// Answered by `KeyUse`. A node of release 0.2.0 closes the link instead.
     GetKeyUse,
+    /// Answered by `DetailedReport`, without the map. A node of release 0.2.0 closes the link instead.
+    GetDetailedReport,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,7 @@ pub enum Response {
     Outcomes(Outcomes),
     Raft(WriteCounts, Box<RaftResponse>),
     KeyUse(KeyUse),
+    DetailedReport(Box<Report>, Option<StatusDetails>),
 }
 
 /// The result of each proposed change, in order.
@@ -157,6 +160,14 @@ impl Request {
 }
 
 impl Report {
+    /// Returns the status for the planner, to which a disk that refuses writes is a stalled one.
+    pub fn build_planner_status(&self) -> NodeStatus {
+        NodeStatus {
+            is_disk_stalled: !self.is_writable,
+            ..self.status.clone()
+        }
+    }
+
     pub fn find_member_id(&self) -> Option<MemberId> {
         Some(self.member.as_ref()?.admission.member_id)
     }

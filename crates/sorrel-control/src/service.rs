@@ -76,7 +76,14 @@ impl ControlPlane {
 
     async fn handle_request(&self, request: Request) -> Result<Response, Refusal> {
         match request {
-            Request::GetReport { known_version } => return self.build_report(known_version).await,
+            Request::GetReport { known_version } => {
+                return Ok(Response::Report(self.build_report(known_version).await?));
+            }
+            Request::GetDetailedReport => {
+                let mut report = self.build_report(MapVersion(u64::MAX)).await?;
+                let details = report.status.details.take();
+                return Ok(Response::DetailedReport(report, details));
+            }
             Request::GetKeyUse => {
                 return Ok(Response::KeyUse(self.lock_activity().count_key_use()));
             }
@@ -109,7 +116,7 @@ impl ControlPlane {
         Ok(Response::Done)
     }
 
-    async fn build_report(&self, known_version: MapVersion) -> Result<Response, Refusal> {
+    async fn build_report(&self, known_version: MapVersion) -> Result<Box<Report>, Refusal> {
         // The member is read first: if it is gone, the map includes everything that it applied.
         let member = self.find_member().map(|member| member.build_report());
         let (mut status, map) = self.core.query_status().await.ok_or(Refusal::Unavailable)?;
@@ -117,7 +124,7 @@ impl ControlPlane {
         let unknown_nodes = self.added_nodes.list_unknown_nodes(&map).into_iter();
         (status.silent_peers).extend(unknown_nodes.map(|node| (node.node_id, Duration::ZERO)));
         let activity = self.lock_activity();
-        Ok(Response::Report(Box::new(Report {
+        Ok(Box::new(Report {
             version: RELEASE_VERSION.to_owned(),
             is_writable: self.is_writable() && !status.is_disk_stalled,
             recent_writes: activity.count_recent_writes(&status.counters),
@@ -127,7 +134,7 @@ impl ControlPlane {
             key_epochs: self.key_epochs.clone(),
             map_received_at: self.core.find_arrival_time(map.get_version()),
             map: (map.get_version() > known_version).then_some(map),
-        })))
+        }))
     }
 
     async fn answer_member(
@@ -167,6 +174,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             request,
             Request::GetReport { .. }
                 | Request::GetKeyUse
+                | Request::GetDetailedReport
                 | Request::Propose(_)
                 | Request::Recover(_)
         ),

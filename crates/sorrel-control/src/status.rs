@@ -1,6 +1,5 @@
 //! The status of a cluster, collected from its nodes over control links.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -9,7 +8,7 @@ use sorrel_wire::discovery::GatewayReport;
 use super::ControlRole;
 use super::client::Reports;
 use super::health::{find_failure_problem, list_refusal_problems, list_replication_problems};
-use super::planner::{estimate_shard_limits, plan_moves_within};
+use super::planner::{Survey, plan_surveyed_moves};
 use sorrel_relay::map::{ClusterMap, MapVersion, NodeState, PodId, Topology};
 use sorrel_relay::{MemberConfig, NodeStatus};
 
@@ -137,7 +136,20 @@ impl ClusterStatus {
         let holders = map.list_holders();
         let absent_ids = (map.list_nodes().map(|(node_id, _)| node_id))
             .filter(|node_id| !holders.contains(node_id) && !reports.contains_key(node_id));
-        let limits = estimate_shard_limits(reports.iter().map(|(id, report)| (id, &report.status)));
+        let statuses = reports
+            .iter()
+            .map(|(id, report)| (*id, report.build_planner_status()));
+        let survey = Survey {
+            statuses: statuses.collect(),
+            ..Survey::default()
+        };
+        let plan = plan_surveyed_moves(&map, &absent_ids.collect(), &survey);
+        if plan.unplaced_count > 0 && plan.moves.is_empty() && changing_shards == 0 {
+            problems.push(format!(
+                "{} replicas must leave their nodes, but no working node has room; start or add nodes",
+                plan.unplaced_count
+            ));
+        }
         Self {
             healthy: problems.is_empty(),
             problems,
@@ -145,13 +157,7 @@ impl ClusterStatus {
             gateways,
             stored_cells: list_statuses().map(|status| status.cell_count).sum(),
             changing_shards,
-            planned_moves: plan_moves_within(
-                &map,
-                &absent_ids.collect(),
-                &BTreeSet::new(),
-                &limits,
-            )
-            .len(),
+            planned_moves: plan.moves.len() + plan.unplaced_count,
             pod_count: Topology::new(&map).get_pod_count(),
             max_shard_ratio: compute_max_shard_ratio(&map),
             map_spread: MapSpread::from_reports(reports),
@@ -238,6 +244,7 @@ fn list_gateways(reports: &Reports) -> Vec<GatewayStatus> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::time::{Duration, UNIX_EPOCH};
 
     use sorrel_wire::frame::NodeId;

@@ -79,7 +79,7 @@ impl Model {
         let node_ids = node_ids.filter(|node_id| !self.silences.contains_key(node_id));
         Survey {
             statuses: node_ids.map(|node_id| (node_id, status.clone())).collect(),
-            full_ids: BTreeSet::new(),
+            ..Survey::default()
         }
     }
 
@@ -382,6 +382,8 @@ fn moves_shards_off_a_small_disk_before_its_watermark_and_not_back() {
                 let (mut survey, shard_counts) = (model.build_survey(), model.count_shards());
                 for (node_id, status) in &mut survey.statuses {
                     status.shard_count = shard_counts[node_id];
+                    status.cell_count = (1000 * mean_percent * status.shard_count) as u64;
+                    status.available_bytes = 1 << 50;
                     let factor = if node_id.0 == 0 { 2 } else { 1 };
                     status.used_percent =
                         (factor * mean_percent * status.shard_count / mean_count) as u8;

@@ -20,7 +20,7 @@ pub use config::{
 };
 pub use node::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription, Node,
-    NodeOptions, NodeStatus,
+    NodeOptions, NodeStatus, StatusDetails,
 };
 pub use prefetch::WINDOW_SIZE;
 pub use session::{GatewaySession, SessionOutput};

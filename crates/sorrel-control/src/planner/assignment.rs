@@ -1,12 +1,18 @@
 //! A balanced, zone-aware assignment that differs from the current one in few replicas.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use sorrel_store::ShardId;
 use sorrel_wire::frame::NodeId;
 
-use super::ShardLimit;
+use super::Survey;
+use super::fullness::{
+    MAX_EVACUATION_PERCENT, MAX_KEPT_PERCENT, MAX_RECEIVED_PERCENT, NodeSpace,
+    list_shard_cell_counts,
+};
 use super::pod_shares::assign_shards;
+use super::survey::Liveness;
 use sorrel_relay::map::{ClusterMap, MovePhase, PodId};
 
 /// The replacement of one replica.
@@ -20,7 +26,16 @@ pub struct PlannedMove {
     pub to: NodeId,
 }
 
-/// Returns the moves that remain after those in progress.
+/// What remains after the moves in progress.
+#[derive(Debug)]
+pub struct Plan {
+    /// In the order of their shards.
+    pub moves: Vec<PlannedMove>,
+    /// The replicas that must leave their node, and that no working node has room for.
+    pub unplaced_count: usize,
+}
+
+/// Returns the moves that remain after those in progress, if every node works and has room.
 ///
 /// Draining and lost nodes and `dead_ids` lose their shards, and `full_ids` receive none. Each shard
 /// is in one of the pods of [`ClusterMap::plan_pods`], and is spread over as many zones as possible.
@@ -30,31 +45,60 @@ pub fn plan_moves(
     dead_ids: &BTreeSet<NodeId>,
     full_ids: &BTreeSet<NodeId>,
 ) -> Vec<PlannedMove> {
-    plan_moves_within(map, dead_ids, full_ids, &BTreeMap::new())
+    let survey = Survey::default();
+    let assignment = Assignment::new(map, &survey, dead_ids, |id| !full_ids.contains(&id));
+    assignment.build_plan().moves
 }
 
-/// Like [`plan_moves`], but `limits` take precedence over equal shard counts.
-pub fn plan_moves_within(
-    map: &ClusterMap,
-    dead_ids: &BTreeSet<NodeId>,
-    full_ids: &BTreeSet<NodeId>,
-    limits: &BTreeMap<NodeId, ShardLimit>,
-) -> Vec<PlannedMove> {
-    let mut assignment = Assignment::new(map, dead_ids, full_ids);
+/// Like [`plan_moves`], but every target works and has room for its shards according to `survey`.
+/// That takes precedence over zones and equal shard counts.
+pub fn plan_surveyed_moves(map: &ClusterMap, dead_ids: &BTreeSet<NodeId>, survey: &Survey) -> Plan {
+    let liveness = Liveness::new(map, survey);
+    let mut assignment = Assignment::new(map, survey, dead_ids, |id| liveness.can_receive(map, id));
     for node in &mut assignment.nodes {
-        node.limit = limits.get(&node.node_id).copied().unwrap_or_default();
+        node.is_working = liveness.is_working(node.node_id) && !map.is_lost(node.node_id);
+        if let Some(status) = survey.statuses.get(&node.node_id) {
+            let shards = node.shards.iter().map(|index| &assignment.shards[*index]);
+            let shards = shards.map(|shard| (shard.shard_id, shard.cell_count));
+            node.space = NodeSpace::new(map, node.node_id, status, shards);
+        }
     }
-    assignment.evacuate_nodes();
-    assignment.spread_zones();
-    assignment.balance_nodes();
-    assignment.list_moves()
+    assignment.build_plan()
 }
 
 /// Nodes and shards are named by their indexes here.
-struct Assignment {
+struct Assignment<'survey> {
+    survey: &'survey Survey,
     nodes: Vec<Node>,
     shards: Vec<Shard>,
     targets: BTreeMap<PodId, Targets>,
+}
+
+/// The conditions on the target of a move.
+#[derive(Clone, Copy)]
+struct TargetLimit {
+    max_percent: u8,
+    /// Whether it may be one of [`Survey::delayed_ids`].
+    allows_delayed: bool,
+}
+
+impl TargetLimit {
+    /// For a replica that may stay where it is.
+    const OPTIONAL: Self = Self::new(MAX_RECEIVED_PERCENT, false);
+
+    /// For one that must leave, in the order of preference.
+    const EVACUATION: [Self; 3] = [
+        Self::new(MAX_KEPT_PERCENT, false),
+        Self::new(MAX_EVACUATION_PERCENT, false),
+        Self::new(MAX_EVACUATION_PERCENT, true),
+    ];
+
+    const fn new(max_percent: u8, allows_delayed: bool) -> Self {
+        Self {
+            max_percent,
+            allows_delayed,
+        }
+    }
 }
 
 /// The nodes of one pod that may receive shards.
@@ -71,21 +115,28 @@ struct Node {
     /// `None` if the node may keep no shard.
     pod: Option<PodId>,
     may_receive: bool,
-    limit: ShardLimit,
+    is_working: bool,
+    space: NodeSpace,
     shards: BTreeSet<usize>,
 }
 
 struct Shard {
     shard_id: ShardId,
     pod: PodId,
+    cell_count: u64,
     /// A move or join is in progress, so a further move would have to wait.
     is_busy: bool,
     current: Vec<usize>,
     planned: Vec<usize>,
 }
 
-impl Assignment {
-    fn new(map: &ClusterMap, dead_ids: &BTreeSet<NodeId>, full_ids: &BTreeSet<NodeId>) -> Self {
+impl<'survey> Assignment<'survey> {
+    fn new(
+        map: &ClusterMap,
+        survey: &'survey Survey,
+        dead_ids: &BTreeSet<NodeId>,
+        can_receive: impl Fn(NodeId) -> bool,
+    ) -> Self {
         let pods = map.plan_pods(dead_ids);
         let mut zones = BTreeMap::new();
         let mut indexes = BTreeMap::new();
@@ -97,11 +148,13 @@ impl Assignment {
                 node_id,
                 zone: *zones.entry(&node.zone).or_insert(index),
                 pod,
-                may_receive: pod.is_some() && !full_ids.contains(&node_id),
-                limit: ShardLimit::default(),
+                may_receive: pod.is_some() && can_receive(node_id),
+                is_working: true,
+                space: NodeSpace::default(),
                 shards: BTreeSet::new(),
             });
         }
+        let cell_counts = list_shard_cell_counts(map, &survey.statuses);
         let mut shards = Vec::new();
         for (shard_index, (shard_id, entry)) in map.list_shards().enumerate() {
             let copy = entry.find_move(MovePhase::Copying);
@@ -116,6 +169,7 @@ impl Assignment {
             shards.push(Shard {
                 shard_id,
                 pod: PodId::default(),
+                cell_count: cell_counts[shard_index],
                 is_busy: !entry.is_stable(),
                 planned: current.clone(),
                 current,
@@ -147,6 +201,7 @@ impl Assignment {
             }
         }
         Self {
+            survey,
             nodes,
             shards,
             targets,
@@ -157,16 +212,101 @@ impl Assignment {
         &self.targets[&self.shards[shard].pod]
     }
 
-    fn evacuate_nodes(&mut self) {
+    fn build_plan(mut self) -> Plan {
+        let unplaced_count = self.evacuate_nodes();
+        self.gather_pods();
+        self.relieve_full_nodes();
+        self.spread_zones();
+        self.balance_nodes();
+        Plan {
+            moves: self.list_moves(),
+            unplaced_count,
+        }
+    }
+
+    /// Moves the replicas that must leave their node, and returns the number of those without a target.
+    /// The room goes first to those that restore redundancy, and among them to the largest.
+    fn evacuate_nodes(&mut self) -> usize {
+        let mut replicas = Vec::new();
+        for (index, shard) in self.shards.iter().enumerate() {
+            for &from in &shard.current {
+                let node = &self.nodes[from];
+                let is_stalled =
+                    (self.survey.stalled_transfers).contains(&(shard.shard_id, node.node_id));
+                if node.pod.is_none() || is_stalled {
+                    let is_redundant = node.is_working && !is_stalled;
+                    replicas.push((is_redundant, Reverse(shard.cell_count), index, from));
+                }
+            }
+        }
+        replicas.sort();
+        let mut unplaced_count = 0;
+        for (_, _, shard, from) in replicas {
+            let mut pods = std::iter::once(self.get_targets(shard)).chain(self.targets.values());
+            let to = pods.find_map(|targets| {
+                let mut limits = TargetLimit::EVACUATION.into_iter();
+                limits.find_map(|limit| self.select_target_among(targets, shard, from, limit))
+            });
+            match to {
+                Some(to) => self.move_replica(shard, from, to),
+                None => unplaced_count += 1,
+            }
+        }
+        unplaced_count
+    }
+
+    /// Moves the replicas that are outside their shard's pod.
+    fn gather_pods(&mut self) {
         for shard in 0..self.shards.len() {
             for from in self.shards[shard].planned.clone() {
-                if self.nodes[from].pod != Some(self.shards[shard].pod)
-                    && let Some(to) = self.select_target(shard, from)
+                if self.nodes[from]
+                    .pod
+                    .is_some_and(|pod| pod != self.shards[shard].pod)
+                    && let Some(to) = self.select_target(shard, from, TargetLimit::OPTIONAL)
                 {
                     self.move_replica(shard, from, to);
                 }
             }
         }
+    }
+
+    fn relieve_full_nodes(&mut self) {
+        for from in 0..self.nodes.len() {
+            while self.nodes[from].space.is_overfull(0)
+                && let Some((shard, to)) = self.find_relieving_move(from)
+            {
+                self.move_replica(shard, from, to);
+            }
+        }
+    }
+
+    /// Prefers a move that keeps its shard's zones, and then the smallest shard that is enough, or else
+    /// the largest. A node that refuses writes is worse than two replicas in one zone.
+    fn find_relieving_move(&self, from: usize) -> Option<(usize, usize)> {
+        let node = &self.nodes[from];
+        let shards = node.shards.iter().copied();
+        let moves = shards
+            .filter(|shard| self.shards[*shard].cell_count > 0)
+            .filter_map(|shard| {
+                Some((
+                    shard,
+                    self.select_target(shard, from, TargetLimit::OPTIONAL)?,
+                ))
+            });
+        moves.min_by_key(|&(shard, to)| {
+            let Shard {
+                cell_count,
+                is_busy,
+                ..
+            } = self.shards[shard];
+            let loses_zone =
+                self.count_in_zone(shard, from, to) > self.count_in_zone(shard, from, from);
+            let size_rank = match node.space.is_overfull(cell_count) {
+                true => u64::MAX - cell_count,
+                false => cell_count,
+            };
+            (loses_zone, is_busy, size_rank)
+        })
     }
 
     fn spread_zones(&mut self) {
@@ -178,7 +318,7 @@ impl Assignment {
                     .filter(|from| count_in_own_zone(*from) > 0)
                     .max_by_key(|from| (count_in_own_zone(*from), self.nodes[*from].shards.len()));
                 let Some(from) = from else { break };
-                match self.select_target(shard, from) {
+                match self.select_target(shard, from, TargetLimit::OPTIONAL) {
                     Some(to) if self.count_in_zone(shard, from, to) < count_in_own_zone(from) => {
                         self.move_replica(shard, from, to);
                     }
@@ -189,7 +329,7 @@ impl Assignment {
     }
 
     /// Moves replicas from the fullest node to the emptiest that the zones allow. Each move lowers
-    /// the excess over the limits, or else the sum of the squared shard counts, so the loop ends.
+    /// the sum of the squared shard counts, so the loop ends.
     fn balance_nodes(&mut self) {
         let mut has_moved = true;
         while std::mem::take(&mut has_moved) {
@@ -211,16 +351,15 @@ impl Assignment {
         let shards = &self.nodes[from].shards;
         let pod = self.nodes[from].pod?;
         let targets = self.targets[&pod].nodes.iter();
-        let is_overfull = shards.len() > self.nodes[from].limit.kept_count;
         let mut targets = targets
-            .take_while(|(shard_count, _)| is_overfull || shard_count + 1 < shards.len())
-            .filter(|(shard_count, to)| *shard_count < self.nodes[*to].limit.received_count);
+            .take_while(|(shard_count, _)| shard_count + 1 < shards.len())
+            .filter(|(_, to)| self.nodes[*to].space.has_room(0, MAX_RECEIVED_PERCENT));
         targets.find_map(|(_, to)| {
             let movable = shards.iter().copied().filter(|shard| {
                 self.shards[*shard].pod == pod
-                    && !self.shards[*shard].planned.contains(to)
                     && self.count_in_zone(*shard, from, *to)
                         <= self.count_in_zone(*shard, from, from)
+                    && self.can_move(*shard, from, *to, TargetLimit::OPTIONAL)
             });
             let best = movable.min_by_key(|shard| {
                 let Shard {
@@ -238,12 +377,25 @@ impl Assignment {
     }
 
     /// Returns the emptiest node of its pod in the zones that the other replicas of `shard` use least.
-    fn select_target(&self, shard: usize, from: usize) -> Option<usize> {
+    fn select_target(&self, shard: usize, from: usize, limit: TargetLimit) -> Option<usize> {
+        self.select_target_among(self.get_targets(shard), shard, from, limit)
+    }
+
+    fn select_target_among(
+        &self,
+        targets: &Targets,
+        shard: usize,
+        from: usize,
+        limit: TargetLimit,
+    ) -> Option<usize> {
         let planned = &self.shards[shard].planned;
-        let Targets { nodes, zones } = self.get_targets(shard);
+        let Targets { nodes, zones } = targets;
         let least_possible_count = (planned.len() - 1) / zones.len().max(1);
         let mut best: Option<(usize, usize)> = None;
-        for (_, to) in nodes.iter().filter(|(_, to)| !planned.contains(to)) {
+        for (_, to) in nodes
+            .iter()
+            .filter(|(_, to)| self.can_move(shard, from, *to, limit))
+        {
             let count = self.count_in_zone(shard, from, *to);
             if best.is_none_or(|(best_count, _)| count < best_count) {
                 best = Some((count, *to));
@@ -253,6 +405,29 @@ impl Assignment {
             }
         }
         best.map(|(_, to)| to)
+    }
+
+    /// Returns whether `to` has room for `shard`, and is not known to be unable to fetch it.
+    fn can_move(&self, shard: usize, from: usize, to: usize, limit: TargetLimit) -> bool {
+        let (shard, target) = (&self.shards[shard], &self.nodes[to]);
+        let transfer = (shard.shard_id, target.node_id);
+        let is_unreachable_source = |index: &usize| {
+            let source = &self.nodes[*index];
+            *index != from
+                && source.is_working
+                && self.survey.is_link_down(source.node_id, target.node_id)
+        };
+        let added_count = if shard.current.contains(&to) {
+            0
+        } else {
+            shard.cell_count
+        };
+        !shard.planned.contains(&to)
+            && target.space.has_room(added_count, limit.max_percent)
+            && (limit.allows_delayed || !self.survey.delayed_ids.contains(&target.node_id))
+            && !self.survey.failed_transfers.contains(&transfer)
+            && !self.survey.stalled_transfers.contains(&transfer)
+            && !shard.current.iter().any(is_unreachable_source)
     }
 
     /// Returns the number of replicas of `shard`, other than `from`, in the zone of `node`.
@@ -268,6 +443,12 @@ impl Assignment {
         for index in [from, to] {
             let node = &mut self.nodes[index];
             let previous_count = node.shards.len();
+            let Shard {
+                cell_count,
+                current,
+                ..
+            } = &self.shards[shard];
+            (node.space).record_shard(*cell_count, index == to, current.contains(&index));
             match index == to {
                 true => node.shards.insert(shard),
                 false => node.shards.remove(&shard),

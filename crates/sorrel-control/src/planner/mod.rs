@@ -1,14 +1,18 @@
-//! Decides which shards move. Both steps are pure functions of the map and the nodes' health.
+//! Decides which shards move. Restoring redundancy comes before fullness, zones, drains and balance.
 //!
-//! [`plan_moves`] lists every move that separates the map from a balanced assignment, and
-//! [`schedule_changes`] picks those that can start now. Nothing is remembered between rounds, so a
-//! new leader continues where the previous one stopped.
+//! [`plan_surveyed_moves`] lists every move that separates the map from a balanced assignment, and
+//! [`schedule_changes`] picks those that can start now. Both are pure functions of the map and a
+//! [`Survey`]. Only the timers of [`Planner`] outlive a round, so a new leader needs no handover.
 
 mod assignment;
 mod fullness;
 mod pod_shares;
+mod progress;
 mod schedule;
+mod survey;
 
-pub use assignment::{PlannedMove, plan_moves, plan_moves_within};
-pub use fullness::{MAX_KEPT_PERCENT, ShardLimit, estimate_shard_limits};
-pub use schedule::{Survey, has_planned_changes, schedule_changes};
+pub use assignment::{Plan, PlannedMove, plan_moves, plan_surveyed_moves};
+pub use fullness::MAX_KEPT_PERCENT;
+pub use progress::Planner;
+pub use schedule::{has_planned_changes, schedule_changes};
+pub use survey::Survey;

@@ -41,7 +41,7 @@ pub struct Components {
     pub anti_entropy: AntiEntropy,
     pub transfers: Transfers,
     recoveries: Recoveries,
-    retention: Retention,
+    pub retention: Retention,
     handoffs: Handoffs,
     heartbeats: Heartbeats,
     scrubber: Scrubber,

@@ -1,10 +1,11 @@
 //! The inputs and outputs of a [`Node`](super::Node).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sorrel_store::{DigestKey, LogPosition, MergeStatus};
+use sorrel_store::{DigestKey, LogPosition, MergeStatus, ShardId};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
 use sorrel_wire::{MailboxId, ReadPosition, WriteKey};
@@ -172,7 +173,7 @@ pub struct NodeStatus {
     pub synced_shard_count: usize,
     /// Shards that it is copying or joining.
     pub incoming_shard_count: usize,
-    /// Neighbors without a recent heartbeat, each with the duration of its silence.
+    /// Neighbors without a recent heartbeat or in a crash loop, each with the duration of its silence.
     pub silent_peers: Vec<(NodeId, Duration)>,
     /// The neighbors of which the next start needs more than half.
     pub witness_count: usize,
@@ -218,6 +219,23 @@ pub struct NodeStatus {
     /// A read hangs, or the driver has found that writes do not become durable in time. For this process only.
     #[serde(skip)]
     pub is_disk_stalled: bool,
+    /// It is sent separately, because a node of release 0.2.0 has none.
+    #[serde(skip)]
+    pub details: Option<StatusDetails>,
+}
+
+/// What the planner needs to know about a node besides its [`NodeStatus`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusDetails {
+    /// Most live cells on it, besides the limit of its disk.
+    pub capacity_cells: Option<u64>,
+    /// The live cells of each shard that it holds or retains, without those of a running import.
+    pub shard_cell_counts: BTreeMap<ShardId, u64>,
+    /// The time since each of its copies and joins last made progress, if it has in this process.
+    pub transfer_idle_times: BTreeMap<ShardId, Duration>,
+    /// Those of [`NodeStatus::silent_peers`] that it has heard steadily before. The silence of the
+    /// others may have begun earlier than it reports.
+    pub measured_silence_ids: Vec<NodeId>,
 }
 
 impl NodeStatus {

@@ -38,7 +38,7 @@ use sorrel_store::{LogPosition, LostData, ReadMode, Store, StoreError};
 
 pub use interface::{
     Action, Counters, GatewayEvent, GatewayId, GatewayRequest, Input, MailboxSubscription,
-    NodeOptions, NodeStatus,
+    NodeOptions, NodeStatus, StatusDetails,
 };
 pub(crate) use subscriptions::PUSH_REPORT_CELLS;
 
@@ -230,6 +230,23 @@ impl<S: Store + 'static> Node<S> {
                 .count(),
             is_confirmed_member: context.is_confirmed_member(),
             is_disk_stalled: context.lag.is_read_stalled(),
+            details: Some(self.build_status_details()),
+        }
+    }
+
+    fn build_status_details(&self) -> StatusDetails {
+        let context: &Context = &self.state;
+        let shards = context.held_shards.iter().copied();
+        let shards = shards.chain(self.components.retention.list_shards());
+        let count_cells = |shard| {
+            let range = context.map.get_layout().get_range(shard);
+            (shard, context.store.summarize_range(range).cell_count)
+        };
+        StatusDetails {
+            capacity_cells: context.options.capacity_cells,
+            shard_cell_counts: shards.map(count_cells).collect(),
+            transfer_idle_times: self.components.transfers.list_idle_times(context.now),
+            measured_silence_ids: context.peers.list_measured_silences(context.now),
         }
     }
 

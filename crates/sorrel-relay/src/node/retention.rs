@@ -72,6 +72,10 @@ impl Retention {
         })
     }
 
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
     /// Records what `map`, which is about to replace `context.map`, takes from this node. It must
     /// precede `map` in the log, because the evidence is the difference between the two.
     pub fn record_map_change(

@@ -35,6 +35,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// replaced replica may have the last copy. It repeats its offer every second.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A pull fails once a request has waited for 3 s. So an older one gets answers, or waits for a rate
+/// limit or the store.
+const ACTIVE_PULL_AGE: Duration = Duration::from_secs(4);
+
 /// It never has a value.
 const IMPORT_KEY: &[u8] = b"relay/import";
 
@@ -47,7 +51,10 @@ struct Transfer {
     /// `Copy` or `Join`.
     purpose: Purpose,
     epoch: Epoch,
-    is_pulling: bool,
+    /// The start of its open pull.
+    pulling_since: Option<Duration>,
+    /// When it last fetched cells, completed a pull, or waited for other work of this node.
+    progressed_at: Option<Duration>,
     /// Its import has not ended yet.
     is_importing: bool,
     next_attempt_at: Duration,
@@ -67,6 +74,18 @@ struct Transfer {
 impl Transfers {
     pub fn count_transfers(&self) -> usize {
         self.transfers.len()
+    }
+
+    /// Returns the time since each transfer last made progress, if it has made any.
+    pub fn list_idle_times(&self, now: Duration) -> BTreeMap<ShardId, Duration> {
+        let idle_times = self.transfers.iter().filter_map(|(shard, transfer)| {
+            let idle_time = match transfer.pulling_since {
+                Some(since) if now >= since + ACTIVE_PULL_AGE => Duration::ZERO,
+                _ => now - transfer.progressed_at?,
+            };
+            Some((*shard, idle_time))
+        });
+        idle_times.collect()
     }
 
     /// Starts the transfers that the map asks for, and forgets those of other epochs. A node whose
@@ -94,7 +113,8 @@ impl Transfers {
             let transfer = transfer.unwrap_or(Transfer {
                 purpose,
                 epoch: entry.epoch,
-                is_pulling: false,
+                pulling_since: None,
+                progressed_at: None,
                 is_importing: context.is_importing(shard),
                 next_attempt_at: context.now,
                 offered_at: context.now,
@@ -115,7 +135,10 @@ impl Transfers {
         else {
             return;
         };
-        transfer.is_pulling = false;
+        transfer.pulling_since = None;
+        if outcome.result == PullResult::Complete || outcome.fetched_count > 0 {
+            transfer.progressed_at = Some(context.now);
+        }
         if outcome.is_import {
             match outcome.result {
                 PullResult::Complete => {}
@@ -177,7 +200,7 @@ impl Transfers {
                 .filter(|(_, transfer)| {
                     transfer.purpose == purpose && transfer.is_importing == is_import
                 })
-                .partition(|(_, transfer)| transfer.is_pulling);
+                .partition(|(_, transfer)| transfer.pulling_since.is_some());
             let mut pull_count = pulling.len();
             for (shard, transfer) in idle {
                 if context.now < transfer.next_attempt_at
@@ -189,14 +212,18 @@ impl Transfers {
                 if let Some(change) = transfer.find_proposal(context, *shard) {
                     context.actions.push_back(Action::Propose(change));
                     transfer.next_attempt_at = context.now + PROPOSAL_INTERVAL;
-                } else if transfer.end_position.is_none()
-                    && pull_count < MAX_PULL_COUNT
-                    && let Some(query) = build_first_query(context, *shard)
-                    && let Some(source_id) = transfer.select_source(context, *shard)
-                {
-                    pull_count += 1;
-                    transfer.is_pulling = true;
-                    pulls.start_pull(context, purpose, source_id, *shard, query);
+                } else if transfer.end_position.is_none() {
+                    let query =
+                        (pull_count < MAX_PULL_COUNT).then(|| build_first_query(context, *shard));
+                    let Some(query) = query.flatten() else {
+                        transfer.progressed_at = Some(context.now);
+                        continue;
+                    };
+                    if let Some(source_id) = transfer.select_source(context, *shard) {
+                        pull_count += 1;
+                        transfer.pulling_since = Some(context.now);
+                        pulls.start_pull(context, purpose, source_id, *shard, query);
+                    }
                 }
             }
         }

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use sorrel_control::planner::Survey;
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::{Node, NodeStatus};
 use sorrel_store::TieredStore;
@@ -267,15 +266,15 @@ impl Cluster {
         if self.has_majority_damage {
             self.map_service.drop_moves_of_joining_replicas();
         }
-        let survey = self.survey_nodes();
-        self.map_service.handle_tick(&mut self.world, &survey);
+        let statuses = self.survey_nodes();
+        self.map_service.handle_tick(&mut self.world, statuses);
         self.tick_gateways();
         if self.count_damaged_disks() > 0 && self.is_healthy() {
             self.record_health();
         }
     }
 
-    fn survey_nodes(&self) -> Survey {
+    fn survey_nodes(&self) -> BTreeMap<NodeId, NodeStatus> {
         let network = &self.world.network;
         let reachable_ids = self
             .hosts
@@ -283,10 +282,7 @@ impl Cluster {
             .filter(|node_id| network.is_connected(Address::MapService, Address::Node(**node_id)));
         let statuses =
             reachable_ids.filter_map(|id| Some((*id, self.find_node(*id)?.get_status())));
-        Survey {
-            statuses: statuses.collect(),
-            ..Survey::default()
-        }
+        statuses.collect()
     }
 
     fn print_state(&self) {

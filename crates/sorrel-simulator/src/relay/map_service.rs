@@ -3,13 +3,14 @@
 //! It commits changes with the real [`ClusterMap::apply_change`], runs the real planner, and tells
 //! only some nodes, so the others act on stale maps until gossip reaches them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use sorrel_control::planner::{Survey, has_planned_changes, schedule_changes};
+use sorrel_control::planner::{Planner, has_planned_changes};
+use sorrel_relay::NodeStatus;
 use sorrel_relay::map::{ClusterMap, MapChange, NodeState};
 use sorrel_wire::frame::NodeId;
 
@@ -24,6 +25,7 @@ pub(super) struct MapService {
     pub is_available: bool,
     /// An operator's changes, which wait until the service is available.
     pub operator_changes: VecDeque<MapChange>,
+    planner: Planner,
 }
 
 impl MapService {
@@ -32,6 +34,7 @@ impl MapService {
             map: Arc::clone(&world.initial_map),
             is_available: true,
             operator_changes: VecDeque::new(),
+            planner: Planner::default(),
         }
     }
 
@@ -53,15 +56,22 @@ impl MapService {
         }
     }
 
-    pub fn handle_tick(&mut self, world: &mut World, survey: &Survey) {
+    pub fn handle_tick(&mut self, world: &mut World, statuses: BTreeMap<NodeId, NodeStatus>) {
         if self.is_available {
-            let mut changes = schedule_changes(&self.map, survey, &world.options.control);
+            let mut changes = (self.planner).plan_round(
+                &self.map,
+                statuses,
+                &world.options.control,
+                world.get_now(),
+            );
             changes.extend(self.operator_changes.drain(..));
             changes.extend(self.list_removals());
             for change in changes {
                 self.commit_change(world, &change);
             }
             self.publish_map(world);
+        } else {
+            self.planner.reset_timers();
         }
     }
 

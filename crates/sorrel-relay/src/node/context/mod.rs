@@ -6,6 +6,7 @@ mod contact;
 pub mod corrupt_cells;
 pub mod identity;
 pub mod lag;
+mod outage;
 mod pause_peak;
 mod peers;
 mod position_reports;

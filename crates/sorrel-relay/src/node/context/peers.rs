@@ -11,6 +11,7 @@ use sorrel_wire::frame::NodeId;
 
 use super::contact::Contact;
 use super::lag::LinkProbes;
+use super::outage::Outage;
 use crate::map::{ClusterMap, History, MapVersion};
 use crate::message::SpaceLevel;
 
@@ -57,6 +58,7 @@ pub struct Peer {
     live_since: Option<Duration>,
     /// When the peer last sent a heartbeat or became a neighbor.
     silent_since: Duration,
+    outage: Outage,
 }
 
 enum Link {
@@ -140,8 +142,18 @@ impl Peers {
     pub fn list_silent_neighbors(&self, now: Duration) -> Vec<(NodeId, Duration)> {
         let peers = self.neighbors.keys().map(|id| (*id, &self.peers[id]));
         peers
-            .filter(|(_, peer)| !peer.is_heard())
-            .map(|(node_id, peer)| (node_id, now - peer.silent_since))
+            .filter_map(|(node_id, peer)| {
+                let silence = (!peer.is_heard()).then(|| now - peer.silent_since);
+                Some((node_id, peer.outage.find_duration(silence)?))
+            })
+            .collect()
+    }
+
+    /// Returns the silent neighbors that this node has heard steadily before.
+    pub fn list_measured_silences(&self, now: Duration) -> Vec<NodeId> {
+        let node_ids = self.list_silent_neighbors(now).into_iter();
+        (node_ids.map(|(node_id, _)| node_id))
+            .filter(|node_id| self.peers[node_id].outage.has_known_start())
             .collect()
     }
 
@@ -160,7 +172,8 @@ impl Peers {
         neighbors.remove(&own_id);
         for node_id in neighbors.keys() {
             if !self.neighbors.contains_key(node_id) {
-                self.get_peer(*node_id).silent_since = now;
+                let peer = self.get_peer(*node_id);
+                (peer.silent_since, peer.outage) = (now, Outage::default());
             }
         }
         self.neighbors = neighbors;
@@ -182,7 +195,9 @@ impl Peers {
                 *time = now.min(*time + stall);
             }
             let is_expired = |time: &mut Duration| now >= *time + HEARTBEAT_TIMEOUT;
-            peer.heard_at.take_if(is_expired);
+            if peer.heard_at.take_if(is_expired).is_some() {
+                peer.outage.record_interruption();
+            }
             if peer.acknowledged_at.take_if(is_expired).is_some() {
                 peer.live_since = None;
             }
@@ -223,6 +238,7 @@ impl Peer {
         // An open link may have ended because it was idle, so only a failed dial means down.
         self.is_down = !self.is_connected();
         let delay = if self.is_down {
+            self.outage.record_interruption();
             RECONNECT_DELAY
         } else {
             Duration::ZERO
@@ -248,6 +264,7 @@ impl Peer {
 
     pub fn record_heartbeat(&mut self, now: Duration, is_intact: bool, is_receiving: bool) {
         self.heard_at = Some(now);
+        self.outage.record_heartbeat(now, now - self.silent_since);
         self.silent_since = now;
         if !is_intact {
             self.acknowledged_at = None;
