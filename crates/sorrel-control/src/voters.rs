@@ -65,7 +65,16 @@ impl ControlPlane {
         let member_nodes: BTreeSet<_> = membership.nodes().map(|(id, _)| id.node_id).collect();
         let listed_nodes: BTreeSet<_> = map.list_group_voters().collect();
 
+        // A node in a crash loop answers now and then, but its heartbeats show the whole outage.
+        let (status, _) = self.core.query_status().await?;
+        let is_down = |node_id| {
+            let mut silent_peers = status.silent_peers.iter();
+            silent_peers.any(|(id, silence)| {
+                *id == node_id && *silence >= self.config.get_reassign_timeout()
+            })
+        };
         let is_available = |node_id| match silences.get(&node_id) {
+            _ if is_down(node_id) => false,
             Some(since) if member_nodes.contains(&node_id) => {
                 since.elapsed() < self.config.get_reassign_timeout()
             }
@@ -81,12 +90,26 @@ impl ControlPlane {
         let mut reports = self.client.collect_reports(targets).await;
         // A node that cannot store the log is of as little use as a silent one.
         reports.retain(|_, report| report.is_writable);
+        // Trying the nodes of a failed zone one by one could take longer than they are remembered.
+        let candidate_ids = &selected_nodes - &member_nodes;
+        let silent_ids = candidate_ids.iter().filter(|id| !reports.contains_key(id));
+        let silent_zones =
+            BTreeSet::from_iter(silent_ids.filter_map(|id| Some(&map.find_node(*id)?.zone)));
+        let zone_ids = map.list_nodes().filter_map(|(node_id, node)| {
+            (silent_zones.contains(&node.zone) && !involved_nodes.contains(&node_id))
+                .then_some(node_id)
+        });
+        let zone_ids = BTreeSet::from_iter(zone_ids);
+        let zone_targets = list_targets(&map, zone_ids.iter().copied());
+        let zone_reports = self.client.collect_reports(zone_targets).await;
         // A node that is not a member is tried again after a while.
         silences.retain(|id, since| {
             member_nodes.contains(id) || since.elapsed() < self.config.get_reassign_timeout()
         });
         silences.retain(|node_id, _| !reports.contains_key(node_id));
-        for node_id in involved_nodes.iter().filter(|id| !reports.contains_key(id)) {
+        let silent_ids = (involved_nodes.iter().filter(|id| !reports.contains_key(id)))
+            .chain(zone_ids.iter().filter(|id| !zone_reports.contains_key(id)));
+        for node_id in silent_ids {
             silences.entry(*node_id).or_insert_with(Instant::now);
         }
 
@@ -164,8 +187,8 @@ pub fn get_voter_count(map: &ClusterMap) -> usize {
     }
 }
 
-/// Returns the nodes that should vote. It keeps `current_ids` where it can. Otherwise it spreads
-/// voters over zones, and then avoids common shards, so that losing all voters stops few mailboxes.
+/// Returns the nodes that should vote. It spreads them over zones, keeps `current_ids` where that
+/// allows it, and then avoids common shards, so that losing all voters stops few mailboxes.
 pub fn select_voters(
     map: &ClusterMap,
     current_ids: &BTreeSet<NodeId>,
@@ -180,8 +203,8 @@ pub fn select_voters(
             (
                 !is_available(*node_id),
                 !node.is_active(),
-                !current_ids.contains(node_id),
                 selected.values().filter(|zone| **zone == node.zone).count(),
+                !current_ids.contains(node_id),
                 common_shard_counts.get(node_id).copied(),
             )
         });
@@ -244,4 +267,33 @@ fn find_step(
     let has_quorum = next_voters.iter().filter(|id| is_present(id)).count() > next_voters.len() / 2;
     let is_joint = membership.get_joint_config().len() > 1;
     (has_quorum && (is_joint || next_voters != voters)).then_some(Step::SetVoters(next_voters))
+}
+
+#[cfg(test)]
+mod tests {
+    use sorrel_relay::{ClusterConfig, MemberConfig};
+
+    use super::*;
+
+    #[test]
+    fn selects_a_voter_in_a_zone_that_has_returned_and_then_keeps_the_voters() {
+        let members = (0..6).map(|index| MemberConfig {
+            node_id: NodeId(index),
+            address: format!("node-{index}:1"),
+            zone: (index % 3).to_string(),
+        });
+        let map = ClusterMap::from_config(&ClusterConfig::new(members.collect())).unwrap();
+        let current_ids = [0, 1, 3].map(NodeId).into();
+        assert_eq!(
+            select_voters(&map, &current_ids, |id| id.0 % 3 != 2),
+            current_ids
+        );
+
+        let selected_ids = select_voters(&map, &current_ids, |_| true);
+
+        let zones = BTreeSet::from_iter(selected_ids.iter().map(|id| id.0 % 3));
+        assert_eq!(zones.len(), 3);
+        assert_eq!((&selected_ids & &current_ids).len(), 2);
+        assert_eq!(select_voters(&map, &selected_ids, |_| true), selected_ids);
+    }
 }
