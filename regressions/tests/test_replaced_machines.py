@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 
-import pytest
 from harness.cluster import Cluster
 from harness.faults import stall_fsync
 from harness.isolation import run_ip_commands
@@ -27,7 +26,6 @@ def move_address(network, name, successor_name):
     run_ip_commands(f"route add {address}/32 via {next_hop}")
 
 
-@pytest.mark.known_issue("20.65")
 def test_replaced_machine_with_hung_fsync_stops_beside_its_successor(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     # The control leader has a periodic check of its own.

@@ -16,7 +16,7 @@ use super::{ControlError, ControlPlane};
 /// It delays each start and each registration of a node whose own address drops its packets.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
-const LEADER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Call it before the node listens, so that any process that answers is another one.
 pub async fn check_address_is_unused(
@@ -41,12 +41,17 @@ pub async fn check_address_is_unused(
 }
 
 impl ControlPlane {
-    /// A leader that nobody can dial would never hear its successor's registration. Returns only if
-    /// the node must stop.
+    /// Covers the nodes that propose no incarnation: a leader that nobody can dial never hears its
+    /// successor's registration, and a stalled disk makes none durable. Returns only if the node must stop.
     pub(super) async fn watch_address(&self) -> ControlError {
         loop {
-            sleep(LEADER_CHECK_INTERVAL).await;
-            if self.find_leader().is_some()
+            sleep(CHECK_INTERVAL).await;
+            let status = self.core.query_status().await;
+            let is_suspect = status.is_some_and(|(status, map)| {
+                let registered = map.find_node(self.node_id).map(|node| node.incarnation);
+                status.is_disk_stalled || registered != Some(status.incarnation)
+            });
+            if (is_suspect || self.find_leader().is_some())
                 && let Err(error) = self.check_address_is_own().await
             {
                 return error;

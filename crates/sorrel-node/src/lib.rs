@@ -49,12 +49,31 @@ const CHANNEL_CACHE_CAPACITY: usize = 7 << 17;
 /// Several times the links that gateways and peers open at once when a node starts.
 const MAX_HANDSHAKE_COUNT: usize = 4096;
 
+/// How long a node that has failed waits for its store to close.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Log lines are written by another thread.
+const LOG_FLUSH_DELAY: Duration = Duration::from_millis(500);
+
 /// Runs a node on its own runtime until SIGINT or SIGTERM.
 pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
     raise_open_file_limit()?;
     create_runtime_builder(Duration::from_micros(config.batch_interval_us.into()))
         .build()?
-        .block_on(async { serve_node(config, listen_for_shutdown()?).await })
+        .block_on(async { start_node(config, listen_for_shutdown()?, start_exit_timer).await })
+}
+
+/// Ends the process after [`EXIT_TIMEOUT`], because closing the store waits for threads that may hang.
+fn start_exit_timer(error: &NodeError) {
+    let error = error.to_string();
+    let exit_process = move || {
+        std::thread::sleep(EXIT_TIMEOUT);
+        tracing::error!(%error, "exiting without closing the store after timeout={EXIT_TIMEOUT:?}");
+        std::thread::sleep(LOG_FLUSH_DELAY);
+        std::process::exit(1)
+    };
+    // Without the thread, the process still exits unless its disk hangs.
+    let _ = (std::thread::Builder::new().name("exit-timer".to_owned())).spawn(exit_process);
 }
 
 /// Runs a node until `shutdown` completes, then finishes its writes and empties its log.
@@ -65,12 +84,21 @@ pub async fn serve_node(
     config: &NodeConfig,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {
+    start_node(config, shutdown, |_| {}).await
+}
+
+/// `on_failure` is called with the error that stops a running node, before its store is closed.
+async fn start_node(
+    config: &NodeConfig,
+    shutdown: impl Future<Output = ()>,
+    on_failure: fn(&NodeError),
+) -> Result<(), NodeError> {
     let credentials = check_node_config(config)?;
     let connector = LinkConnector::new(&credentials.tls)?;
     sorrel_control::check_address_is_unused(config, &connector).await?;
     // Binding first keeps a second process with this configuration away from the data directory.
     let listener = Arc::new(bind_listener(config.listen_address)?);
-    serve_store(config, &credentials, &listener, shutdown).await
+    serve_store(config, &credentials, &listener, shutdown, on_failure).await
 }
 
 async fn serve_store(
@@ -78,6 +106,7 @@ async fn serve_store(
     credentials: &NodeCredentials,
     listener: &Arc<TcpListener>,
     shutdown: impl Future<Output = ()>,
+    on_failure: fn(&NodeError),
 ) -> Result<(), NodeError> {
     let store_signal = Arc::new(StoreSignal::new());
     let notifier: Notifier = {
@@ -155,6 +184,9 @@ async fn serve_store(
             Err(result.expect("the control plane does not panic").into())
         }
     };
+    if let Err(error) = &result {
+        on_failure(error);
+    }
     driver_task.shutdown().await;
     control_task.shutdown().await;
     tasks.shutdown().await;
