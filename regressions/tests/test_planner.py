@@ -73,7 +73,6 @@ def run_crash_loop(cluster, name, duration_s, is_done=lambda: False):
     return wait_until(restart_node, duration_s, 1)
 
 
-@pytest.mark.known_issue("16.1")
 def test_dead_node_does_not_fill_its_zone_peer(root, has_trigger, timeout_s):
     cluster = start_half_full_cluster(root, "abcabc" if has_trigger else "aaaaaa")
 
@@ -85,7 +84,6 @@ def test_dead_node_does_not_fill_its_zone_peer(root, has_trigger, timeout_s):
     )
 
 
-@pytest.mark.known_issue("16.2")
 def test_dead_node_is_replaced_while_added_nodes_are_absent(root, has_trigger, timeout_s):
     cluster = create_cluster(root, "abcabc").start_all()
     cluster.add_nodes("abc" if has_trigger else "ab")
@@ -96,7 +94,6 @@ def test_dead_node_is_replaced_while_added_nodes_are_absent(root, has_trigger, t
     assert wait_for_all_replicas(cluster, timeout_s)
 
 
-@pytest.mark.known_issue("16.3")
 def test_raised_move_limit_does_not_stop_moves(root, has_trigger, timeout_s):
     cluster = create_cluster(root, "aaaa", shard_count=16)
     cluster.set_option(cluster.nodes, "max_moves_per_node", 24 if has_trigger else 2)
@@ -113,7 +110,6 @@ def test_raised_move_limit_does_not_stop_moves(root, has_trigger, timeout_s):
     assert wait_for_all_replicas(cluster, timeout_s, 16)
 
 
-@pytest.mark.known_issue("16.4")
 def test_slow_drain_does_not_delay_the_replacement_of_a_dead_node(root, has_trigger, timeout_s):
     cluster = create_cluster(root, "a" * 8, shard_count=16)
     cluster.set_option(cluster.nodes, "move_rate", "1KiB")
@@ -151,7 +147,6 @@ def test_partition_during_a_move_leaves_each_shard_a_side(root, has_trigger, tim
         cluster.wait_until_healthy()
 
 
-@pytest.mark.known_issue("16.6")
 def test_status_wait_returns_on_an_idle_healthy_cluster(root, has_trigger, timeout_s):
     cluster = start_half_full_cluster(root, "abcabc" if has_trigger else "aaaaaa")
 
@@ -163,7 +158,6 @@ def test_status_wait_returns_on_an_idle_healthy_cluster(root, has_trigger, timeo
     assert result.returncode == 0
 
 
-@pytest.mark.known_issue("16.7")
 def test_voters_return_to_a_zone_that_was_down(root, has_trigger, timeout_s):
     cluster = Cluster(root, "abcabc").start_all()
 
@@ -183,7 +177,6 @@ def test_voters_return_to_a_zone_that_was_down(root, has_trigger, timeout_s):
     assert wait_until(lambda: count_voter_zones() == 3, timeout_s, 1)
 
 
-@pytest.mark.known_issue("16.8")
 def test_node_that_cannot_reach_the_leader_rejoins(root, has_trigger, timeout_s):
     cluster = Cluster(root, "aaaaa").start_all()
     erased_name = cluster.list_control_nodes(None)[0]
@@ -195,7 +188,6 @@ def test_node_that_cannot_reach_the_leader_rejoins(root, has_trigger, timeout_s)
     assert wait_until(lambda: cluster.get_metric(erased_name, "voting_shards"), timeout_s, 1)
 
 
-@pytest.mark.known_issue("16.9")
 def test_short_stop_does_not_count_as_a_death(root, has_trigger):
     cluster = Cluster(root, "aaaaa", ["--replace-after", "60s"]).start_all()
     stopped_name, peer_name = cluster.list_control_nodes(None)
@@ -210,7 +202,6 @@ def test_short_stop_does_not_count_as_a_death(root, has_trigger):
     assert not wait_until(lambda: cluster.list_node_values("shard_count") != counts, 45, 1)
 
 
-@pytest.mark.known_issue("20.11")
 def test_crash_looping_node_is_replaced(root, has_trigger, timeout_s):
     cluster = Cluster(root, "aaaaa", ["--replace-after", "15s"]).start_all()
 
@@ -222,7 +213,6 @@ def test_crash_looping_node_is_replaced(root, has_trigger, timeout_s):
         assert wait_for_all_replicas(cluster, timeout_s)
 
 
-@pytest.mark.known_issue("20.12")
 def test_crash_looping_node_does_not_block_the_replacement_of_another(root, has_trigger, timeout_s):
     cluster = Cluster(root, "a" * 6, ["--replace-after", "15s"]).start_all()
     retire_key_of_node(cluster, "node-5")
@@ -237,7 +227,6 @@ def test_crash_looping_node_does_not_block_the_replacement_of_another(root, has_
         assert wait_for_all_replicas(cluster, timeout_s)
 
 
-@pytest.mark.known_issue("20.13")
 def test_move_to_a_node_with_a_hung_disk_is_cancelled(root, has_trigger, timeout_s):
     cluster = create_cluster(root, "aaaaa").start_all()
     faulty_name, removed_name = cluster.list_control_nodes(None)
@@ -253,7 +242,6 @@ def test_move_to_a_node_with_a_hung_disk_is_cancelled(root, has_trigger, timeout
     assert result.returncode == 0
 
 
-@pytest.mark.known_issue("20.21")
 def test_dead_node_is_replaced_while_a_link_of_the_leader_is_down(root, has_trigger, timeout_s):
     cluster = create_cluster(root, "a" * 6).start_all()
     peer_name, dead_name, _ = cluster.list_control_nodes(None)
@@ -266,7 +254,6 @@ def test_dead_node_is_replaced_while_a_link_of_the_leader_is_down(root, has_trig
     assert wait_for_all_replicas(cluster, timeout_s)
 
 
-@pytest.mark.known_issue("20.22")
 def test_concurrent_drains_leave_enough_nodes(root, has_trigger):
     cluster = Cluster(root, "aaaa", ["--shards", 16]).start_all()
 

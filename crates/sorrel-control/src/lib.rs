@@ -17,6 +17,7 @@ mod key_check;
 mod member;
 mod operator;
 pub mod planner;
+mod proposal_queue;
 mod proposals;
 mod protocol;
 mod raft;
@@ -50,6 +51,7 @@ use self::activity::Activity;
 use self::added_nodes::AddedNodes;
 use self::client::Client;
 use self::member::Member;
+use self::proposal_queue::ProposalQueue;
 use self::raft::{Admission, GroupStore, MemberId};
 use self::rebalancer::Hints;
 use sorrel_relay::map::GroupId;
@@ -121,7 +123,10 @@ pub struct ControlPlane {
     admission_lock: tokio::sync::Mutex<Option<(GroupId, Instant)>>,
     /// Held while this node forms a group.
     formation_lock: tokio::sync::Mutex<()>,
+    /// Held from the check of a drain until its commit.
+    drain_lock: tokio::sync::Mutex<()>,
     hints: Mutex<Hints>,
+    proposal_queue: Mutex<ProposalQueue>,
     /// Signals that `member` was set.
     admitted: tokio::sync::Notify,
     /// Signals that a gateway announces a relay key that is later than all of `key_epochs`.
@@ -158,7 +163,9 @@ impl ControlPlane {
             member: RwLock::new(member),
             admission_lock: Default::default(),
             formation_lock: Default::default(),
+            drain_lock: Default::default(),
             hints: Default::default(),
+            proposal_queue: Default::default(),
             admitted: Default::default(),
             later_key_announced: Default::default(),
             has_write_failed: Default::default(),
@@ -177,6 +184,7 @@ impl ControlPlane {
             never = self.added_nodes.follow_map(self.core.clone()) => match never {},
             error = self.forward_proposals() => error,
             never = self.send_periodic_requests() => match never {},
+            never = self.fetch_queued_proposals() => match never {},
             never = self.manage_voters() => match never {},
             never = self.rebalance_shards() => match never {},
         }

@@ -53,15 +53,6 @@ pub enum OperatorError {
     #[error(transparent)]
     Rejected(#[from] ChangeError),
 
-    /// A shard needs distinct nodes.
-    #[error("node_count={node_count} would be below replication_factor={replication_factor}")]
-    TooFewNodes {
-        /// The active nodes that would remain.
-        node_count: usize,
-        /// Replicas per shard.
-        replication_factor: usize,
-    },
-
     /// So many founders are silent that the cause is probably the network.
     #[error("absent_count={absent_count} of node_count={node_count} founders do not answer")]
     TooManyAbsent {
@@ -126,15 +117,9 @@ impl Operator {
     ) -> Result<(), OperatorError> {
         let map = self.fetch_map().await?;
         check_nodes_exist(&map, node_ids)?;
-        let node_count = (map.list_nodes())
-            .filter(|(id, node)| node.is_active() && !node_ids.contains(id))
-            .count();
-        let replication_factor = map.get_replication_factor();
-        if state == NodeState::Draining && node_count < replication_factor {
-            return Err(OperatorError::TooFewNodes {
-                node_count,
-                replication_factor,
-            });
+        // The leader repeats this check, unless it runs release 0.2.0.
+        if state == NodeState::Draining {
+            map.check_drain(node_ids)?;
         }
         let build_change = |&node_id| MapChange::SetNodeState { node_id, state };
         let outcomes = (self.commit_changes(node_ids.iter().map(build_change).collect())).await?;

@@ -62,8 +62,13 @@ impl ControlPlane {
     }
 
     async fn send_to_leader(&self, request: Request) {
-        self.client
-            .call_leader(&self.core.get_map(), &request)
-            .await;
+        let map = self.core.get_map();
+        if self.client.call_leader(&map, &request).await.is_none() {
+            let changes = match request {
+                Request::Propose(changes) => changes,
+                _ => Vec::new(),
+            };
+            self.queue_at_voters(changes).await;
+        }
     }
 }

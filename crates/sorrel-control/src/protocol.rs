@@ -38,6 +38,11 @@ pub enum Request {
     GetKeyUse,
     /// Answered by `DetailedReport`, without the map. A node of release 0.2.0 closes the link instead.
     GetDetailedReport,
+    /// To a voter, from a node that cannot reach the leader: keep these changes for it. Any batch also
+    /// asks for a survey. A node of release 0.2.0 closes the link instead.
+    QueueProposals(Vec<MapChange>),
+    /// From the leader. Answered by `Proposals`. A node of release 0.2.0 closes the link instead.
+    TakeProposals,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +53,7 @@ pub enum Response {
     Raft(WriteCounts, Box<RaftResponse>),
     KeyUse(KeyUse),
     DetailedReport(Box<Report>, Option<StatusDetails>),
+    Proposals(Vec<Vec<MapChange>>),
 }
 
 /// The result of each proposed change, in order.

@@ -1,5 +1,6 @@
 //! Answers the requests on accepted control links.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sorrel_net::link::{Link, LinkSender};
@@ -10,9 +11,9 @@ use tokio::time::timeout;
 
 use super::ControlPlane;
 use super::client::{IDLE_TIMEOUT, SEND_QUEUE_BYTES, list_targets};
-use super::protocol::{Refusal, Report, Request, Response};
+use super::protocol::{Outcomes, Refusal, Report, Request, Response};
 use super::raft::{MemberId, RaftRequest, WriteCounts, handle_raft_request};
-use sorrel_relay::map::{MapChange, MapVersion};
+use sorrel_relay::map::{MapChange, MapVersion, NodeState};
 
 /// Bounds what a node stores for one gateway. It allows over 200 access tokens.
 const MAX_GATEWAY_QUERY_BYTES: usize = 4096;
@@ -88,11 +89,12 @@ impl ControlPlane {
                 return Ok(Response::KeyUse(self.lock_activity().count_key_use()));
             }
             Request::Propose(changes) => {
-                let leader = self.find_leader().ok_or(Refusal::NotLeader)?;
-                let hints = &self.hints;
-                (hints.lock().expect("not poisoned")).record_proposals(&changes);
-                let outcomes = leader.commit_changes(&self.core, changes).await?;
-                return Ok(Response::Outcomes(outcomes));
+                return Ok(Response::Outcomes(self.commit_proposals(changes).await?));
+            }
+            Request::QueueProposals(_) | Request::TakeProposals => {
+                return self
+                    .answer_queue_request(&request)
+                    .ok_or(Refusal::Unavailable);
             }
             Request::Raft {
                 target,
@@ -114,6 +116,35 @@ impl ControlPlane {
             Request::Recover(recovery) => self.form_group(Some(&recovery)).await?,
         }
         Ok(Response::Done)
+    }
+
+    /// Commits `changes`, unless they drain too many nodes. That check is not part of the state machine,
+    /// whose results must equal those of release 0.2.0 for the same log.
+    pub(super) async fn commit_proposals(
+        &self,
+        changes: Vec<MapChange>,
+    ) -> Result<Outcomes, Refusal> {
+        let leader = self.find_leader().ok_or(Refusal::NotLeader)?;
+        (self.hints.lock().expect("not poisoned")).record_proposals(&changes);
+        let drained_ids = changes.iter().filter_map(|change| match *change {
+            MapChange::SetNodeState {
+                node_id,
+                state: NodeState::Draining,
+            } => Some(node_id),
+            _ => None,
+        });
+        let drained_ids: BTreeSet<_> = drained_ids.collect();
+        if drained_ids.is_empty() {
+            return leader.commit_changes(&self.core, changes).await;
+        }
+        let _guard = self.drain_lock.lock().await;
+        // This applies any drain that a timeout or an earlier leader has left in the log.
+        leader.commit_changes(&self.core, Vec::new()).await?;
+        let map = leader.find_map().ok_or(Refusal::NotLeader)?;
+        match map.check_drain(&drained_ids) {
+            Ok(()) => leader.commit_changes(&self.core, changes).await,
+            Err(error) => Ok(vec![Err(error); changes.len()]),
+        }
     }
 
     async fn build_report(&self, known_version: MapVersion) -> Result<Box<Report>, Refusal> {
@@ -159,7 +190,7 @@ impl ControlPlane {
 fn is_allowed(role: Role, request: &Request) -> bool {
     match (role, request) {
         (Role::Gateway | Role::Notifier, _) => false,
-        (Role::Node(node_id), Request::Propose(changes)) => {
+        (Role::Node(node_id), Request::Propose(changes) | Request::QueueProposals(changes)) => {
             changes.iter().all(|change| match change {
                 MapChange::AddNode(member) => member.node_id == node_id,
                 MapChange::SetIncarnation { node_id: id, .. }

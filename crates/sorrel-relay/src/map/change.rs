@@ -111,9 +111,34 @@ pub enum ChangeError {
     /// The change was applied already, or its precondition no longer holds.
     #[error("the change is obsolete")]
     Obsolete,
+
+    /// A shard needs distinct nodes. Only [`ClusterMap::check_drain`] returns it.
+    #[error("node_count={node_count} would be below replication_factor={replication_factor}")]
+    TooFewNodes {
+        /// The active nodes that would remain.
+        node_count: usize,
+        /// Replicas per shard.
+        replication_factor: usize,
+    },
 }
 
 impl ClusterMap {
+    /// Fails if fewer active nodes than a shard has replicas would remain without `node_ids`.
+    pub fn check_drain(&self, node_ids: &BTreeSet<NodeId>) -> Result<(), ChangeError> {
+        let node_count = (self.list_nodes())
+            .filter(|(id, node)| node.is_active() && !node_ids.contains(id))
+            .count();
+        match self.replication_factor {
+            replication_factor if node_count < replication_factor => {
+                Err(ChangeError::TooFewNodes {
+                    node_count,
+                    replication_factor,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Applies `change` and advances the version, or changes nothing.
     pub fn apply_change(&mut self, change: &MapChange) -> Result<(), ChangeError> {
         let version = MapVersion(self.version.0 + 1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use sorrel_control::{Operator, OperatorError, Refusal};
 use sorrel_relay::MemberConfig;
-use sorrel_relay::map::NodeState;
+use sorrel_relay::map::{ChangeError, NodeState};
 use sorrel_wire::frame::NodeId;
 
 use super::ClusterStatus;
@@ -118,7 +118,9 @@ pub(super) fn explain_error(error: OperatorError) -> anyhow::Error {
         OperatorError::NotNew(_) => {
             "start all nodes, or run `sorrel cluster recover` and name those that are lost"
         }
-        OperatorError::TooFewNodes { .. } => "run `sorrel cluster add-node` first",
+        OperatorError::Rejected(ChangeError::TooFewNodes { .. }) => {
+            "run `sorrel cluster add-node` first"
+        }
         OperatorError::Refused(Refusal::Unreachable(_)) => "start them, or name them as lost too",
         OperatorError::Refused(Refusal::NotLost(_)) => "stop it, or leave it out",
         _ => return error.into(),
