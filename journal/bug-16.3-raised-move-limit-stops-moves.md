@@ -1,13 +1,14 @@
 # 16.3 A raised `max_moves_per_node` stops all moves
 
-Open.
-
 **Found by** a model that tested the operator's tools.
 
 **Symptom.** 0 of 12 replicas of a dead node moved.
 
-**Cause**, read from the source. A node counts as full unless it has room for twice that many mean shards (`planner/schedule.rs`).
+**Cause.** A node counted as full unless it had room for twice that many mean shards.
 
-**Attempt.** None yet.
+**Fix.** The plan reserves the real size of each shard that it assigns, whatever the limit.
 
-**Test.** `test_raised_move_limit_does_not_stop_moves` in `regressions/tests/test_planner.py`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_raised_move_limit_does_not_stop_moves` in `regressions/tests/test_planner.py`, and `restores_redundancy_whenever_possible_and_then_stops_moving`
+in `crates/sorrel-control/tests/planner_faults.rs`.

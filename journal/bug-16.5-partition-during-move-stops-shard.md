@@ -6,8 +6,14 @@ Open.
 
 **Symptom.** 5 to 8 of 16 groups could not send until the partition ended.
 
-**Cause**, read from the source. `FinishCopy` leaves two voters that must both vote, and a move is cancelled only if its target is silent (`map/change.rs`).
+**Cause.** While D replaces C, `FinishCopy` leaves A and B as the only voters until `FinishJoin`. A move was cancelled only if its target was silent.
 
-**Attempt.** None yet.
+**Attempt.** A move without progress is now cancelled after 20 s ([20.13](bug-20.13-stalled-target-blocks-moves.md)). That restores the shard if the control group's majority
+is on the side of C and one voter: `cancels_a_move_whose_voters_a_partition_separates` in `crates/sorrel-simulator/tests/relay_simulation/moves.rs`.
+
+The shard still stops if that majority is with A and D, and D has not pulled from B or C, or if neither side has a majority. B and C cannot learn of the
+cancellation. They cannot continue without it either: once one has answered D, they cannot tell whether D has joined and A and D confirm writes.
+Some message hands the shard from one pair to the other, and a partition can lose it, so no protocol closes the window; Raft's joint consensus has it too.
+B and C could narrow it by agreeing that neither has answered D. That changes the peer protocol, and was not built.
 
 **Test.** `test_partition_during_a_move_leaves_each_shard_a_side` in `regressions/tests/test_planner.py`, an expected failure.

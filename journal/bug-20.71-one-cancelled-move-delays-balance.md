@@ -4,7 +4,7 @@
 
 **Symptom.** After a full node had given up shards, `status` showed planned moves that did not start.
 
-**Cause.** The planner moved some shards back ([16.6](bug-16.6-idle-cluster-does-not-settle.md)), the node briefly passed its watermark and cancelled one, and the
+**Cause.** The planner moved some shards back ([16.6](bug-16.6-idle-cluster-does-not-settle.md), fixed since), the node briefly passed its watermark and cancelled one, and the
 leader then gave it no shard for 600 s.
 
 **Fix.** The delay starts at 15 s, and doubles with each repetition up to 600 s.

@@ -7,6 +7,7 @@ mod durability;
 mod full_disks;
 mod gateways;
 mod imports;
+mod moves;
 mod record_checks;
 mod repair;
 mod restarts;
