@@ -9,6 +9,6 @@ have waited for the hung thread.
 
 **Fix.** A node with a stalled disk or an unregistered incarnation checks every 5 s. A node that has failed exits after 5 s, even if its store has not closed.
 
-**Cost.** None.
+**Cost.** None. The kernel keeps the exited process as a zombie until the hung call returns.
 
 **Test.** `test_replaced_machine_with_hung_fsync_stops_beside_its_successor` in `regressions/tests/test_replaced_machines.py`.

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.faults import stall_fsync
@@ -24,6 +25,13 @@ def move_address(network, name, successor_name):
     prefix = network.build_prefix(successor_name)
     run_ip_commands(f"address add {address}/32 dev uplink", prefix=prefix)
     run_ip_commands(f"route add {address}/32 via {next_hop}")
+
+
+def has_exited(process):
+    """A process cannot be reaped while a thread hangs in the kernel, but its state shows the exit."""
+    return (
+        process.poll() is not None or "State:\tZ" in Path(f"/proc/{process.pid}/status").read_text()
+    )
 
 
 def test_replaced_machine_with_hung_fsync_stops_beside_its_successor(root, has_trigger, timeout_s):
@@ -49,4 +57,4 @@ def test_replaced_machine_with_hung_fsync_stops_beside_its_successor(root, has_t
         f"the successor does not answer as {name}",
     )
 
-    assert wait_until(lambda: old_process.poll() is not None, timeout_s)
+    assert wait_until(lambda: has_exited(old_process), timeout_s)
