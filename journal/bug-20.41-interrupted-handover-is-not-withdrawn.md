@@ -18,7 +18,7 @@ SIGINT fails the call, as a timeout does, which withdraws the handover.
 
 ## Cost
 
-None. After another signal the handover stays until the next process on the directory connects, because a running one cannot tell it from a success.
+None. For other signals, see [20.104](bug-20.104-other-process-withdraws-handover.md).
 
 ## Test
 

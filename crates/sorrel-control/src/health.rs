@@ -104,16 +104,16 @@ fn find_unknown_peer_problem(map: &ClusterMap, reports: &Reports) -> Option<Stri
     })
 }
 
+/// The entry of a status's problems while devices cannot use the relay's key.
+pub const OUTDATED_KEY_PROBLEM: &str = "devices use a later relay key than the nodes have, as after a rebuild from an old backup; \
+     run all steps of `sorrel cluster rotate-key`";
+
 /// Returns a problem if most requests have a later relay key than the nodes. Any client can claim
 /// one, so a few show nothing.
 pub fn find_key_problem(samples: &[KeyUse]) -> Option<String> {
     let later_count: u64 = samples.iter().map(|sample| sample.later_key_count).sum();
     let answered_count: u64 = samples.iter().map(|sample| sample.answered_count).sum();
-    (later_count > answered_count).then(|| {
-        "devices use a later relay key than the nodes have, as after a rebuild from an old backup; \
-         run all steps of `sorrel cluster rotate-key`"
-            .to_owned()
-    })
+    (later_count > answered_count).then(|| OUTDATED_KEY_PROBLEM.to_owned())
 }
 
 /// The leader's voters must be those in the map, be enough, and all vote.

@@ -42,6 +42,7 @@ pub use activity::GATEWAY_REPORT_LIFETIME;
 pub use added_nodes::save_added_nodes;
 pub use core_port::{CoreHandle, CorePort, CoreRequest, connect_core};
 pub use duplicate_check::check_address_is_unused;
+pub use health::OUTDATED_KEY_PROBLEM;
 pub use operator::{Operator, OperatorError};
 pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;

@@ -127,6 +127,12 @@ impl Database {
         Ok((self.0.prepare_cached(query)?).exists(params![path.as_str(), content_hash])?)
     }
 
+    pub fn has_change(&self, change: &Change) -> Result<bool> {
+        let query = "SELECT 1 FROM changes WHERE path = ? AND id = ?";
+        let values = params![change.path.as_str(), change.compute_id()?];
+        Ok(self.0.prepare_cached(query)?.exists(values)?)
+    }
+
     /// Returns the heads of `path`, ordered by ID.
     pub fn load_heads(&self, path: &NotePath) -> Result<Vec<Head>> {
         let mut statement = self.0.prepare_cached(

@@ -175,6 +175,15 @@ impl Notebook {
             return self.database.save_file_state(path, &state);
         }
         self.preserve_replaced_version(difference, &state, &heads)?;
+        let creation = Change {
+            path: path.clone(),
+            parents: vec![self.nonce],
+            content: content.clone(),
+        };
+        if !difference.is_known && self.database.has_change(&creation)? {
+            // The directory is a backup, whose original has sent this file.
+            return (self.database).insert_local_change(&creation, difference.modified_ns);
+        }
         // A file that appears where all heads are deletions replaces them.
         let is_recreated = state.head_ids.is_empty() && select_content(&heads).is_none();
         let parents = match is_recreated {

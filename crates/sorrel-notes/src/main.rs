@@ -10,6 +10,7 @@ mod format_tests;
 mod listing;
 mod local_changes;
 mod notebook;
+mod own_ids;
 mod trash;
 
 use std::collections::BTreeMap;
@@ -26,11 +27,12 @@ use sorrel_client::{
     SyncPhase,
 };
 
-use crate::change::Blob;
+use crate::change::{Blob, generate_nonce};
 use crate::database::Database;
 use crate::directory::STATE_DIRECTORY;
 use crate::local_changes::MissingNotePolicy;
 use crate::notebook::Notebook;
+use crate::own_ids::{count_known_own_blobs, is_own_id};
 
 const PAGE_BLOB_COUNT: usize = 500;
 
@@ -106,6 +108,12 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         "--device must not be inside --notes"
     );
     let mut notebook = Notebook::open(&arguments.notes)?;
+    // The edits in a copy of a peer's directory do not repeat those of that peer.
+    if let Some(stored_id) = notebook.database.load_device_id()?
+        && !is_own_id(client, stored_id).await?
+    {
+        notebook.nonce = generate_nonce(Some(client.get_device_id()));
+    }
     let differences = notebook.find_differences(arguments.settle_time)?;
     let differences =
         notebook.handle_missing_notes(differences, arguments.get_missing_note_policy())?;
@@ -247,17 +255,6 @@ async fn find_start_cursor(client: &Client, database: &Database) -> Result<Curso
     let cursor = pruned_cursor.unwrap_or_default();
     database.bind_to_device(device_id, cursor)?;
     Ok(cursor)
-}
-
-/// Returns how many of this device's own blobs `database` covers. A count under another ID is valid
-/// only if this device is a restored copy of that one.
-async fn count_known_own_blobs(client: &Client, database: &Database) -> Result<u64> {
-    let Some((sender, count)) = database.load_last_own_blob_count()? else {
-        return Ok(0);
-    };
-    let is_own_id = sender == client.get_device_id()
-        || (client.get_blob_state(BlobId { sender, seq: 1 }).await?).is_some();
-    Ok(if is_own_id { count } else { 0 })
 }
 
 /// Reads this device's own blobs if it has some that `database` did not count. Then the notes

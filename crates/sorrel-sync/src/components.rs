@@ -138,6 +138,7 @@ impl Components {
         let mut components = Self::default();
         components.reload(context)?;
         components.changes.record_inherited();
+        components.handover.calls.record_inherited();
         // The process that was uploading a status has probably ended.
         for peer_id in components.liveness.iterate_peer_ids() {
             context.timers.expire_if_set(Timer::StatusUpload(peer_id));
@@ -170,6 +171,9 @@ impl Components {
             .session
             .begin_commit(&mut context.timers, &mut context.rng);
         self.store_relay_key(context);
+        if let Some(call_id) = context.handover.get_failed_id() {
+            self.handover.calls.remove_call(call_id);
+        }
         if self.wallet.apply_answer(context.is_refilling, context) {
             for peer_id in self.liveness.iterate_peer_ids() {
                 self.outbox.retry_refused(peer_id);
@@ -348,6 +352,7 @@ impl Components {
         self.reassembly.transfer(database, direction)?;
         self.history.transfer(database, direction)?;
         self.holdings.transfer(database, direction)?;
+        self.handover.calls.transfer(database, direction)?;
         self.outbox.transfer(database, direction)?;
         self.exchange.transfer(database, direction)?;
         self.liveness.transfer(database, direction)?;
@@ -498,7 +503,7 @@ impl Components {
         // An answer without records is complete at once.
         self.send_statuses(group, context)?;
         self.drive_changes(group, context)?;
-        self.claim_handover_barrier(context)
+        self.claim_handover_barrier(group, context)
     }
 
     fn send_transfers(&mut self, group: &Group, context: &mut Context) -> StorageResult {

@@ -104,6 +104,7 @@ pub(crate) enum Singleton {
     PrefixReleases = 131,
     RetiredAnswers = 132,
     ShareFailures = 133,
+    HandoverCalls = 28,
     Recovery = 90,
     ReplayEpoch = 91,
     HeadsEpoch = 92,

@@ -57,6 +57,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         WakeUps,
         HeadRequests,
         UnreportedRestores,
+        HandoverCalls,
         Predecessors,
         CommonSeqs,
         UnconfirmedRejection,
@@ -116,6 +117,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
+        Singleton::HandoverCalls => {
+            Fixtures::assert_samples::<BTreeMap<u64, holders::HandoverCall>>
+        }
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
         Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
         Singleton::ShareFailures => {

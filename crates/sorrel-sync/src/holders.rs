@@ -5,6 +5,7 @@
 //! [`Holders`].
 
 mod handover;
+mod handover_calls;
 mod holdings;
 mod initial_sync;
 
@@ -15,6 +16,9 @@ use rangemap::RangeSet;
 
 pub use self::handover::Handover;
 pub(crate) use self::handover::{HandoverPolls, HandoverSlot};
+#[cfg(test)]
+pub(crate) use self::handover_calls::HandoverCall;
+pub(crate) use self::handover_calls::HandoverCalls;
 use self::holdings::PeerHoldings;
 pub(crate) use self::holdings::{Holdings, build_sender_lag};
 use self::initial_sync::ReportedSeqs;

@@ -103,6 +103,12 @@ pub(crate) const WAKE_REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 /// Time for a woken peer to answer, before the one repetition of its wake-up.
 pub(crate) const WAKE_REPEAT_DELAY: Duration = MINUTE.saturating_mul(5);
 
+/// For this long after a successful handover, no member counts the device as a holder.
+pub(crate) const HANDOVER_VALIDITY: Duration = DAY.saturating_mul(7);
+
+/// A running handover extends its validity this often, because each time costs an fsync.
+pub(crate) const HANDOVER_RENEWAL_INTERVAL: Duration = HOUR;
+
 /// After a failed request to the notifier.
 pub(crate) const NOTIFIER_BACKOFF: BackoffLimits = BackoffLimits {
     first: Duration::from_secs(1),

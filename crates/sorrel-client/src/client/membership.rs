@@ -70,7 +70,7 @@ impl Client {
     ///
     /// Only answers that members give during the call count, so one must sync before it returns. It
     /// serves them meanwhile, through any refusals, and connects if the client is offline. During the
-    /// call, and after a success until the directory is opened again, they do not count this device as
+    /// call, and after a success for 7 days or until it sends again, they do not count this device as
     /// a holder.
     pub async fn wait_until_safe_to_wipe(
         &self,

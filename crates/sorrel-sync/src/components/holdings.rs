@@ -6,7 +6,8 @@ use super::Components;
 use crate::context::Context;
 use crate::database::Database;
 use crate::group::Group;
-use crate::holders::{Holders, Seqs, count_stored_outside};
+use crate::history::History;
+use crate::holders::{HandoverSlot, Holders, Seqs, count_stored_outside};
 use crate::identity::DeviceId;
 use crate::roster::{Change, ChangeId};
 use crate::storage::StorageResult;
@@ -59,9 +60,14 @@ impl Components {
     }
 
     /// Claims the next slot with an empty entry, once a handover needs nothing but that barrier.
-    pub(super) fn claim_handover_barrier(&mut self, context: &mut Context) -> StorageResult {
-        let needs_barrier =
-            |successor_id| self.has_sufficient_answers(successor_id) && self.has_stored_blobs();
+    pub(super) fn claim_handover_barrier(
+        &mut self,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult {
+        let needs_barrier = |successor_id| {
+            self.has_sufficient_answers(successor_id) && has_stored_blobs(&self.history)
+        };
         if !self.handover.has_barrier()
             && self.can_claim_slot(context)
             && context.handover.iterate_successor_ids().any(needs_barrier)
@@ -72,18 +78,18 @@ impl Components {
                 .propose(change, &self.roster, &self.identities, context)?;
             self.follow_log(context)?;
         }
+        let has_blobs = || has_stored_blobs(&self.history);
+        (self.handover).store_call((group, &self.history), has_blobs, context);
         Ok(())
     }
 
     /// Returns whether the answers to this process's handover cover every stored blob, and no earlier
     /// claim can remove a member that has answered.
-    pub fn has_handed_over(&self, successor_id: Option<DeviceId>) -> bool {
-        (self.handover.has_barrier() || !self.has_stored_blobs())
+    pub fn has_handed_over(&self, successor_id: Option<DeviceId>, slot: &HandoverSlot) -> bool {
+        (self.handover.has_barrier() || !has_stored_blobs(&self.history))
+            && (self.get_group())
+                .is_some_and(|group| self.handover.is_binding((group, &self.history), slot))
             && self.has_sufficient_answers(successor_id)
-    }
-
-    fn has_stored_blobs(&self) -> bool {
-        count_stored_outside(&self.history, |_| Seqs::new()) > 0
     }
 
     fn has_sufficient_answers(&self, successor_id: Option<DeviceId>) -> bool {
@@ -93,4 +99,8 @@ impl Components {
             && self.changes.count_pending() == 0
             && (self.build_holders()).count_unsafe(&self.history, successor_id, has_answered) == 0
     }
+}
+
+fn has_stored_blobs(history: &History) -> bool {
+    count_stored_outside(history, |_| Seqs::new()) > 0
 }

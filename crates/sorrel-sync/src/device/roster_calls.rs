@@ -115,8 +115,8 @@ impl<S: Storage> Device<S> {
     }
 
     /// Prepares to wipe this device: after a new drain, it asks each member what it holds. The members
-    /// stop counting this device as a holder, until the result is dropped without a success or the
-    /// storage is opened again. Once the answers suffice for `successor`, it begins a new epoch.
+    /// stop counting this device as a holder, until the result is dropped without a success, or after
+    /// one for 7 days or until the next send. Once the answers suffice for `successor`, it begins a new epoch.
     pub fn start_handover(&mut self, successor: Option<DeviceId>) -> Handover {
         self.request_sync();
         self.components.handover.restart_polls();
@@ -143,7 +143,7 @@ impl<S: Storage> Device<S> {
             }
             let is_safe = matches!(sync_state, SyncState::Synced { .. })
                 && components.history.count_missing_records() == 0
-                && components.has_handed_over(successor);
+                && components.has_handed_over(successor, &context.handover);
             if is_safe {
                 context.handover.record_success();
             }

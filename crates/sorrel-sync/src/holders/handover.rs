@@ -11,12 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use super::{Holders, Holdings};
+use rand::RngExt;
+
+use super::{HandoverCalls, Holders, Holdings};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{BranchId, History};
 use crate::identity::DeviceId;
+use crate::record::{BlobId, MAX_BLOB_BYTES};
 use crate::timers::{Timer, Timers};
 
 /// A running [handover](crate::Device::start_handover). Dropping it cancels one that has not succeeded.
@@ -27,6 +30,8 @@ pub struct Handover(#[expect(dead_code, reason = "only its lifetime matters")] A
 #[derive(Default)]
 pub(crate) struct HandoverSlot {
     running: Weak<()>,
+    /// The ID of the last call in [`HandoverCalls`].
+    call_id: Option<u64>,
     has_succeeded: bool,
     /// The successor of each call that has shared `running`.
     successor_ids: BTreeSet<Option<DeviceId>>,
@@ -39,8 +44,7 @@ pub(crate) struct HandoverPolls {
     subject: Option<(u64, DeviceId)>,
     polls: BTreeMap<DeviceId, Poll>,
     barrier: Barrier,
-    /// This process has ended the handover of an earlier one, or its own.
-    has_retracted: bool,
+    pub calls: HandoverCalls,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -70,6 +74,9 @@ impl HandoverSlot {
     pub fn start_handover(&mut self, successor_id: Option<DeviceId>) -> Handover {
         if self.running.strong_count() == 0 {
             self.successor_ids.clear();
+            if std::mem::take(&mut self.has_succeeded) {
+                self.call_id = None;
+            }
         }
         self.successor_ids.insert(successor_id);
         let token = self.running.upgrade().unwrap_or_default();
@@ -90,6 +97,16 @@ impl HandoverSlot {
 
     pub fn is_active(&self) -> bool {
         self.has_succeeded || self.running.strong_count() > 0
+    }
+
+    /// Returns the ID of the running call, once it has begun to poll.
+    pub fn get_running_id(&self) -> Option<u64> {
+        self.call_id.filter(|_| self.running.strong_count() > 0)
+    }
+
+    /// Returns the ID of the last call if it has ended without a success.
+    pub fn get_failed_id(&self) -> Option<u64> {
+        (self.call_id).filter(|_| self.running.strong_count() == 0 && !self.has_succeeded)
     }
 }
 
@@ -140,21 +157,31 @@ impl HandoverPolls {
         exchange: &mut Exchange,
         context: &mut Context,
     ) {
-        let timers = &mut context.timers;
-        if !context.handover.is_active() {
+        let (slot, timers) = (&mut context.handover, &mut context.timers);
+        if slot.running.strong_count() > 0 {
+            slot.call_id.get_or_insert_with(|| context.rng.random());
+        }
+        let (running_id, is_app) = (
+            slot.get_running_id(),
+            context.max_blob_bytes >= MAX_BLOB_BYTES,
+        );
+        let head = get_own_head(group, history);
+        self.calls
+            .remove_ended(running_id, head, is_app, timers.get_now());
+        let Some(call_id) = running_id else {
             self.subject = None;
-            if !std::mem::replace(&mut self.has_retracted, true) && holdings.is_handing_over() {
+            if self.calls.is_empty() && holdings.is_handing_over() {
                 holdings.set_handing_over(false);
                 for peer_id in group.iterate_peer_ids() {
                     exchange.announce(peer_id, timers);
                 }
             }
             return;
-        }
+        };
         let subject = Some((group.epoch, group.own_id));
-        if self.subject != subject || !holdings.is_handing_over() {
+        if self.subject != subject || !self.calls.contains(call_id) {
             holdings.set_handing_over(true);
-            (self.subject, self.has_retracted) = (subject, false);
+            self.subject = subject;
             let entry_count = history.get_inbox().count_appended();
             let polls = group.iterate_peer_ids().map(|peer_id| {
                 let first_counter = exchange.announce(peer_id, timers);
@@ -174,6 +201,28 @@ impl HandoverPolls {
             self.barrier = Barrier::Unclaimed;
             timers.start(Timer::CustodyPlan, Duration::ZERO);
         }
+    }
+
+    /// Stores the running call. It is binding from the claim of its barrier on, or without `has_blobs`.
+    pub fn store_call(
+        &mut self,
+        (group, history): (&Group, &History),
+        has_blobs: impl FnOnce() -> bool,
+        context: &Context,
+    ) {
+        if let Some(id) = context.handover.get_running_id() {
+            let is_binding = context.handover.has_succeeded
+                || self.barrier != Barrier::Unclaimed
+                || !has_blobs();
+            let binding_head = is_binding.then(|| get_own_head(group, history));
+            (self.calls).renew_call(id, binding_head, context.timers.get_now());
+        }
+    }
+
+    /// Returns whether the other processes know that the running call may succeed.
+    pub fn is_binding(&self, (group, history): (&Group, &History), slot: &HandoverSlot) -> bool {
+        let head = get_own_head(group, history);
+        (slot.get_running_id()).is_some_and(|id| self.calls.is_binding(id, head))
     }
 
     /// Polls the peers again that lack blobs which have arrived since. They acknowledge those to their
@@ -231,5 +280,12 @@ impl HandoverPolls {
 }
 
 fn count_blobs(group: &Group, history: &History) -> u64 {
-    history.get_inbox().count_appended() + history.get_head_seq(BranchId::first(group.own_id))
+    history.get_inbox().count_appended() + get_own_head(group, history).seq
+}
+
+fn get_own_head(group: &Group, history: &History) -> BlobId {
+    BlobId {
+        sender: group.own_id,
+        seq: history.get_head_seq(BranchId::first(group.own_id)),
+    }
 }

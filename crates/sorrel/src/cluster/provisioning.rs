@@ -277,14 +277,14 @@ impl Layout {
     /// Sets the keys that depend on the lists of nodes and gateways.
     pub fn update_gateway_configs(&self) -> Result<()> {
         let gateway_count = self.get_gateway_count();
-        let template = self.load_gateway_config()?.aperture;
         let seed_lists = self.list_seed_lists(gateway_count)?;
         let gateways = Vec::from_iter(self.summary.gateways.iter().enumerate());
         write_in_parallel(&gateways, |&(index, gateway)| {
+            let config: GatewayConfig = load_toml(&self.get_config_file(gateway.get_process_id()))?;
             let aperture = Aperture {
                 gateway_index: index.try_into()?,
                 gateway_count: u32::try_from(gateway_count)?.try_into()?,
-                ..template
+                ..config.aperture
             };
             let settings = toml::Table::from_iter([
                 ("gateway_id".to_owned(), gateway.gateway_id.into()),

@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use sorrel_control::OUTDATED_KEY_PROBLEM;
 use sorrel_net::AccessToken;
 
 use super::gateways::check_gateways;
@@ -102,6 +103,9 @@ pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String>
     let newest_key = keys.last().context("relay_keys is empty")?.clone();
     match step {
         KeyStep::Start => {
+            if keys.len() > 1 && is_key_outdated(layout, newest_key.key_epoch).await? {
+                keys.retain(|key| key.key_epoch == secrets.announced_key_epoch);
+            }
             if keys.len() < 2 {
                 keys.push(generate_relay_key(get_next_key_epoch(
                     newest_key.key_epoch,
@@ -140,6 +144,14 @@ pub(super) async fn rotate_key(layout: &Layout, step: KeyStep) -> Result<String>
             Ok(RESTART_NODES.to_owned())
         }
     }
+}
+
+/// Returns whether the running nodes have `key_epoch`, and devices a later one. The directory is then a
+/// backup from the middle of an earlier rotation.
+async fn is_key_outdated(layout: &Layout, key_epoch: u32) -> Result<bool> {
+    let status = layout.build_operator()?.query_status().await;
+    let has_key = (status.nodes.iter()).any(|node| node.key_epochs.contains(&key_epoch));
+    Ok(has_key && (status.problems.iter()).any(|problem| problem == OUTDATED_KEY_PROBLEM))
 }
 
 /// Devices accept only a key with a higher epoch than any that they have seen. A counter would repeat

@@ -157,14 +157,18 @@ impl Layout {
         }
         self.summary.set_gateways(gateways);
         let configs = self.load_gateway_configs()?.into_iter();
-        let mut addresses =
-            BTreeSet::from_iter(configs.filter_map(|(_, config)| config.notifier_address));
+        let mut addresses = BTreeSet::from_iter(configs.map(|(_, config)| config.notifier_address));
         ensure!(
             addresses.len() <= 1,
-            "the gateways' files have different values of notifier_address: {addresses:?}; set the \
-             current one in each gateway-N/config.toml"
+            "the gateways' files have different values of notifier_address: {:?}; set the \
+             current one in each gateway-N/config.toml",
+            Vec::from_iter(
+                addresses
+                    .iter()
+                    .map(|address| address.as_deref().unwrap_or("none"))
+            )
         );
-        let notifier_address = addresses.pop_first();
+        let notifier_address = addresses.pop_first().flatten();
         self.summary.notifier_address = notifier_address.map(|text| text.parse()).transpose()?;
         for id in self.list_process_ids() {
             self.load_addresses(id).with_context(|| match id {

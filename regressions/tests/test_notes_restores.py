@@ -1,0 +1,105 @@
+"""The notes app after a restore, or after a copy of a peer's directory."""
+
+import shutil
+
+from harness.cluster import Cluster
+from harness.devices import create_group, sync_devices
+from harness.processes import SORREL, require, run_command
+
+
+def get_notes_directory(device):
+    path = device.directory.with_name(f"{device.name}-notes")
+    path.mkdir(exist_ok=True)
+    return path
+
+
+def sync_notes(device, check=True):
+    options = ["--device", device.directory, "--notes", get_notes_directory(device)]
+    return run_command(SORREL.with_name("sorrel-notes"), *options, "--settle-time=0s", check=check)
+
+
+def write_note(device, name, text):
+    (get_notes_directory(device) / name).write_text(text)
+
+
+def read_notes(device):
+    paths = get_notes_directory(device).iterdir()
+    return {path.name: path.read_text() for path in paths if path.is_file()}
+
+
+def replace_directory(source, target):
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target)
+
+
+def test_notes_backup_that_is_newer_than_device_backup_reports_pruned_changes(root, has_trigger):
+    """Without the trigger, both backups are from the same time."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    old_id = phone.get_id()
+    write_note(phone, "first.md", "1")
+    sync_notes(phone)
+    sync_notes(laptop)
+    replace_directory(phone.directory, root / "device-backup")
+    replace_directory(get_notes_directory(phone), root / "notes-backup")
+    for index in range(3):
+        write_note(phone, f"old-{index}.md", "old")
+    sync_notes(phone)
+    sync_notes(laptop)
+    if has_trigger:
+        replace_directory(get_notes_directory(phone), root / "notes-backup")
+
+    replace_directory(root / "device-backup", phone.directory)
+    sync_devices([phone, laptop], 3)
+    require(phone.get_id() != old_id, "the restore was not detected")
+    phone.remove_device(old_id)
+    write_note(phone, "new.md", "written after the restore")
+    for device in [phone, laptop] * 3:
+        sync_notes(device)
+    phone.run_command("prune")
+
+    replace_directory(root / "notes-backup", get_notes_directory(phone))
+    for device in [phone, laptop, phone]:
+        result = sync_notes(device, check=False)
+
+    assert result.returncode != 0 or read_notes(phone) == read_notes(laptop)
+
+
+def test_edit_in_copy_of_peer_directory_wins_over_deletion(root, has_trigger):
+    """Without the trigger, the copy is synced once before the edit."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    write_note(phone, "todo.md", "open")
+    sync_notes(phone)
+    replace_directory(get_notes_directory(phone), get_notes_directory(laptop))
+    if not has_trigger:
+        sync_notes(laptop)
+    write_note(phone, "todo.md", "done")
+    sync_notes(phone)
+    (get_notes_directory(phone) / "todo.md").unlink()
+    sync_notes(phone)
+
+    write_note(laptop, "todo.md", "done")
+    sync_notes(laptop)
+
+    assert read_notes(laptop) == {"todo.md": "done"}
+
+
+def test_backup_with_new_file_that_was_synced_and_deleted_does_not_recreate_it(root, has_trigger):
+    """Without the trigger, the file is synced before the backup."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    write_note(phone, "kept.md", "1")
+    sync_notes(phone)
+    write_note(phone, "deleted.md", "1")
+    if not has_trigger:
+        sync_notes(phone)
+    replace_directory(get_notes_directory(phone), root / "notes-backup")
+    sync_notes(phone)
+    sync_notes(laptop)
+    (get_notes_directory(laptop) / "deleted.md").unlink()
+    sync_notes(laptop)
+    sync_notes(phone)
+
+    replace_directory(root / "notes-backup", get_notes_directory(phone))
+    sync_notes(phone)
+    sync_notes(laptop)
+
+    assert read_notes(laptop) == {"kept.md": "1"}
