@@ -94,3 +94,35 @@ def test_one_rotation_supersedes_the_keys_that_a_backup_lacks(root, has_trigger)
     Session(laptop)
 
     assert phone.try_send(b"after", 45)
+
+
+def replace_nodes(cluster, old_ids, zones):
+    """Adds one node for each character of `zones`, and removes the nodes `old_ids`."""
+    cluster.start_processes(*cluster.add_nodes(zones))
+    cluster.wait_until_healthy()
+    for name in (f"node-{node_id}" for node_id in old_ids):
+        cluster.run_command("remove", name.removeprefix("node-"))
+        cluster.stop_processes(name)
+    cluster.reload_gateways()
+
+
+def test_restore_completes_after_an_added_node_of_three_is_lost(root, has_trigger):
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    backup = copy_without_data(cluster.directory, root / "backup")
+    replace_nodes(cluster, [0] if has_trigger else [], "a")
+
+    cluster.stop_processes("node-3")
+    require(restore_directory(cluster, backup, cluster.processes).returncode, "refresh succeeded")
+    cluster.run_command(*(["recover", "--lost", 3] if has_trigger else ["remove", 3]))
+
+    assert cluster.run_command("refresh", check=False).returncode == 0
+    address = f"{cluster.network.add_host('node-4')}:7400@a"
+    assert cluster.run_command("add-node", address, check=False).returncode == 0
+
+
+def test_restore_completes_after_all_listed_nodes_were_replaced(root, has_trigger):
+    cluster = Cluster(root, options=["--shards", 8]).start_all()
+    backup = copy_without_data(cluster.directory, root / "backup")
+    replace_nodes(cluster, [0, 1, 2] if has_trigger else [0, 1], "abc")
+
+    assert restore_directory(cluster, backup, cluster.processes).returncode == 0

@@ -35,12 +35,18 @@ impl Components {
         }
     }
 
-    /// Counts a status of `peer_id` as a step of the handover, if that member is still fetching its blobs.
-    pub(super) fn count_handover_step(&self, peer_id: DeviceId, context: &mut Context) {
-        let is_step = self.get_group().is_some_and(|group| {
-            (self.handover).is_behind(peer_id, (group, &self.history), &self.build_holders())
-        });
-        context.counters.repair_steps += u64::from(is_step);
+    /// Counts an applied status of `peer_id` as a step of the handover, if that member has advanced.
+    pub(super) fn count_handover_step(&mut self, peer_id: DeviceId, context: &mut Context) {
+        if let Some(group) =
+            (self.group.as_deref()).filter(|group| group.peers.contains_key(&peer_id))
+            && context.handover.get_running_id().is_some()
+        {
+            let count = self
+                .build_holders()
+                .count_unreceived(&self.history, peer_id);
+            let is_step = (self.handover).record_advance(peer_id, count, (group, &self.history));
+            context.counters.repair_steps += u64::from(is_step);
+        }
     }
 
     /// Counts the blobs that the group could lose through the first queued change.

@@ -64,8 +64,8 @@ impl Components {
             }
             statuses.sort_by_key(|(_, status)| status.counter);
             for (sender, status) in statuses {
-                self.count_handover_step(sender, context);
                 self.apply_status(sender, status, source, context)?;
+                self.count_handover_step(sender, context);
             }
         }
         if !self.is_drained(context) {

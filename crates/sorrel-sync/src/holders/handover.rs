@@ -68,6 +68,8 @@ struct Poll {
     first_blob_count: u64,
     /// The number of inbox entries at the last poll.
     entry_count: u64,
+    /// The least number of blobs from before the handover that the peer has lacked.
+    min_lag_count: u64,
 }
 
 impl HandoverSlot {
@@ -194,6 +196,7 @@ impl HandoverPolls {
                         current_counter: first_counter,
                         first_blob_count: count_blobs(group, history),
                         entry_count,
+                        min_lag_count: u64::MAX,
                     },
                 )
             });
@@ -244,18 +247,22 @@ impl HandoverPolls {
         }
     }
 
-    /// Returns whether `peer_id` certainly lacks blobs from before this handover.
-    pub fn is_behind(
-        &self,
+    /// Returns whether `peer_id`, which lacks `unreceived_count` blobs, certainly lacks fewer from before
+    /// this handover than ever.
+    pub fn record_advance(
+        &mut self,
         peer_id: DeviceId,
+        unreceived_count: u64,
         (group, history): (&Group, &History),
-        holders: &Holders,
     ) -> bool {
         let is_current = self.subject == Some((group.epoch, group.own_id));
-        let poll = self.polls.get(&peer_id).filter(|_| is_current);
+        let poll = self.polls.get_mut(&peer_id).filter(|_| is_current);
         poll.is_some_and(|poll| {
             let later_count = count_blobs(group, history).saturating_sub(poll.first_blob_count);
-            holders.count_unreceived(history, peer_id) > later_count
+            let lag_count = unreceived_count.saturating_sub(later_count);
+            let has_advanced = lag_count < poll.min_lag_count;
+            poll.min_lag_count = poll.min_lag_count.min(lag_count);
+            has_advanced
         })
     }
 

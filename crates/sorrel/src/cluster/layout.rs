@@ -22,6 +22,8 @@ use sorrel_net::config::{load_toml, save_toml, write_file_atomically};
 use sorrel_net::link::LinkConnector;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, RelayUrl};
+use sorrel_relay::MemberConfig;
+use sorrel_wire::frame::NodeId;
 use toml_edit::{DocumentMut, Item};
 
 use super::files::lock_directory;
@@ -229,7 +231,37 @@ impl Layout {
     pub fn build_operator(&self) -> Result<Operator> {
         let credentials = Credentials::load(&self.get_operator_directory().join(TLS_FILE_NAME))?;
         let connector = LinkConnector::new(&credentials)?;
-        Ok(Operator::new(connector, self.summary.nodes.clone()))
+        let mut seeds = self.summary.nodes.clone();
+        seeds.extend(self.list_unlisted_members()?);
+        Ok(Operator::new(connector, seeds))
+    }
+
+    /// Returns the nodes that were added after `cluster.toml` was backed up, and have been copied back.
+    fn list_unlisted_members(&self) -> Result<Vec<MemberConfig>> {
+        #[derive(Deserialize)]
+        struct Config {
+            member: MemberConfig,
+        }
+        let mut members = Vec::new();
+        for entry in self.get_directory().read_dir()? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix("node-"));
+            if let Some(node_id) = number.and_then(|number| number.parse().ok()).map(NodeId)
+                && node_id >= self.summary.get_next_node_id()
+                && let Ok(Config { member }) = load_toml(&self.get_config_file(node_id.into()))
+            {
+                members.push(member);
+            }
+        }
+        Ok(members)
+    }
+
+    /// Omits a lost node that a restored backup lacks.
+    pub fn list_stored_node_ids(&self) -> Result<Vec<ProcessId>> {
+        let ids = Vec::from_iter(self.select_stored(self.list_node_ids()));
+        ensure!(!ids.is_empty(), "the directory has no node-N");
+        Ok(ids)
     }
 }
 

@@ -159,7 +159,7 @@ impl Layout {
     pub fn create_nodes(&mut self, endpoints: &[Endpoint]) -> Result<Vec<MemberConfig>> {
         self.check_new_ports(endpoints)?;
         self.check_new_directories(endpoints.len(), 0)?;
-        let config = load_toml(&self.get_config_file(self.list_node_ids()[0]))?;
+        let config = load_toml(&self.get_config_file(self.list_stored_node_ids()?[0]))?;
         let secrets = self.load_node_secrets()?;
         let members = self.write_nodes(endpoints, config, &secrets, true)?;
         self.save_nodes()?;
@@ -190,7 +190,7 @@ impl Layout {
         struct Config {
             cluster: ClusterConfig,
         }
-        let ids = self.list_node_ids();
+        let ids = self.list_stored_node_ids()?;
         let config_file = self.get_config_file(ids[0]);
         let Config { mut cluster } = load_toml(&config_file)?;
         cluster.load_founders(&config_file)?;
@@ -345,7 +345,8 @@ impl Layout {
         struct Config {
             cluster: ClusterConfig,
         }
-        let Config { mut cluster } = load_toml(&self.get_config_file(self.list_node_ids()[0]))?;
+        let Config { mut cluster } =
+            load_toml(&self.get_config_file(self.list_stored_node_ids()?[0]))?;
         cluster.nodes.clone_from(&self.summary.nodes);
         // Fewer nodes than replicas have no map.
         let map = ClusterMap::from_config(&cluster).ok();

@@ -68,7 +68,7 @@ impl Layout {
     }
 
     pub fn save_relay_keys(&self, keys: &[RelayKeySeed]) -> Result<()> {
-        for id in self.list_node_ids() {
+        for id in self.list_stored_node_ids()? {
             let directory = self.get_credentials_directory(id);
             let mut credentials = NodeCredentials::load(&directory)?;
             credentials.secrets.relay_keys = keys.to_vec();
@@ -114,7 +114,7 @@ impl Layout {
     }
 
     /// Skips a directory that was deleted before the command that removes its process.
-    fn select_stored(&self, ids: Vec<ProcessId>) -> impl Iterator<Item = ProcessId> {
+    pub fn select_stored(&self, ids: Vec<ProcessId>) -> impl Iterator<Item = ProcessId> {
         (ids.into_iter()).filter(|id| self.get_process_directory(*id).exists())
     }
 

@@ -170,11 +170,16 @@ impl Layout {
         );
         let notifier_address = addresses.pop_first().flatten();
         self.summary.notifier_address = notifier_address.map(|text| text.parse()).transpose()?;
+        let is_lost = |id| matches!(id, ProcessId::Node(node_id) if u32::try_from(node_id).is_ok_and(|node_id| map.is_lost(NodeId(node_id))));
         for id in self.list_process_ids() {
+            if is_lost(id) && !self.get_process_directory(id).exists() {
+                continue;
+            }
             self.load_addresses(id).with_context(|| match id {
                 ProcessId::Node(node_id) => format!(
                     "copy the directory {id} from its machine, or if that is gone, run `sorrel \
-                     cluster remove {node_id}`"
+                     cluster remove {node_id}`, or with too few nodes for that, `sorrel cluster recover \
+                     --lost {node_id}`"
                 ),
                 _ => format!("copy the directory {id} from its machine"),
             })?;
