@@ -370,6 +370,10 @@ impl Layout {
     pub fn check_new_ports(&self, endpoints: &[Endpoint]) -> Result<()> {
         let mut existing = Vec::new();
         for (id, address) in self.list_addresses()? {
+            // A restored backup may lack a lost node.
+            if matches!(id, ProcessId::Node(_)) && !self.get_process_directory(id).exists() {
+                continue;
+            }
             existing.push(Endpoint {
                 address,
                 zone: String::new(),
