@@ -302,7 +302,11 @@ fn fails_and_counts_stalled_sends_at_full_age_when_majority_stays_down() {
     );
 
     let report = harness.read_report("report.json");
-    assert!(report["violations"]["lost"].as_u64().unwrap() > 0);
+    assert_eq!(
+        report["violations"]["overdue"],
+        harness.count_scheduled_sends()
+    );
+    assert_eq!(report["violations"]["lost"], 0);
     assert_eq!(
         report["phases"][0]["confirm_samples"],
         harness.count_scheduled_sends()

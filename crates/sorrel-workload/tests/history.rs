@@ -1,6 +1,6 @@
 //! The history checker detects each kind of violation in hand-made histories.
 
-use sorrel_workload::history::{GroupHistory, Observation, PayloadDigest, Violations};
+use sorrel_workload::history::{GroupHistory, Observation, PayloadDigest, Verdict, Violations};
 
 type Step = Observation<char>;
 
@@ -49,7 +49,7 @@ fn check_history(steps: &[Step]) -> Violations {
     let violations = verdict.violations;
     assert_eq!(
         history.is_complete(),
-        violations.lost + violations.missing_reports == 0
+        violations.lost + violations.overdue + violations.missing_reports == 0
     );
     assert_eq!(verdict.is_clean(), verdict.violation_examples.is_empty());
     violations
@@ -91,9 +91,47 @@ fn accepts_a_loss_report_only_for_unowed_history_or_after_a_removal() {
 }
 
 #[test]
-fn detects_lost_blob() {
+fn counts_a_missing_blob_as_lost_once_a_later_sync_or_a_loss_report_omits_it() {
+    let mut history = GroupHistory::default();
+    let confirm = |seq| Observation::Sent { sender: 'a', seq };
+    for step in [
+        join('a'),
+        join('b'),
+        join('c'),
+        queue(1),
+        queue(2),
+        queue(3),
+        confirm(1),
+    ] {
+        history.record(step);
+    }
+    history.record(Observation::Removed { device: 'c' });
+    let get_counts = |verdict: &Verdict| (verdict.violations.lost, verdict.violations.overdue);
+
+    history.record_sync_start('b');
+    history.record(confirm(2));
+    let mut at_deadline = history.compute_final_verdict();
+    assert_eq!(get_counts(&at_deadline), (0, 3));
+
+    history.record_sync_end('b');
+    assert_eq!(get_counts(&history.compute_final_verdict()), (1, 2));
+    at_deadline.reclassify_overdue(&history.compute_loss_verdict());
+    assert_eq!(get_counts(&at_deadline), (1, 2));
+    assert!(at_deadline.violation_examples[0].starts_with("Lost: recipient='b'"));
+
+    history.record(Observation::LossReported {
+        recipient: 'b',
+        sender: 'a',
+        first_seq: 1,
+        last_seq: 2,
+    });
+    assert_eq!(get_counts(&history.compute_final_verdict()), (2, 1));
+}
+
+#[test]
+fn detects_overdue_blob() {
     let expected = Violations {
-        lost: 1,
+        overdue: 1,
         missing_reports: 1,
         ..Default::default()
     };
@@ -193,7 +231,7 @@ fn owes_added_device_later_blobs_and_permits_history_suffix() {
     for seqs in [&[3][..], &[2, 3], &[1, 2, 3]] {
         assert_eq!(check_added(seqs), Violations::default());
     }
-    assert_eq!(check_added(&[]).lost, 1);
+    assert_eq!(check_added(&[]).overdue, 1);
     assert_eq!(check_added(&[1, 3]).gaps, 1);
     assert_eq!(check_added(&[3, 2]).misordered, 1);
 }
@@ -205,7 +243,7 @@ fn owes_history_on_request() {
             device: 'c',
             is_owed_history: true
         }])
-        .lost,
+        .overdue,
         2
     );
 }
@@ -222,7 +260,7 @@ fn owes_removed_senders_blobs_once_sent_or_received() {
             },
             remove
         ])
-        .lost,
+        .overdue,
         1
     );
     let join_with_history = Observation::Joined {
@@ -230,7 +268,7 @@ fn owes_removed_senders_blobs_once_sent_or_received() {
         is_owed_history: true,
     };
     assert_eq!(
-        check_history(&[join_with_history, remove, receive('b', 1)]).lost,
+        check_history(&[join_with_history, remove, receive('b', 1)]).overdue,
         1
     );
 }

@@ -14,14 +14,14 @@ use sorrel_client::Driver;
 use sorrel_net::device::{ConnectOptions, GatewayConnector};
 use sorrel_sync::{
     ChangeId, Cursor, Device, DeviceConfig, DeviceError, Event, InboxContent, Rejection,
-    RuntimeConfig, Timestamp,
+    RuntimeConfig, SyncState, Timestamp,
 };
 use sorrel_workload::DeviceAddress;
 use sorrel_workload::history::{Observation, PayloadDigest};
 use tokio::sync::Notify;
 
 use super::{
-    group::{DueSend, GroupState, Orders, RosterChange, SharedGroup},
+    group::{DueSend, FinalSync, GroupState, Orders, RosterChange, SharedGroup},
     monitor::MonitorInputs,
     observer::RunObserver,
     session::Session,
@@ -274,6 +274,7 @@ impl App {
         if orders.must_flush_acknowledgments {
             device.flush_acknowledgments();
         }
+        self.start_final_sync(device);
         self.deferred_changes.extend(orders.roster_changes);
         for change in std::mem::take(&mut self.deferred_changes) {
             let result = match &change {
@@ -294,6 +295,16 @@ impl App {
             .sends
             .iter()
             .try_for_each(|send| self.send_blob(device, send))
+    }
+
+    fn start_final_sync(&self, device: &mut Device<CompactStorage>) {
+        let mut group = self.lock_group();
+        let final_sync = &mut group.get_member(self.member).final_sync;
+        if *final_sync == Some(FinalSync::Due) {
+            *final_sync = Some(FinalSync::Started);
+            group.tracker.record_sync_start(self.member);
+            device.request_sync();
+        }
     }
 
     fn send_blob(
@@ -462,6 +473,12 @@ impl App {
         member.set_idle(session.driver.is_idle());
         member.sync_state = Some(session.driver.get_device().get_sync_state());
         member.connection_state = session.driver.get_connection_state().clone();
+        if member.final_sync == Some(FinalSync::Started)
+            && matches!(member.sync_state, Some(SyncState::Synced { .. }))
+        {
+            member.final_sync = None;
+            group.tracker.record_sync_end(self.member);
+        }
         Ok(())
     }
 

@@ -106,6 +106,30 @@ impl Fleet {
         (verdict, errors)
     }
 
+    /// Syncs the groups that lack a blob, until `deadline` or `stop`. The overdue blobs of `verdict`
+    /// that were `sent` and that a completed sync did not bring become lost.
+    pub fn classify_overdue_blobs(
+        &self,
+        verdict: &mut Verdict,
+        deadline: Instant,
+        stop: &CancellationToken,
+    ) {
+        for group in &self.groups {
+            group.lock().unwrap().request_final_syncs();
+        }
+        let mut later = Verdict::default();
+        for group in &self.groups {
+            while group.lock().unwrap().has_final_sync()
+                && Instant::now() < deadline
+                && !stop.is_cancelled()
+            {
+                sleep_until(Instant::now() + DRAIN_POLL_INTERVAL, stop);
+            }
+            later.merge(&group.lock().unwrap().tracker.compute_loss_verdict());
+        }
+        verdict.reclassify_overdue(&later);
+    }
+
     pub fn build_ground_truth(&self, shard_key: &ShardKey) -> GroundTruth {
         let derive_stored_id = |id: &_| shard_key.derive_stored_id(id);
         GroundTruth {

@@ -49,6 +49,7 @@ pub(super) struct MemberState {
     pub failure: Option<String>,
     /// Set once the device is destroyed: the member that removes it and inherits its roster changes.
     pub remover: Option<u16>,
+    pub final_sync: Option<FinalSync>,
     stop_count: u32,
     disconnect_count: u32,
     /// A stop that the task has not seen yet; it counts even if the start has followed already.
@@ -58,6 +59,13 @@ pub(super) struct MemberState {
     clock_offset_ms: u64,
     due_sends: Vec<DueSend>,
     due_roster_changes: Vec<RosterChange>,
+}
+
+/// The state of an unfinished sync after the deadline, which tells lost blobs from overdue ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FinalSync {
+    Due,
+    Started,
 }
 
 /// A send that the schedule has reached.
@@ -239,6 +247,23 @@ impl GroupState {
             member.is_idle = false;
             member.notify.notify_one();
         }
+    }
+
+    /// Makes each online member sync once more if a blob is missing.
+    pub fn request_final_syncs(&mut self) {
+        if !self.tracker.get_history().has_missing_blobs() {
+            return;
+        }
+        for (index, member) in (0..).zip(&mut self.members) {
+            if member.is_available() && member.failure.is_none() && self.tracker.is_member(index) {
+                member.final_sync = Some(FinalSync::Due);
+                member.notify.notify_one();
+            }
+        }
+    }
+
+    pub fn has_final_sync(&self) -> bool {
+        (self.members.iter()).any(|member| member.final_sync.is_some())
     }
 
     /// Gives `change` to `index` or, if that device is destroyed, to its remover or another member.

@@ -61,6 +61,9 @@ const RESERVED_FILE_COUNT: u64 = 256;
 /// A report lists at most this many device errors.
 const MAX_DEVICE_ERROR_COUNT: usize = 20;
 
+/// The longest wait for the syncs that tell lost blobs from overdue ones.
+const FINAL_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Runs the workload and writes the report. A violation is a result, not an error.
 ///
 /// Call it before the process starts any thread, because it may change the CPU affinity.
@@ -180,13 +183,17 @@ pub fn run_observed_workload(
     }
     finished.cancel();
     let is_stopped = stop.is_cancelled();
-    let (verdict, device_errors) = fleet.finish_run(!options.no_drain && !is_stopped);
+    let (mut verdict, device_errors) = fleet.finish_run(!options.no_drain && !is_stopped);
 
     let supervisor = supervision.map(|task| runtime.block_on(task)).transpose()?;
     if let Some(supervisor) = supervisor.as_ref().filter(|_| !options.no_drain) {
         runtime.block_on(supervisor.query_stored_cells(Instant::now()));
     }
     let mut measurements = monitor.finish()?;
+    if verdict.violations.overdue > 0 {
+        let timeout = FINAL_SYNC_TIMEOUT.min(Duration::from_secs_f64(workload.drain_s));
+        fleet.classify_overdue_blobs(&mut verdict, Instant::now() + timeout, &stop);
+    }
     measurements.verdict = verdict;
     fleet.disconnect_all();
     if let (Some(supervisor), Some(directory)) = (supervisor, &options.dir) {

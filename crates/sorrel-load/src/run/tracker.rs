@@ -81,6 +81,14 @@ impl GroupTracker {
         &self.history
     }
 
+    pub fn record_sync_start(&mut self, index: u16) {
+        self.history.record_sync_start(index);
+    }
+
+    pub fn record_sync_end(&mut self, index: u16) {
+        self.history.record_sync_end(index);
+    }
+
     pub fn record_sample(&self, at: Instant, sample: DeviceSample) {
         self.sink.push_sample(at, sample);
     }
@@ -239,11 +247,18 @@ impl GroupTracker {
         for member in &mut self.members {
             member.stop_clocks(&self.sink, now);
         }
-        let mut verdict = if was_drained {
+        self.label_examples(if was_drained {
             self.history.compute_final_verdict()
         } else {
             self.history.get_interim_verdict().clone()
-        };
+        })
+    }
+
+    pub fn compute_loss_verdict(&self) -> Verdict {
+        self.label_examples(self.history.compute_loss_verdict())
+    }
+
+    fn label_examples(&self, mut verdict: Verdict) -> Verdict {
         for example in &mut verdict.violation_examples {
             *example = format!("group {}: {example}", self.sink.group);
         }

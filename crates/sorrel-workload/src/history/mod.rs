@@ -97,6 +97,18 @@ struct Reception {
     highest_seq: u64,
     /// Numbers below `highest_seq` that were skipped. Empty in a correct history.
     skipped_seqs: BTreeSet<u64>,
+    /// The last number that was `sent` when the recipient's latest sync began.
+    sent_before_sync: u64,
+    /// The last number that the recipient has declared received or lost.
+    declared_through: u64,
+}
+
+/// The owed blobs of `sender` that `recipient` has not received.
+struct MissingBlobs<D> {
+    recipient: D,
+    sender: D,
+    lost_count: u64,
+    overdue_count: u64,
 }
 
 impl<D> Default for GroupHistory<D> {
@@ -174,7 +186,30 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
                 if !self.is_loss_possible(recipient, sender, last_seq) {
                     self.verdict.add(ViolationKind::Lost, 1, &observation);
                 }
+                if let Some((recipient, sender)) =
+                    self.find_index(recipient).zip(self.find_index(sender))
+                {
+                    let reception = &mut self.members[recipient].receptions[sender];
+                    reception.declared_through = reception.declared_through.max(last_seq);
+                }
             }
+        }
+    }
+
+    /// Records that the member `device` has requested a sync, which must bring every `sent` blob.
+    pub fn record_sync_start(&mut self, device: D) {
+        let recipient = self.get_index(device);
+        for sender in 0..self.members.len() {
+            self.members[recipient].receptions[sender].sent_before_sync =
+                self.members[sender].sent_through;
+        }
+    }
+
+    /// Records that the member `device` has reported `synced` and read its inbox.
+    pub fn record_sync_end(&mut self, device: D) {
+        let recipient = self.get_index(device);
+        for reception in &mut self.members[recipient].receptions {
+            reception.declared_through = reception.declared_through.max(reception.sent_before_sync);
         }
     }
 
@@ -193,14 +228,20 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
         !self.has_missing_blobs() && self.list_unreported().next().is_none()
     }
 
-    /// Returns the verdict if the history ended now: whatever is still owed counts as lost.
-    pub fn compute_final_verdict(&self) -> Verdict {
+    /// Returns the interim verdict plus the owed blobs that are lost.
+    pub fn compute_loss_verdict(&self) -> Verdict {
         let mut verdict = self.verdict.clone();
-        for (recipient, sender, missing_count) in self.list_missing() {
-            let detail = format_args!(
-                "recipient={recipient:?} lacks {missing_count} blobs of sender={sender:?}"
-            );
-            verdict.add(ViolationKind::Lost, missing_count, &detail);
+        for missing in self.list_missing() {
+            missing.add_violations(&mut verdict, ViolationKind::Lost, missing.lost_count);
+        }
+        verdict
+    }
+
+    /// Returns the verdict if the history ended now: whatever is still owed is lost or overdue.
+    pub fn compute_final_verdict(&self) -> Verdict {
+        let mut verdict = self.compute_loss_verdict();
+        for missing in self.list_missing() {
+            missing.add_violations(&mut verdict, ViolationKind::Overdue, missing.overdue_count);
         }
         for (sender, blob_count) in self.list_unreported() {
             let detail =
@@ -283,8 +324,7 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             })
     }
 
-    /// Lists (recipient, sender, number of owed blobs not received).
-    fn list_missing(&self) -> impl Iterator<Item = (D, D, u64)> {
+    fn list_missing(&self) -> impl Iterator<Item = MissingBlobs<D>> {
         self.members
             .iter()
             .enumerate()
@@ -298,8 +338,16 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
                     sender.count_blobs()
                 };
                 self.list_recipients(index).filter_map(move |recipient| {
-                    let missing_count = recipient.receptions[index].count_missing(last_owed_seq);
-                    (missing_count > 0).then_some((recipient.device, sender.device, missing_count))
+                    let reception = &recipient.receptions[index];
+                    let missing_count = reception.count_missing(last_owed_seq);
+                    let passed_seq = reception.highest_seq.max(reception.declared_through);
+                    let lost_count = reception.count_missing(last_owed_seq.min(passed_seq));
+                    (missing_count > 0).then_some(MissingBlobs {
+                        recipient: recipient.device,
+                        sender: sender.device,
+                        lost_count,
+                        overdue_count: missing_count - lost_count,
+                    })
                 })
             })
     }
@@ -343,6 +391,19 @@ impl<D> Member<D> {
     }
 }
 
+impl<D: Debug> MissingBlobs<D> {
+    fn add_violations(&self, verdict: &mut Verdict, kind: ViolationKind, count: u64) {
+        if count > 0 {
+            let Self {
+                recipient, sender, ..
+            } = self;
+            let detail =
+                format_args!("recipient={recipient:?} lacks {count} blobs of sender={sender:?}");
+            verdict.add(kind, count, &detail);
+        }
+    }
+}
+
 impl Reception {
     fn new(first_owed_seq: u64) -> Self {
         Self {
@@ -350,6 +411,8 @@ impl Reception {
             first_seq: 0,
             highest_seq: 0,
             skipped_seqs: BTreeSet::new(),
+            sent_before_sync: 0,
+            declared_through: 0,
         }
     }
 

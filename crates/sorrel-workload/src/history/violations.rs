@@ -12,6 +12,7 @@ const MAX_EXAMPLE_COUNT: usize = 20;
 #[allow(missing_docs, reason = "documented on the fields of `Violations`")]
 pub enum ViolationKind {
     Lost,
+    Overdue,
     Duplicated,
     Misordered,
     Corrupted,
@@ -24,8 +25,12 @@ pub enum ViolationKind {
 /// Violation counts by kind.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violations {
-    /// Owed copies that never reached the recipient's inbox, or were reported lost without a cause.
+    /// Owed copies that the recipient skipped, reported as lost, or lacked after a sync that began
+    /// once they were `sent`; and loss reports without a cause.
     pub lost: u64,
+    /// The other owed copies that had not reached the recipient's inbox at the deadline.
+    #[serde(default)]
+    pub overdue: u64,
     /// Inbox entries for a blob that the device already had.
     pub duplicated: u64,
     /// Inbox entries that followed a later blob of the same sender, and sends numbered out of order.
@@ -52,9 +57,10 @@ pub struct Verdict {
 }
 
 impl Violations {
-    fn list_counts_mut(&mut self) -> [(ViolationKind, &mut u64); 8] {
+    fn list_counts_mut(&mut self) -> [(ViolationKind, &mut u64); 9] {
         [
             (ViolationKind::Lost, &mut self.lost),
+            (ViolationKind::Overdue, &mut self.overdue),
             (ViolationKind::Duplicated, &mut self.duplicated),
             (ViolationKind::Misordered, &mut self.misordered),
             (ViolationKind::Corrupted, &mut self.corrupted),
@@ -65,7 +71,7 @@ impl Violations {
         ]
     }
 
-    fn list_counts(mut self) -> [(ViolationKind, u64); 8] {
+    fn list_counts(mut self) -> [(ViolationKind, u64); 9] {
         self.list_counts_mut().map(|(kind, count)| (kind, *count))
     }
 
@@ -97,6 +103,20 @@ impl Verdict {
         let free_count = MAX_EXAMPLE_COUNT.saturating_sub(self.violation_examples.len());
         self.violation_examples
             .extend(other.violation_examples.iter().take(free_count).cloned());
+    }
+
+    /// Counts as lost the overdue copies that `later`, a later verdict of the same histories, does.
+    pub fn reclassify_overdue(&mut self, later: &Verdict) {
+        let lost_count = later.violations.lost.saturating_sub(self.violations.lost);
+        if lost_count == 0 {
+            return;
+        }
+        self.violations.lost += lost_count;
+        self.violations.overdue = self.violations.overdue.saturating_sub(lost_count);
+        let examples = &mut self.violation_examples;
+        examples.retain(|example| !later.violation_examples.contains(example));
+        examples.splice(..0, later.violation_examples.iter().cloned());
+        examples.truncate(MAX_EXAMPLE_COUNT);
     }
 
     pub(super) fn add(&mut self, kind: ViolationKind, count: u64, detail: &dyn Debug) {
