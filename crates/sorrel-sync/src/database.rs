@@ -105,6 +105,7 @@ pub(crate) enum Singleton {
     RetiredAnswers = 132,
     ShareFailures = 133,
     HandoverCalls = 28,
+    PressuredOwners = 29,
     Recovery = 90,
     ReplayEpoch = 91,
     HeadsEpoch = 92,

@@ -58,6 +58,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         HeadRequests,
         UnreportedRestores,
         HandoverCalls,
+        PressuredOwners,
         Predecessors,
         CommonSeqs,
         UnconfirmedRejection,
@@ -117,6 +118,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
+        Singleton::PressuredOwners => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::HandoverCalls => {
             Fixtures::assert_samples::<BTreeMap<u64, holders::HandoverCall>>
         }

@@ -11,7 +11,7 @@ mod ping_schedule;
 mod slow_link;
 mod upload_window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,8 +83,8 @@ pub(crate) struct Session {
     notifier_responses: BTreeMap<Tag, NotifierResponse>,
     /// The newest epoch of which the relay has reported a sealed mailbox.
     sealed_epoch: Option<u64>,
-    /// The mailboxes whose last update reported pressure or was refused.
-    pressured_mailboxes: BTreeSet<MailboxId>,
+    /// Whether each mailbox's last update reported pressure or was refused.
+    pressured_mailboxes: BTreeMap<MailboxId, bool>,
     has_new_pressure: bool,
     has_urgent_pressure: bool,
     close_reason: Option<CloseReason>,
@@ -117,7 +117,7 @@ impl Session {
             markers: Vec::new(),
             notifier_responses: BTreeMap::new(),
             sealed_epoch: None,
-            pressured_mailboxes: BTreeSet::new(),
+            pressured_mailboxes: BTreeMap::new(),
             has_new_pressure: false,
             has_urgent_pressure: false,
             close_reason: None,
@@ -196,7 +196,12 @@ impl Session {
     }
 
     pub fn is_under_pressure(&self, address: &Address) -> bool {
-        self.pressured_mailboxes.contains(&address.mailbox_id)
+        self.get_pressure(address) == Some(true)
+    }
+
+    /// Returns `None` until an update of this process to that mailbox has been answered.
+    pub fn get_pressure(&self, address: &Address) -> Option<bool> {
+        self.pressured_mailboxes.get(&address.mailbox_id).copied()
     }
 
     /// Returns whether an update since the last commit has reported pressure or was refused.
@@ -505,10 +510,10 @@ impl Session {
             WriteResponse::Sealed => self.sealed_epoch = self.sealed_epoch.max(answer.epoch),
             WriteResponse::Confirmed {
                 is_under_pressure: false,
-            } => drop(self.pressured_mailboxes.remove(&answer.mailbox_id)),
+            } => drop(self.pressured_mailboxes.insert(answer.mailbox_id, false)),
             WriteResponse::Confirmed { .. } | WriteResponse::Refused(_) => {
-                self.has_urgent_pressure |=
-                    self.pressured_mailboxes.insert(answer.mailbox_id) || !is_completed;
+                let previous = self.pressured_mailboxes.insert(answer.mailbox_id, true);
+                self.has_urgent_pressure |= previous != Some(true) || !is_completed;
                 self.has_new_pressure = true;
             }
             _ => {}

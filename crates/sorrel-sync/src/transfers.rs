@@ -35,6 +35,10 @@ pub(crate) struct Transfers {
     stored: Cached<StoredTransfers>,
     retired_answers: Cached<Vec<UnreadAnswer>>,
     partial_messages: Cached<PartialMessages>,
+    /// The recipients whose redeposits have stopped at pressure.
+    pressured_owners: Cached<BTreeSet<DeviceId>>,
+    /// Those of them for which this process has made a status due, to learn whether it lasts.
+    probed_ids: BTreeSet<DeviceId>,
     uploads: BTreeMap<DeviceId, Upload<Label>>,
     /// The last [`Self::send_records`] has left a blob that is too large for this process.
     has_deferred: bool,
@@ -74,8 +78,16 @@ pub(crate) struct Redeposit {
 
 /// What the confirmation of a message means.
 enum Label {
-    Answer { nonce: u64, progress: Progress },
-    Redeposit { id: BranchId, seq: u64 },
+    Answer {
+        nonce: u64,
+        progress: Progress,
+    },
+    /// It is void once another process has changed the redeposit's `after_seq`.
+    Redeposit {
+        id: BranchId,
+        after_seq: u64,
+        seq: u64,
+    },
 }
 
 /// An answer or a redeposit, with its recipient.
@@ -106,12 +118,15 @@ impl Transfers {
             .transfer(database, Singleton::RetiredAnswers, direction)?;
         self.partial_messages
             .transfer(database, Singleton::PartialMessages, direction)?;
+        self.pressured_owners
+            .transfer(database, Singleton::PressuredOwners, direction)?;
         self.stored
             .transfer(database, Singleton::Transfers, direction)
     }
 
     pub fn discard_uploads(&mut self) {
         self.uploads.clear();
+        self.probed_ids.clear();
     }
 
     pub fn is_busy(&self) -> bool {
@@ -261,7 +276,8 @@ impl Transfers {
         through_seq: u64,
     ) {
         let known = self.stored.redeposits.get(&(owner_id, id));
-        if known.is_none_or(|redeposit| redeposit.through_seq < through_seq) {
+        if known.is_none_or(|known| after_seq < known.after_seq || known.through_seq < through_seq)
+        {
             let stored = &mut *self.stored;
             stored.redeposit_count += 1;
             let redeposit = stored
@@ -273,7 +289,13 @@ impl Transfers {
                     through_seq,
                     confirmed_seq: after_seq,
                 });
-            redeposit.through_seq = through_seq;
+            redeposit.through_seq = redeposit.through_seq.max(through_seq);
+            if after_seq < redeposit.after_seq {
+                // The cells that it repeats keep their IDs, so the relay stores them once.
+                redeposit.after_seq = after_seq;
+                redeposit.confirmed_seq = after_seq;
+                self.uploads.remove(&owner_id);
+            }
         }
     }
 
@@ -303,8 +325,10 @@ impl Transfers {
                     Label::Answer { nonce, progress } => self
                         .stored
                         .record_progress(peer_id, nonce, progress, context),
-                    Label::Redeposit { id, seq } => {
-                        if let Some(redeposit) = self.stored.redeposits.get_mut(&(peer_id, id)) {
+                    Label::Redeposit { id, after_seq, seq } => {
+                        if let Some(redeposit) = self.stored.redeposits.get_mut(&(peer_id, id))
+                            && redeposit.after_seq == after_seq
+                        {
                             redeposit.confirmed_seq = redeposit.confirmed_seq.max(seq);
                         }
                     }
@@ -327,6 +351,7 @@ impl Transfers {
         let peer_ids = BTreeSet::from_iter(self.stored.answers.keys().copied().chain(owner_ids));
         self.uploads.retain(|peer_id, _| peer_ids.contains(peer_id));
         self.has_deferred = false;
+        self.record_pressure(inputs.group, context);
         let due_ids = BTreeSet::from_iter(self.iterate_ids().map(TransferId::get_peer_id));
         let max_queued_bytes = context.max_blob_bytes.saturating_mul(MAX_QUEUED_BLOB_COUNT);
         if self.count_queued_bytes() >= max_queued_bytes {
@@ -370,6 +395,26 @@ impl Transfers {
             self.uploads.insert(peer_id, upload);
         }
         Ok(())
+    }
+
+    /// Stores where redeposits have met pressure, since a later process would upload before any report.
+    fn record_pressure(&mut self, group: &Group, context: &mut Context) {
+        let mut owner_ids = BTreeSet::from_iter(self.iterate_ids().filter_map(|id| {
+            matches!(id, TransferId::Redeposit { .. }).then_some(id.get_peer_id())
+        }));
+        owner_ids.retain(|&owner_id| {
+            let pressure = context.session.get_pressure(group.get_address(owner_id));
+            let is_stored = self.pressured_owners.contains(&owner_id);
+            if pressure.is_none() && is_stored && self.probed_ids.insert(owner_id) {
+                context
+                    .timers
+                    .start(Timer::Status(owner_id), Duration::ZERO);
+            }
+            pressure.unwrap_or(is_stored)
+        });
+        if *self.pressured_owners != owner_ids {
+            *self.pressured_owners = owner_ids;
+        }
     }
 
     fn count_queued_bytes(&self) -> usize {
@@ -417,14 +462,17 @@ impl Transfers {
             }
         }
         let redeposits = self.stored.redeposits.iter();
-        for (&(_, id), redeposit) in
-            redeposits.filter(|(key, _)| key.0 == peer_id && !is_under_pressure)
-        {
+        let is_stopped = self.pressured_owners.contains(&peer_id);
+        for (&(_, id), redeposit) in redeposits.filter(|(key, _)| key.0 == peer_id && !is_stopped) {
             let queued_seq = upload
                 .iterate_labels()
                 .rev()
                 .find_map(|label| match *label {
-                    Label::Redeposit { id: queued_id, seq } if queued_id == id => Some(seq),
+                    Label::Redeposit {
+                        id: queued_id,
+                        after_seq,
+                        seq,
+                    } if (queued_id, after_seq) == (id, redeposit.after_seq) => Some(seq),
                     _ => None,
                 });
             let stream = inputs.history.get_stream_of(id);
@@ -453,6 +501,7 @@ impl Transfers {
                     message,
                     Label::Redeposit {
                         id,
+                        after_seq: redeposit.after_seq,
                         seq: record.id.position.seq,
                     },
                 )));

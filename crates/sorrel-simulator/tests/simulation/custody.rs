@@ -244,6 +244,56 @@ fn deposits_the_copies_again_when_one_holder_remains() {
 }
 
 #[test]
+fn extends_a_redeposit_to_earlier_blobs() {
+    let mut simulation = Simulation::from_seed(12);
+    let [author, holder, partial_holder, dormant_device] = simulation.create_group();
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    let mut blobs = send_until_sent(&mut simulation, author, 9);
+    simulation.run_sessions(DAY, 2);
+    simulation.set_presence(partial_holder, Presence::Asleep);
+    blobs.extend(send_until_sent(&mut simulation, author, 1));
+    simulation.run_sessions(10 * DAY, 10);
+    assert_eq!(simulation.count_stored_cells(dormant_device).data_cells, 0);
+
+    simulation.remove_device(author, holder).unwrap();
+    simulation.run_sessions(120 * DAY, 120);
+    simulation.destroy(author);
+    simulation.destroy(partial_holder);
+    assert_inbox_after_waking(&mut simulation, dormant_device, &blobs);
+}
+
+#[test]
+fn stops_a_redeposit_at_pressure_across_restarts() {
+    let mut simulation = build_simulation_with_quota(12, 16_384);
+    let [author, holder, dormant_device] = simulation.create_group();
+    simulation.set_presence(dormant_device, Presence::Asleep);
+    for _ in 0..20 {
+        let blobs = simulation.send_blobs(author, 1, 1_000_000);
+        wait_until_sent(&mut simulation, blobs[0]);
+    }
+    simulation.run_sessions(21 * DAY, 21);
+    simulation.destroy(holder);
+    simulation.run_sessions(120 * DAY, 120);
+    let cell_count = simulation.count_stored_cells(dormant_device).data_cells;
+    assert!(cell_count >= 12_288, "cell_count={cell_count}");
+
+    for _ in 0..10 {
+        simulation.restart(author);
+        simulation.run_for(MINUTE);
+    }
+
+    let cells = simulation.count_stored_cells(dormant_device);
+    assert_eq!(cells.data_cells, cell_count);
+    send_until_sent(&mut simulation, author, 1);
+
+    simulation.set_relay_limits(RelayLimits::default());
+    simulation.restart(author);
+    simulation.run_for(MINUTE);
+    let cells = simulation.count_stored_cells(dormant_device);
+    assert!(cells.data_cells > 20_000, "cell_count={}", cells.data_cells);
+}
+
+#[test]
 fn does_not_count_a_device_as_a_holder_before_it_has_the_blob() {
     let mut simulation = Simulation::from_seed(13);
     let [author, holder, dormant_device] = simulation.create_group();
