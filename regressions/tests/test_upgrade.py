@@ -101,7 +101,6 @@ def test_device_that_upgrades_after_relay_data_loss_stays_in_its_group(
     assert wait_until(lambda: sessions[0].list_blobs() == [b"note"], timeout_s)
 
 
-@pytest.mark.known_issue("10.3")
 def test_blobs_that_a_removal_has_voided_are_reported_as_lost(root, first_release, has_trigger):
     cluster = Cluster(root, options=SMALL_QUOTA, program=first_release).start_all()
     phone, desktop, tablet, laptop = create_group(cluster, "phone desktop tablet laptop")
@@ -118,6 +117,24 @@ def test_blobs_that_a_removal_has_voided_are_reported_as_lost(root, first_releas
     sync_devices([phone, laptop, desktop, tablet], 3)
 
     assert_complete_or_told(laptop, NOTES)
+
+
+def test_pruned_history_is_reported_as_lost_and_own_pruning_is_not(root, first_release):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet = create_group(cluster, "phone tablet")
+    phone.send_blobs(NOTES)
+    sync_devices([tablet, phone], 3)
+    phone.prune_inbox()
+    tablet.prune_inbox()
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone, tablet], 3)
+
+    cluster.upgrade_program()
+    sync_devices([phone, tablet, laptop], 2)
+
+    assert phone.receive_inbox() == tablet.receive_inbox() == (True, [])
+    is_synced, inbox = laptop.receive_inbox()
+    assert is_synced and [event["event"] for event in inbox] == ["lost"]
 
 
 def test_removed_device_that_upgrades_first_does_not_split_the_group(

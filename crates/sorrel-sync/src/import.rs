@@ -13,6 +13,7 @@ mod first_entry;
 mod first_epoch_replay;
 mod formats;
 mod notices;
+mod omissions;
 mod records;
 mod roster;
 mod skipped_log;

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use super::Import;
 use super::backlog::{Backlog, Peer, store_fragments};
 use super::formats::{self as v1, JoinProgress, MembershipState, decode_prefix};
+use super::omissions::Omissions;
 use super::records::ImportedRecord;
 use crate::database::{Database, Direction, Key, PagedScan, Singleton, Table};
 use crate::history::{
@@ -72,8 +73,21 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
 
     convert_indexes(identity.device_id, database)?;
     let mut streams = convert_streams(&mut backlog, core.inbox.count_stored() == 0, database)?;
-    convert_records(identity.device_id, &mut streams, &mut core.inbox, database)?;
-    convert_pending(&mut backlog, &mut streams, &mut core.inbox, database)?;
+    let mut omissions = Omissions::new(identity.device_id, &core.inbox);
+    let inbox = &mut core.inbox;
+    convert_records(
+        identity.device_id,
+        &mut streams,
+        (inbox, &mut omissions),
+        database,
+    )?;
+    convert_pending(
+        &mut backlog,
+        &mut streams,
+        (inbox, &mut omissions),
+        database,
+    )?;
+    omissions.report_losses(inbox, database)?;
     take_table::<()>(v1::REDEPOSIT_TABLE, database)?;
 
     let pruned_seq = streams
@@ -176,7 +190,7 @@ fn convert_streams(
 fn convert_records(
     own_id: DeviceId,
     streams: &mut BTreeMap<DeviceId, Stream>,
-    inbox: &mut InboxBounds,
+    (inbox, omissions): (&mut InboxBounds, &mut Omissions),
     database: &mut Database,
 ) -> StorageResult {
     let mut records = PagedScan::<v1::StoredRecord>::with_prefix(Key::new(Table::Record));
@@ -192,6 +206,10 @@ fn convert_records(
             branch.base = record.header.parent;
         }
         // Version 1 has also stored headers of blobs that the members had pruned.
+        omissions.add_record(
+            id,
+            !record.has_payload() && id.position.seq > branch.pruned_seq,
+        );
         if !record.has_payload() {
             branch.pruned_seq = branch.pruned_seq.max(id.position.seq);
         }
@@ -222,11 +240,13 @@ fn convert_records(
 fn convert_pending(
     backlog: &mut Backlog,
     streams: &mut BTreeMap<DeviceId, Stream>,
-    inbox: &mut InboxBounds,
+    (inbox, omissions): (&mut InboxBounds, &mut Omissions),
     database: &mut Database,
 ) -> StorageResult {
     while let Some((_, old)) = database.take_first::<v1::StoredRecord>(Key::new(Table::Orphan))? {
         if old.is_delivered_or_skipped {
+            // Version 1 has pruned no orphan.
+            omissions.add_record(old.id, old.payload_salt.is_none());
             let stream = streams
                 .entry(old.id.author)
                 .or_insert_with(|| Stream::new(old.id.author));

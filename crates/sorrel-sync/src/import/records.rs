@@ -113,6 +113,9 @@ impl Claims {
 
 /// Moves the valid imported records to `history`, and makes it wait for the other valid ones that the
 /// peers and the removals have named. No cutoff applies to the authors in `uncut_ids`.
+///
+/// A void record may have been `sent`. It counts as missing, so it comes from a member that had accepted
+/// it before the removal, or is reported as lost.
 pub(super) fn apply_records(
     mut claims: Claims,
     uncut_ids: &BTreeSet<DeviceId>,
@@ -140,12 +143,17 @@ pub(super) fn apply_records(
     let is_known = |id: RecordId| roster.get_public_identity(id.author).is_some();
     let is_valid = |id: RecordId| uncut_ids.contains(&id.author) || kept.contains(id);
 
-    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    let (mut batch, mut batch_bytes, mut void_heads) = (Vec::new(), 0, BTreeSet::new());
     let table = Key::new(Table::ImportedRecord);
     while let Some((_, imported)) = context.database.take_first::<ImportedRecord>(table)? {
-        if is_known(imported.record.id) && (imported.is_accepted || is_valid(imported.record.id)) {
+        let id = imported.record.id;
+        if is_known(id) && (imported.is_accepted || is_valid(id)) {
             batch_bytes += imported.payload.len() + size_of::<StoredRecord>();
             batch.push((imported.record, imported.payload));
+        } else if is_known(id) {
+            let position = imported.record.header.parent;
+            void_heads.remove(&RecordId { position, ..id });
+            void_heads.insert(id);
         }
         if batch_bytes >= BATCH_BYTES {
             history.store_records(std::mem::take(&mut batch), roster, context)?;
@@ -153,6 +161,9 @@ pub(super) fn apply_records(
         }
     }
     history.store_records(batch, roster, context)?;
+    for id in void_heads {
+        history.record_claim(id, id.author, false, &mut context.database)?;
+    }
 
     for (id, claim) in claims.iterate() {
         let (sender, is_acknowledged) = (claim.device_id, claim.is_acknowledged);

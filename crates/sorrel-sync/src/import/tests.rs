@@ -201,10 +201,38 @@ fn delivers_only_records_that_removal_keeps() {
         dormant_device.list_blobs_from(removed.device_id),
         ["first", "second"]
     );
+    let (sender, first_seq, last_seq) = (removed.device_id, 3, 3);
+    let report = InboxContent::Lost {
+        sender,
+        first_seq,
+        last_seq,
+    };
+    assert!(dormant_device.list_inbox().contains(&report));
     assert_eq!(
         dormant_device.device.get_sync_state(),
         SyncState::Synced { members: 2 }
     );
+}
+
+#[test]
+fn reports_headers_without_blobs_as_lost() {
+    let [founder, added] = [1, 2].map(create_identity);
+    let report = |first_seq| InboxContent::Lost {
+        sender: founder.device_id,
+        first_seq,
+        last_seq: 5,
+    };
+    for (pruned_seq, expected_inbox) in [
+        (0, vec![report(1)]),
+        (2, vec![report(3), InboxContent::LostHistory]),
+    ] {
+        let mut storage = build_storage(&added, &found_group(&[&founder, &added]), &[]);
+        store_headers(&mut storage, &founder, 5, pruned_seq);
+
+        let mut process = TestRelay::default().open_device(&storage).unwrap();
+
+        assert_eq!(process.list_inbox(), expected_inbox);
+    }
 }
 
 #[test]

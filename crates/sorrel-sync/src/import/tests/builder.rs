@@ -6,17 +6,17 @@ use rand::rngs::StdRng;
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::{MailboxId, codec};
 
-use crate::DEFAULT_RELEASE_AFTER;
-use crate::database::Table;
+use crate::database::{Key, Table};
 use crate::envelope::{CellKey, CellSealer, MessageKind};
 use crate::identity::{Identity, Secret};
-use crate::import::formats::{CORE_TABLE, MembershipState, PEER_TABLE, ROSTER_TABLE};
+use crate::import::formats::{CORE_TABLE, MembershipState, PEER_TABLE, ROSTER_TABLE, STREAM_TABLE};
 use crate::import::roster::{Change, Cutoff, Entry, Roster};
 use crate::outgoing::OutgoingMessage;
 use crate::record::{Position, RecordHeader, compute_payload_hash};
 use crate::session::Address;
 use crate::test_support::{SharedStorage, TestRelay};
 use crate::time::Instant;
+use crate::{DEFAULT_RELEASE_AFTER, Storage};
 
 /// The offset of `progress` in a core whose other fields are zero, and its variant `Joined`.
 const JOINED_PROGRESS: (usize, u8) = (24, 2);
@@ -85,6 +85,30 @@ pub fn build_storage(
     }
     let values = values.into_iter().map(|(key, value)| (key, value.into()));
     SharedStorage::from_entries(values.collect())
+}
+
+/// Applies `record_count` headers of `author` without blobs, of which the app has pruned `pruned_seq`.
+pub fn store_headers(
+    storage: &mut SharedStorage,
+    author: &Identity,
+    record_count: u64,
+    pruned_seq: u64,
+) {
+    let (mut head, payload_hash) = (Position::default(), compute_payload_hash(&[0; 16], b""));
+    for _ in 0..record_count {
+        let (header, position) = sign_record(author, head, b"");
+        let id = header.compute_id(&payload_hash);
+        // No salt, share or secret; the variant `Verified`; branch 0; two flags.
+        let value = codec::encode(&(id, header, payload_hash, [0u8, 0, 0, 2, 0, 0, 0]));
+        let key = Key::new(Table::Record).with_record(id);
+        storage.put(&key, value.into()).unwrap();
+        head = position;
+    }
+    let branch = (None::<()>, head, [0u8; 4], pruned_seq);
+    let value = codec::encode(&(author.device_id, vec![branch], [0u8; 9]));
+    let key = Key::from_table_number(STREAM_TABLE).with_device(author.device_id);
+    storage.put(&key, value.into()).unwrap();
+    storage.commit().unwrap();
 }
 
 pub fn get_initial_mailbox_id(owner: &Identity) -> MailboxId {
