@@ -214,15 +214,16 @@ def test_member_does_not_wait_for_a_removed_device(root, first_release, has_trig
     assert session.wait_for_event("synced", timeout_s)
 
 
-@pytest.mark.known_issue("10.8")
 def test_low_memory_import_stays_within_15_mib(root, first_release, has_trigger):
     cluster = Cluster(root, program=first_release).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
-    phone.send_blobs([os.urandom(16 * MIB if has_trigger else 100) for _ in range(3)])
+    blobs = [os.urandom(16 * MIB if has_trigger else 100) for _ in range(3)]
+    phone.send_blobs(blobs)
 
     cluster.upgrade_program()
 
     assert sync_in_background(laptop.directory, is_low_memory=True)["peak_mib"] <= 15
+    assert decode_blobs(laptop.receive_inbox(10)[1]) == blobs
 
 
 @pytest.mark.known_issue("18.6")

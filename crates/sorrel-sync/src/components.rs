@@ -244,6 +244,13 @@ impl Components {
         if self.membership.is_unwelcomed() && context.session.is_established() {
             return Ok(SyncState::NotInGroup);
         }
+        if let missing @ 1.. = self.import.count_oversized_blobs() {
+            let silent_members = Vec::new();
+            return Ok(SyncState::Waiting {
+                missing,
+                silent_members,
+            });
+        }
         let Some(group) = self
             .group
             .clone()
@@ -336,6 +343,7 @@ impl Components {
     /// while a received message is unassembled.
     pub fn has_deferred_uploads(&self) -> bool {
         self.outbox.has_deferred()
+            || self.import.count_oversized_blobs() > 0
             || self.transfers.has_deferred()
             || self.reassembly.count_unassembled() > 0
     }

@@ -61,6 +61,8 @@ pub(crate) struct Import {
     repeated_generation: Option<u32>,
     backoff: Backoff,
     tokens: TokenSession,
+    /// The blobs of the backlog that are too large for this process.
+    oversized_count: u64,
     agreement: Agreement,
     removal_notice: Option<Requests>,
     pub first_epoch_replay: FirstEpochReplay,
@@ -139,6 +141,14 @@ impl Import {
         self.excluded_ids.contains(&device_id)
     }
 
+    /// Counts the blobs for which the import waits for a process with a higher memory limit.
+    pub fn count_oversized_blobs(&self) -> u64 {
+        match self.stored.generations.is_empty() {
+            true => 0,
+            false => self.oversized_count,
+        }
+    }
+
     pub fn get_awaited_ids(&self) -> &BTreeSet<DeviceId> {
         &self.awaited_ids
     }
@@ -162,12 +172,21 @@ impl Import {
         context: &mut Context,
     ) -> StorageResult<ImportOutcome> {
         let identity = inputs.identities.get_first();
+        if self.count_oversized_blobs() > 0 {
+            return Ok(ImportOutcome::Progressed);
+        }
         if !self.stored.generations.is_empty() {
             let outcome = self.drain_mailboxes(inputs.identities, context)?;
             if !self.stored.generations.is_empty() {
                 return Ok(outcome);
             }
-            (self.get_backlog_mut()).apply(identity, inputs.roster, inputs.history, context)?;
+            self.oversized_count =
+                (self.get_backlog_mut()).apply(identity, inputs.roster, inputs.history, context)?;
+            if self.oversized_count > 0 {
+                // The next process applies the backlog after its drain of this mailbox.
+                self.stored.generations.insert(0);
+                return Ok(outcome);
+            }
         }
         let backlog = self.stored.backlog.as_ref().expect("the import is running");
         if inputs.roster.is_member(identity.device_id) {

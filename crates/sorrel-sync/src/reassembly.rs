@@ -315,7 +315,7 @@ impl MessageBuffer {
 
 impl MessageId {
     /// Returns whether this process may hold the whole message in memory.
-    fn fits(self, context: &Context) -> bool {
+    pub fn fits(self, context: &Context) -> bool {
         // One fragment may be padding, and one the record's header.
         let blob_bytes = usize::from(self.fragment_count).saturating_sub(2) * FRAGMENT_BYTES;
         self.kind == MessageKind::Status || blob_bytes.min(MAX_BLOB_BYTES) <= context.max_blob_bytes

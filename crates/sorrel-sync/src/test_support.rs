@@ -151,6 +151,17 @@ impl TestRelay {
         Device::open(storage.clone(), runtime, START_TIME).map(TestDevice::connect)
     }
 
+    /// Opens a process that assembles no blob above `max_blob_bytes`.
+    pub fn open_limited_device(
+        &mut self,
+        storage: &SharedStorage,
+        max_blob_bytes: usize,
+    ) -> TestDevice {
+        let mut runtime = self.build_runtime_config();
+        runtime.max_assembled_blob_bytes = max_blob_bytes;
+        TestDevice::connect(Device::open(storage.clone(), runtime, START_TIME).unwrap())
+    }
+
     pub fn create_device(&mut self, is_founder: bool) -> TestDevice {
         let create = if is_founder {
             Device::create

@@ -99,17 +99,24 @@ impl Backlog {
     }
 
     /// Applies all that is stored, and empties the import's tables. The mailboxes are drained.
+    ///
+    /// Returns the number of blobs that exceed `max_blob_bytes`. If there are any, it applies only the
+    /// roster, and a process with a higher limit calls it again.
     pub fn apply(
         &mut self,
         identity: &Identity,
         roster: &mut Roster,
         history: &mut History,
         context: &mut Context,
-    ) -> StorageResult {
+    ) -> StorageResult<u64> {
         let mut old_roster = OldRoster::from_stored(std::mem::take(&mut self.entries));
-        self.merge_entries(identity, &mut old_roster, &mut context.database)?;
+        let oversized_count = self.merge_entries(identity, &mut old_roster, context)?
+            + ImportedRecord::count_oversized(context)?;
         self.entries = old_roster.get_entries().to_vec();
         roster.list_imported_devices(self.list_devices(identity.device_id));
+        if oversized_count > 0 {
+            return Ok(oversized_count);
+        }
         for peer in self.peers.values_mut() {
             peer.link_secrets.clear();
         }
@@ -127,22 +134,24 @@ impl Backlog {
             old_roster.is_member(id)
                 || self.accepts_heads_of(id) && old_roster.is_mutually_removed(id)
         }));
-        apply_records(claims, &uncut_ids, (&old_roster, roster), history, context)
+        apply_records(claims, &uncut_ids, (&old_roster, roster), history, context)?;
+        Ok(0)
     }
 
-    /// Merges the arrived roster entries, with those in the cells that they make readable.
+    /// Merges the arrived roster entries, with those in the cells that they make readable. Returns the
+    /// number of messages that exceed `max_blob_bytes`.
     fn merge_entries(
         &mut self,
         identity: &Identity,
         roster: &mut OldRoster,
-        database: &mut Database,
-    ) -> StorageResult {
+        context: &mut Context,
+    ) -> StorageResult<u64> {
         // An entry that a removal in the same backlog voids is never accepted.
         let (own_id, accepted_ids) = (identity.device_id, roster.list_valid_ids());
-        let (mut leaving_ids, mut opened_peer_count) = (Vec::new(), None);
+        let (mut leaving_ids, mut opened_peer_count, mut oversized_count) = (Vec::new(), None, 0);
         while opened_peer_count.replace(self.peers.len()) != Some(self.peers.len()) {
-            self.open_cells(identity, roster, database)?;
-            self.open_messages(own_id, database)?;
+            self.open_cells(identity, roster, &mut context.database)?;
+            oversized_count = self.open_messages(own_id, context)?;
             let candidates = self.take_candidates(roster);
             leaving_ids.extend(roster.merge_backlog(identity, candidates));
             for (device_id, membership) in roster.iterate_devices() {
@@ -158,7 +167,7 @@ impl Backlog {
                 peer.membership_state = MembershipState::Leaving;
             }
         }
-        Ok(())
+        Ok(oversized_count)
     }
 
     fn get_membership_state(&self, device_id: DeviceId) -> Option<MembershipState> {
@@ -256,17 +265,24 @@ impl Backlog {
         store_fragments(groups, &mut self.next_index, database)
     }
 
-    /// Replaces the fragments of each complete message by its contents.
-    fn open_messages(&mut self, own_id: DeviceId, database: &mut Database) -> StorageResult {
+    /// Replaces the fragments of each complete message by its contents. Returns the number of messages
+    /// that exceed `max_blob_bytes`, whose fragments stay.
+    fn open_messages(&mut self, own_id: DeviceId, context: &mut Context) -> StorageResult<u64> {
+        let mut oversized_count = 0;
         let (mut start, end) = (
             Key::new(Table::Fragment),
             Key::new(Table::Fragment).get_prefix_end(),
         );
-        while let Some((key, _)) = database.scan::<Fragments>(start, end, 1)?.pop()
+        while let Some((key, _)) = context.database.scan::<Fragments>(start, end, 1)?.pop()
             && let Some(id) = MessageId::from_fragment_key(&key)
         {
             let prefix = id.get_fragment_prefix();
             start = prefix.get_prefix_end();
+            if id.kind == MessageKind::Original && !id.fits(context) {
+                oversized_count += 1;
+                continue;
+            }
+            let database = &mut context.database;
             let (keys, groups): (Vec<_>, Vec<Fragments>) = database
                 .scan_prefix(prefix, u32::MAX as usize)?
                 .into_iter()
@@ -285,7 +301,7 @@ impl Backlog {
                 BOOTSTRAP_KIND => self.add_bootstrap(decode_prefix(&content).unwrap_or_default()),
             }
         }
-        Ok(())
+        Ok(oversized_count)
     }
 
     /// A member passes on every entry. From anyone else, the only entry taken of a device that is known

@@ -252,10 +252,7 @@ fn convert_pending(
                 .or_insert_with(|| Stream::new(old.id.author));
             apply_delivered_orphan(convert_record(old), stream, inbox, database)?;
         } else if old.payload_salt.is_some() {
-            let payload_key = Key::new(Table::Payload).with_record(old.id);
-            let payload = database.get_required_bytes(payload_key)?;
-            database.delete(payload_key)?;
-            store_pending_record(old, payload, database)?;
+            store_pending_record(old, Bytes::new(), database)?;
         }
     }
     let record_spool = Key::from_table_number(v1::RECORD_SPOOL_TABLE);

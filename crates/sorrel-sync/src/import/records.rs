@@ -13,7 +13,7 @@ use crate::database::{Database, Key, Table};
 use crate::history::{Claim, History, Origin, StoredRecord, Watermarks, take_record};
 use crate::identity::DeviceId;
 use crate::message::RecordCopy;
-use crate::record::RecordId;
+use crate::record::{MAX_BLOB_BYTES, RecordId};
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
@@ -23,6 +23,7 @@ const BATCH_BYTES: usize = 1024 * 1024;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ImportedRecord {
     pub record: StoredRecord,
+    /// Empty for an orphan of version 1, whose blob stays in [`Table::Payload`].
     pub payload: Bytes,
     /// It had arrived before any removal of its author, so it stays valid.
     pub is_accepted: bool,
@@ -74,6 +75,21 @@ impl ImportedRecord {
             imported.save(database)?;
         }
         Ok(())
+    }
+
+    /// Counts the saved records whose blobs exceed `max_blob_bytes`.
+    pub(super) fn count_oversized(context: &mut Context) -> StorageResult<u64> {
+        if context.max_blob_bytes >= MAX_BLOB_BYTES {
+            return Ok(0);
+        }
+        let (mut start, mut oversized_count) = (Key::new(Table::ImportedRecord), 0);
+        let end = start.get_prefix_end();
+        while let Some((key, imported)) = context.database.scan::<Self>(start, end, 1)?.pop() {
+            let blob_bytes = imported.record.header.payload_bytes as usize;
+            oversized_count += u64::from(blob_bytes > context.max_blob_bytes);
+            start = key.get_successor();
+        }
+        Ok(oversized_count)
     }
 
     /// The first copy stays. Accepted orphans are saved before any other.
@@ -146,14 +162,23 @@ pub(super) fn apply_records(
     let (mut batch, mut batch_bytes, mut void_heads) = (Vec::new(), 0, BTreeSet::new());
     let table = Key::new(Table::ImportedRecord);
     while let Some((_, imported)) = context.database.take_first::<ImportedRecord>(table)? {
-        let id = imported.record.id;
+        let (record, database) = (imported.record, &mut context.database);
+        let (id, payload_key) = (record.id, record.get_key(Table::Payload));
+        if history.locate_record(id, database)?.is_some() {
+            continue;
+        }
         if is_known(id) && (imported.is_accepted || is_valid(id)) {
-            batch_bytes += imported.payload.len() + size_of::<StoredRecord>();
-            batch.push((imported.record, imported.payload));
-        } else if is_known(id) {
-            let position = imported.record.header.parent;
+            let payload = match imported.payload.len() == record.header.payload_bytes as usize {
+                true => imported.payload,
+                false => database.get_required_bytes(payload_key)?,
+            };
+            batch_bytes += payload.len() + size_of::<StoredRecord>();
+            batch.push((record, payload));
+        } else {
+            database.delete(payload_key)?;
+            let position = record.header.parent;
             void_heads.remove(&RecordId { position, ..id });
-            void_heads.insert(id);
+            void_heads.extend(is_known(id).then_some(id));
         }
         if batch_bytes >= BATCH_BYTES {
             history.store_records(std::mem::take(&mut batch), roster, context)?;

@@ -334,6 +334,27 @@ fn waits_for_heads_of_member_and_not_of_removed_device() {
 }
 
 #[test]
+fn leaves_backlog_with_oversized_blob_to_process_with_higher_limit() {
+    let ([owner, peer], relay) = ([1, 2].map(create_identity), &mut TestRelay::default());
+    let (entries, large_blob) = (found_group(&[&owner, &peer]), "x".repeat(700_000));
+    let first = upload_record(relay, [&peer, &owner], START, &large_blob);
+    upload_record(relay, [&peer, &owner], first, "small");
+    let storage = build_storage(&owner, &entries, &[]);
+    let mut limited = relay.open_limited_device(&storage, 600_000);
+
+    relay.run_devices(&mut [&mut limited]);
+
+    assert_eq!(limited.list_inbox(), []);
+    let state = limited.device.get_sync_state();
+    assert!(matches!(state, SyncState::Waiting { missing: 1, .. }));
+    let mut unlimited = upgrade_storage(relay, &storage);
+    let expected_blobs = [large_blob, "small".into()];
+    assert_eq!(unlimited.list_blobs_from(peer.device_id), expected_blobs);
+    let mut peer = upgrade_device(relay, &peer, &entries);
+    assert_one_group(relay, &mut [&mut limited, &mut peer]);
+}
+
+#[test]
 fn accepts_no_addition_that_later_readable_cell_voids() {
     let [dormant_device, founder, removed, remover, void] = [1, 2, 3, 4, 5].map(create_identity);
     let relay = &mut TestRelay::default();
