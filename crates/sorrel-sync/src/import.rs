@@ -37,7 +37,7 @@ use self::notices::build_removal_notice;
 pub(crate) use self::{first_entry::FirstEntry, records::ImportedRecord, welcomes::SignedWelcome};
 use crate::changes::Changes;
 use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Singleton};
+use crate::database::{Cached, Database, Direction, Key, Singleton};
 use crate::history::History;
 use crate::identities::Identities;
 use crate::identity::{DeviceId, derive_read_key};
@@ -51,6 +51,8 @@ use crate::timing::FAILURE_BACKOFF;
 #[derive(Default)]
 pub(crate) struct Import {
     stored: Cached<StoredImport>,
+    /// The storage was converted, by this release or an earlier one.
+    is_converted: bool,
     /// While the imported heads are unconfirmed: the peers of version 1 that have not answered.
     awaited_ids: Cached<BTreeSet<DeviceId>>,
     /// See [`Outcome::excluded_ids`].
@@ -94,11 +96,6 @@ pub(crate) enum ImportOutcome {
     ForeignToken,
 }
 
-/// Returns whether the log of `roster` has begun with an import. A new group begins with one member.
-pub(crate) fn is_imported_group(roster: &Roster) -> bool {
-    roster.get_epoch().is_some() && roster.iterate_members_of(0).nth(1).is_some()
-}
-
 impl Import {
     fn new(backlog: Backlog, generations: BTreeSet<u32>) -> Self {
         let stored = Cached::new(StoredImport {
@@ -113,6 +110,10 @@ impl Import {
     }
 
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        if direction == Direction::Load {
+            let core_key = Key::from_table_number(formats::CORE_TABLE);
+            self.is_converted = database.storage.get(&core_key)?.is_some();
+        }
         self.awaited_ids
             .transfer(database, Singleton::AwaitedConfirmations, direction)?;
         self.excluded_ids
@@ -129,6 +130,11 @@ impl Import {
     pub fn has_group(&self) -> bool {
         let backlog = self.stored.backlog.as_ref();
         backlog.is_some_and(|backlog| !backlog.entries.is_empty())
+    }
+
+    /// Returns whether this device has followed an imported epoch 0.
+    pub fn has_first_epoch(&self, roster: &Roster) -> bool {
+        self.is_converted && roster.get_epoch().is_some() && roster.get_first_epoch() == 0
     }
 
     /// Returns whether this device has skipped a first entry, which other members may have followed.

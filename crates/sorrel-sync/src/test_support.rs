@@ -33,6 +33,9 @@ const START_TIME: Timestamp = Timestamp(1000);
 /// Few, so that a drain takes several commits. A large mailbox has larger pushes.
 const MAX_PUSH_CELLS: usize = 2;
 
+/// Most round trips without an expired timer. More are a livelock.
+const MAX_ROUND_COUNT: usize = 20_000;
+
 pub type Entries = Vec<(Vec<u8>, Bytes)>;
 
 /// A storage that several processes open. They must not overlap their transactions.
@@ -202,7 +205,13 @@ impl TestRelay {
     pub fn run_devices(&mut self, devices: &mut [&mut TestDevice]) {
         for _ in 0..30 {
             let mut is_active = true;
+            let mut round_count = 0;
             while std::mem::take(&mut is_active) {
+                round_count += 1;
+                assert!(
+                    round_count < MAX_ROUND_COUNT,
+                    "the devices never become idle"
+                );
                 for device in &mut *devices {
                     is_active |= self.run_commit(device);
                 }

@@ -121,8 +121,21 @@ impl Components {
                 self.liveness.get_inventory_epoch(peer_id) == Some(group.epoch)
                     && !self.repair.is_without_heads(peer_id)
             };
+            // A recovery or a confirmation may last for months, and its end is announced.
+            let can_provide_heads =
+                !self.repair.is_mailbox_lost() && self.import.get_awaited_ids().is_empty();
+            let may_answer_with_heads = |peer_id| {
+                self.liveness.get_inventory_epoch(peer_id) != Some(group.epoch)
+                    || can_provide_heads && !self.recovery.get_recovering_ids().contains(&peer_id)
+            };
             let requests = &mut self.reassembly.head_requests;
-            requests.send_requests(group, has_heads, &mut self.exchange, &mut context.timers);
+            requests.send_requests(
+                group,
+                has_heads,
+                may_answer_with_heads,
+                &mut self.exchange,
+                &mut context.timers,
+            );
         }
         Ok(())
     }

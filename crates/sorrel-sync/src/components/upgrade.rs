@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::history::StoredRecord;
 use crate::identity::DeviceId;
-use crate::import::{NoticeReads, is_imported_group};
+use crate::import::NoticeReads;
 use crate::message::HeadsState;
 use crate::reader::Source;
 use crate::roster::Change;
@@ -28,7 +28,7 @@ impl Components {
     /// Makes the heads unconfirmed if 0.2.0 has imported them, and no peer has sent a full status.
     pub fn migrate_imported_heads(&mut self) {
         let has_inventory = |id| self.liveness.get_inventory_epoch(id).is_some();
-        if is_imported_group(&self.roster)
+        if self.import.has_first_epoch(&self.roster)
             && self.history.has_heads()
             && !self.liveness.iterate_peer_ids().any(has_inventory)
         {
@@ -89,8 +89,8 @@ impl Components {
     }
 
     pub(super) fn schedule_first_epoch_replay(&mut self) {
-        if self.replay.is_recovering() {
-            (self.import.first_epoch_replay).schedule_welcomes(&self.roster);
+        if self.replay.is_recovering() && self.import.has_first_epoch(&self.roster) {
+            (self.import.first_epoch_replay).schedule_welcomes();
         }
     }
 
@@ -102,7 +102,7 @@ impl Components {
         is_new_drain: bool,
         context: &mut Context,
     ) -> StorageResult {
-        if !is_imported_group(&self.roster) {
+        if !self.import.has_first_epoch(&self.roster) {
             return Ok(());
         }
         let silent_ids = group.iterate_peer_ids().filter(|&id| {
@@ -112,7 +112,7 @@ impl Components {
         let (silent_ids, import) = (Vec::from_iter(silent_ids), &mut self.import);
         if !silent_ids.is_empty() && import.notice_reads.is_none() {
             import.notice_reads = Some(NoticeReads::new(silent_ids, &self.roster));
-            (import.first_epoch_replay).check_signal(&self.roster, &mut context.database)?;
+            (import.first_epoch_replay).check_signal(&mut context.database)?;
         }
         if !self.replay.is_recovering() {
             (import.first_epoch_replay).drive(&mut self.roster, &self.identities, context)?;

@@ -6,7 +6,6 @@
 use sorrel_wire::mailbox::{WriteOperation, WriteResponse};
 use sorrel_wire::slot::SlotValue;
 
-use super::is_imported_group;
 use super::welcomes::{OwnWelcome, WelcomeClaims};
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
@@ -42,16 +41,16 @@ impl FirstEpochReplay {
 
     /// Records that the later epochs are being repeated. The welcomes follow, so that a member which
     /// joins through one finds the seals.
-    pub fn schedule_welcomes(&mut self, roster: &Roster) {
+    pub fn schedule_welcomes(&mut self) {
         self.step = None;
-        if !*self.is_due && is_imported_group(roster) {
+        if !*self.is_due {
             *self.is_due = true;
         }
     }
 
     /// Probes whether the members of another epoch 0 have found this one.
-    pub fn check_signal(&mut self, roster: &Roster, database: &mut Database) -> StorageResult {
-        if self.step.is_none() && !*self.is_due && is_imported_group(roster) {
+    pub fn check_signal(&mut self, database: &mut Database) -> StorageResult {
+        if self.step.is_none() && !*self.is_due {
             let address = (Epoch::load(0, database)?.get_slot(SIGNAL_ATTEMPT)).get_address();
             let cell_ids = Vec::new();
             let probe = Requests::new(&address, WriteOperation::Probe { cell_ids });

@@ -4,6 +4,7 @@ pub(crate) mod builder;
 mod confirmation;
 mod first_epoch;
 mod fixtures;
+mod schedules;
 
 use std::collections::BTreeSet;
 
@@ -350,8 +351,9 @@ fn leaves_backlog_with_oversized_blob_to_process_with_higher_limit() {
     let mut unlimited = upgrade_storage(relay, &storage);
     let expected_blobs = [large_blob, "small".into()];
     assert_eq!(unlimited.list_blobs_from(peer.device_id), expected_blobs);
-    let mut peer = upgrade_device(relay, &peer, &entries);
-    assert_one_group(relay, &mut [&mut limited, &mut peer]);
+    relay.run_devices(&mut [&mut limited]);
+    let state = limited.device.get_sync_state();
+    assert!(matches!(state, SyncState::Waiting { missing: 0, .. }));
 }
 
 #[test]

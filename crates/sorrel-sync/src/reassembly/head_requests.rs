@@ -63,11 +63,12 @@ impl HeadRequests {
     /// Makes the statuses due that ask. This device has the heads.
     ///
     /// A peer without heads would conclude from the request that no member has them. Unless
-    /// `has_heads` is true for it, it first gets an ordinary full status.
+    /// `has_heads` is true for it, it first gets an ordinary full status, if `may_answer_with_heads` is.
     pub fn send_requests(
         &mut self,
         group: &Group,
         has_heads: impl Fn(DeviceId) -> bool,
+        may_answer_with_heads: impl Fn(DeviceId) -> bool,
         exchange: &mut Exchange,
         timers: &mut Timers,
     ) {
@@ -82,7 +83,7 @@ impl HeadRequests {
                 let (epoch, counter) = (group.epoch, exchange.announce(peer_id, timers));
                 exchange.poll(peer_id, timers);
                 self.get_request_mut(peer_id).state = RequestState::Sent { epoch, counter };
-            } else if !exchange.is_polled(peer_id) {
+            } else if may_answer_with_heads(peer_id) && !exchange.is_polled(peer_id) {
                 exchange.poll_fully(peer_id, timers);
             }
         }
