@@ -1,6 +1,6 @@
 # 19.1 Collapses and a growing tail under sustained load
 
-Open, and not reproduced as a refusal or a failure to recover.
+Not reproduced as a refusal or a failure to recover, in two attempts. The latency is a [missed target](../docs/performance.md).
 
 **Found by** a model that measured the relay's speed.
 
@@ -9,6 +9,9 @@ from 39 to 205 ms at the first merges ([fleet](fleet.md)).
 
 **Cause.** Unknown.
 
-**Attempt.** Twelve minutes at 4,400 sends/s on three local nodes kept p99 at 24 to 29 ms. Thirty nodes past their first merges, with an overload, were not run.
+**Attempt.** Twelve minutes at 4,400 sends/s on three local nodes kept p99 at 24 to 29 ms.
+Thirty nodes on one busy machine of 32 cores served 16,000 devices of the reference mix: 300 s at 2,000 sends/s, 15 s at 20,000, and 240 s at 2,000.
+None of 1,379,448 sends was refused, and the drain took 14 s without a violation. It left 6,756 of 13 million cells. The overload, which also saturated the generator,
+raised p99 confirmation to 2.9 s; in the last 120 s it was 85 ms. The one store that was inspected had merged all its runs of the first six minutes.
 
 **Test.** None: there is no reproduction, and CI has no timed tests.
