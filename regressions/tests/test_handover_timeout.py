@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import subprocess
 import time
 
 from harness.cluster import Cluster
@@ -15,14 +14,15 @@ async def run_handover(phone, laptop, session):
 
     options = sorrel.ClientOptions(is_low_memory=True)
     client = await sorrel.Client.open(str(laptop.directory), options)
-    handover = subprocess.Popen(phone.build_command("handover", "--timeout=15s"))
+    command = phone.build_command("handover", "--timeout=15s")
+    handover = await asyncio.create_subprocess_exec(*command)
     deadline = time.monotonic() + 90
-    while handover.poll() is None and time.monotonic() < deadline:
+    while handover.returncode is None and time.monotonic() < deadline:
         if session:
             session.send_blob(b"note")
         await asyncio.sleep(2)
     await client.shutdown()
-    return handover.poll()
+    return handover.returncode
 
 
 def test_handover_times_out_beside_waiting_member(root, has_trigger):
