@@ -53,3 +53,10 @@ These remain loose:
 **Test.** In `oracle/tests.rs`, `rejects_a_status_whose_other_holder_is_the_original_that_the_device_has_replaced` and
 `rejects_a_loss_whose_only_cause_is_the_restore_of_a_recipient_that_never_had_the_blob`. In `promise-check/tests/test_rules.py`, four `failure`
 histories, one for `custody` and one for `loss`.
+
+**Weakened checks.** A model that reviewed the changed tests found these:
+
+- `promise-check` does not require a skipped blob (13.1) to arrive although a member holds it. Both `is_skippable` follow the rewritten promise.
+- The test of 20.27 no longer asserts that the mailbox is not refilled.
+- `delivers_only_records_that_removal_keeps` does not check the blobs before the remover upgrades.
+- The oracle's `waived_ids` (13.5) exempts more than the abandoning device.
