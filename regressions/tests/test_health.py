@@ -75,7 +75,6 @@ def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, ti
     assert phone.try_send(b"after", timeout_s)
 
 
-@pytest.mark.known_issue("20.23")
 def test_restored_backup_does_not_print_a_retired_address(root, has_trigger):
     cluster = Cluster(root, options=["--public-address", "retired.invalid:443"]).start_all()
     summary_file = cluster.directory / "cluster.toml"
@@ -84,4 +83,18 @@ def test_restored_backup_does_not_print_a_retired_address(root, has_trigger):
     if has_trigger:
         summary_file.write_bytes(old_summary)
 
-    assert "retired.invalid" not in cluster.run_command("refresh", check=False).stdout
+    assert "retired.invalid" not in cluster.run_command("rotate-token", "start", check=False).stdout
+    assert "current.invalid" in cluster.run_command("refresh", check=False).stdout
+
+
+def test_backup_from_before_add_notifier_is_refused(root, has_trigger):
+    cluster = Cluster(root).start_all()
+    files = [cluster.directory / name for name in ("cluster.toml", "gateway-0/config.toml")]
+    backup = {file: file.read_bytes() for file in files}
+    cluster.run_command("add-notifier", "127.0.0.1:7600")
+    if has_trigger:
+        for file, contents in backup.items():
+            file.write_bytes(contents)
+
+    for command in (["rotate-token", "start"], ["refresh"]):
+        assert ("notifier_address" in cluster.run_command(*command, check=False).stderr) == has_trigger

@@ -27,7 +27,6 @@ def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
     assert not Session(phone).wait_for_event("sent", 240 if has_trigger else 10, key=key)
 
 
-@pytest.mark.known_issue("18.4")
 def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger):
     cluster = Cluster(root, gateway_count=2).start_all()
     phone, _ = create_group(cluster, "phone laptop")
@@ -38,6 +37,24 @@ def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger):
         cluster.reload_gateways()
 
     if has_trigger:
+        cluster.start_processes("gateway-0")
+
+    assert not phone.try_send(b"note", 240 if has_trigger else 10)
+
+
+@pytest.mark.known_issue("18.4")
+def test_listed_gateway_with_an_old_file_does_not_serve_a_revoked_token(root, has_trigger):
+    cluster = Cluster(root).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    config_file = cluster.directory / "gateway-0/config.toml"
+    old_config = config_file.read_bytes()
+    for step in ("start", "finish", "verify"):
+        cluster.run_command("rotate-token", step)
+        cluster.reload_gateways()
+
+    if has_trigger:
+        cluster.stop_processes("gateway-0")
+        config_file.write_bytes(old_config)
         cluster.start_processes("gateway-0")
 
     assert not phone.try_send(b"note", 240 if has_trigger else 10)

@@ -12,6 +12,7 @@ use sorrel_wire::codec::{self, DecodeError};
 use sorrel_wire::frame::NodeId;
 use tokio::time::{Instant, timeout};
 
+use super::DirectoryRecord;
 use super::protocol::{KeyUse, Refusal, Report, Request, Response};
 use sorrel_relay::MemberConfig;
 use sorrel_relay::map::{ClusterMap, MapVersion};
@@ -194,6 +195,27 @@ impl Client {
             _ => None,
         });
         samples.collect()
+    }
+
+    /// Returns the merged record of each of `targets` that has stored `record`.
+    pub async fn merge_record(
+        &self,
+        targets: Vec<Target>,
+        record: &DirectoryRecord,
+    ) -> BTreeMap<NodeId, DirectoryRecord> {
+        let request = &Request::MergeRecord(Box::new(record.clone()));
+        let calls = targets.into_iter().map(|(node_id, address)| async move {
+            match self
+                .call_node((node_id, &address), request, COMMIT_TIMEOUT)
+                .await
+            {
+                Ok(Response::Record(record)) => Some((node_id, *record)),
+                _ => None,
+            }
+        });
+        let records = stream::iter(calls.collect::<Vec<_>>());
+        let records = records.buffer_unordered(MAX_CONCURRENT_QUERIES);
+        records.filter_map(std::future::ready).collect().await
     }
 
     pub fn close_idle_links(&self) {

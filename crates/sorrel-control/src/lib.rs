@@ -8,6 +8,7 @@ mod activity;
 mod added_nodes;
 mod client;
 mod core_port;
+mod directory_record;
 mod disk_check;
 mod duplicate_check;
 mod formation;
@@ -33,7 +34,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use sorrel_net::config::ConfigError;
-use sorrel_net::link::LinkConnector;
+use sorrel_net::link::{Link, LinkConnector};
 use sorrel_net::secrets::NodeSecrets;
 use sorrel_wire::frame::NodeId;
 use tokio::time::{Instant, sleep, timeout};
@@ -41,6 +42,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use activity::GATEWAY_REPORT_LIFETIME;
 pub use added_nodes::save_added_nodes;
 pub use core_port::{CoreHandle, CorePort, CoreRequest, connect_core};
+pub use directory_record::{AddressSetting, DirectoryRecord};
 pub use duplicate_check::check_address_is_unused;
 pub use health::OUTDATED_KEY_PROBLEM;
 pub use operator::{Operator, OperatorError};
@@ -51,6 +53,7 @@ pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
 use self::activity::Activity;
 use self::added_nodes::AddedNodes;
 use self::client::Client;
+use self::directory_record::StoredRecord;
 use self::member::Member;
 use self::proposal_queue::ProposalQueue;
 use self::raft::{Admission, GroupStore, MemberId};
@@ -81,6 +84,10 @@ pub enum ControlError {
     /// A node with an empty disk cannot read its list of added nodes.
     #[error("{0}; copy this file from another node or from the operator's directory")]
     AddedNodes(#[from] ConfigError),
+
+    /// The node cannot read which certificates are revoked.
+    #[error("{0}; copy this file from another node or from the operator's directory")]
+    DirectoryRecord(ConfigError),
 
     /// The node's credentials are from before a rotation of the relay key.
     #[error(
@@ -115,6 +122,7 @@ pub struct ControlPlane {
     config: ControlConfig,
     registration: Option<MemberConfig>,
     added_nodes: Arc<AddedNodes>,
+    directory_record: StoredRecord,
     key_epochs: Vec<u32>,
     state_file: raft::StateFile,
     core: CoreHandle,
@@ -157,6 +165,8 @@ impl ControlPlane {
             config: config.control,
             registration: config.member.clone(),
             added_nodes,
+            directory_record: StoredRecord::load(&config.credentials_directory)
+                .map_err(ControlError::DirectoryRecord)?,
             key_epochs: secrets.relay_keys.iter().map(|key| key.key_epoch).collect(),
             state_file,
             core,
@@ -202,6 +212,12 @@ impl ControlPlane {
     /// replace this node's. The caller must also refuse their incoming links.
     pub fn get_connector(&self) -> &LinkConnector {
         self.client.get_connector()
+    }
+
+    /// Returns whether an operator has revoked the peer's certificate. The caller must then close `link`.
+    pub fn is_link_revoked(&self, link: &Link) -> bool {
+        self.directory_record
+            .is_revoked(link.get_certificate_digest())
     }
 
     /// Returns this node's role in the control group.

@@ -14,7 +14,7 @@ use super::client::{
 use super::formation::{declare_lost, exclude_unwritable_nodes};
 use super::health::find_key_problem;
 use super::protocol::{Outcomes, Recovery, Request, Response};
-use super::{ClusterStatus, Refusal};
+use super::{ClusterStatus, DirectoryRecord, Refusal};
 use sorrel_relay::MemberConfig;
 use sorrel_relay::map::{ChangeError, ClusterMap, MapChange, NodeState};
 
@@ -90,6 +90,24 @@ impl Operator {
             status.healthy = status.problems.is_empty();
         }
         status
+    }
+
+    /// Gives `record` to the nodes that answered for `status`. Returns its union with theirs, and the
+    /// nodes that have not stored it and are not declared lost.
+    pub async fn exchange_record(
+        &self,
+        status: &ClusterStatus,
+        record: &DirectoryRecord,
+    ) -> (DirectoryRecord, Vec<NodeId>) {
+        let nodes = status.nodes.iter().filter(|node| node.status.is_some());
+        let targets = nodes.map(|node| (node.member.node_id, node.member.address.clone()));
+        let records = self.client.merge_record(targets.collect(), record).await;
+        let is_lost = |node_id| status.map.as_ref().is_some_and(|map| map.is_lost(node_id));
+        let mut node_ids = Vec::from_iter(status.nodes.iter().map(|node| node.member.node_id));
+        node_ids.retain(|node_id| !records.contains_key(node_id) && !is_lost(*node_id));
+        let mut union = record.clone();
+        records.into_values().for_each(|record| union.merge(record));
+        (union, node_ids)
     }
 
     /// Adds `members` in one step, so that no shard moves twice. They need not be running yet.

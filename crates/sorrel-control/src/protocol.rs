@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::discovery::GatewayReport;
 use sorrel_wire::frame::NodeId;
 
+use super::DirectoryRecord;
 use super::raft::{Admission, MemberId, RaftRequest, RaftResponse, VoterView, WriteCounts};
 use sorrel_relay::map::{ChangeError, ClusterMap, GroupId, MapChange, MapVersion};
 use sorrel_relay::{MemberConfig, NodeStatus, StatusDetails};
@@ -43,6 +44,8 @@ pub enum Request {
     QueueProposals(Vec<MapChange>),
     /// From the leader. Answered by `Proposals`. A node of release 0.2.0 closes the link instead.
     TakeProposals,
+    /// From an operator. Answered by `Record`, the merged one. A node of release 0.2.0 closes the link instead.
+    MergeRecord(Box<DirectoryRecord>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +57,7 @@ pub enum Response {
     KeyUse(KeyUse),
     DetailedReport(Box<Report>, Option<StatusDetails>),
     Proposals(Vec<Vec<MapChange>>),
+    Record(Box<DirectoryRecord>),
 }
 
 /// The result of each proposed change, in order.

@@ -85,6 +85,10 @@ impl ControlPlane {
                 let details = report.status.details.take();
                 return Ok(Response::DetailedReport(report, details));
             }
+            Request::MergeRecord(record) => {
+                let record = self.directory_record.merge_record(*record).await?;
+                return Ok(Response::Record(Box::new(record)));
+            }
             Request::GetKeyUse => {
                 return Ok(Response::KeyUse(self.lock_activity().count_key_use()));
             }
@@ -200,11 +204,14 @@ fn is_allowed(role: Role, request: &Request) -> bool {
                 _ => false,
             })
         }
-        (Role::Node(_), request) => !matches!(request, Request::Recover(_)),
+        (Role::Node(_), request) => {
+            !matches!(request, Request::Recover(_) | Request::MergeRecord(_))
+        }
         (Role::Operator, request) => matches!(
             request,
             Request::GetReport { .. }
                 | Request::GetKeyUse
+                | Request::MergeRecord(_)
                 | Request::GetDetailedReport
                 | Request::Propose(_)
                 | Request::Recover(_)

@@ -32,7 +32,14 @@ impl Fixtures {
         fixed_values: &[FixedValue],
     ) {
         let create = || format_new_samples::<T>(fixed_values, BTreeSet::new()).into();
-        let text = String::from_utf8(self.read_file(name, create)).unwrap();
+        let mut text = String::from_utf8(self.read_file(name, create)).unwrap();
+        let mut path = self.directory.join(name);
+        // It has the variants that were appended after the release of `name`.
+        let supplement_path = path.with_extension("appended.txt");
+        if supplement_path.try_exists().unwrap() {
+            text += &std::fs::read_to_string(&supplement_path).unwrap();
+            path = supplement_path;
+        }
         let samples = text.split_terminator("\n\n");
         let covered = samples.flat_map(|sample| check_sample::<T>(name, sample));
         let new_samples = format_new_samples::<T>(fixed_values, covered.collect());
@@ -41,7 +48,7 @@ impl Fixtures {
                 self.allows_creation,
                 "fixture={name} lacks these samples; {CREATE_VARIABLE}=1 appends them:\n{new_samples}"
             );
-            let file = File::options().append(true).open(self.directory.join(name));
+            let file = File::options().append(true).open(path);
             file.unwrap().write_all(new_samples.as_bytes()).unwrap();
         }
     }

@@ -7,6 +7,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -179,6 +180,11 @@ impl Credentials {
         self.role
     }
 
+    /// Returns the name under which the certificate can be revoked.
+    pub fn compute_certificate_digest(&self) -> String {
+        compute_digest(&self.certificate)
+    }
+
     /// Returns the value that devices pin.
     pub fn get_trust_anchor(&self) -> TrustAnchor {
         TrustAnchor::from_certificate(&self.ca_certificate)
@@ -219,6 +225,11 @@ impl fmt::Debug for Credentials {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Credentials({})", self.role)
     }
+}
+
+/// Returns the SHA-256 fingerprint, in hexadecimal.
+pub(crate) fn compute_digest(certificate: &CertificateDer<'_>) -> String {
+    data_encoding::HEXLOWER.encode(digest(&SHA256, certificate).as_ref())
 }
 
 fn build_ca_parameters() -> CertificateParams {

@@ -204,9 +204,18 @@ async fn accept_links(
     let mut listener = LinkListener::new(&listener, acceptor, MAX_HANDSHAKE_COUNT);
     let mut links = JoinSet::new();
     let mut logged_ids = BTreeSet::new();
+    let mut logged_digests = BTreeSet::new();
     for link_number in 0.. {
         let link = listener.accept_link().await;
         while links.try_join_next().is_some() {}
+        if control.is_link_revoked(&link) {
+            if logged_digests.insert(link.get_certificate_digest().to_owned()) {
+                tracing::warn!(
+                    "refusing the links of a removed gateway; stop it and erase its directory"
+                );
+            }
+            continue;
+        }
         if let role @ Role::Node(node_id) = link.get_peer_role()
             && control.get_connector().is_excluded(role)
         {

@@ -93,6 +93,7 @@ pub struct LinkAcceptor(TlsAcceptor);
 pub struct Link {
     stream: LinkStream,
     peer_role: Role,
+    certificate_digest: String,
 }
 
 /// The receiving half of a link. Dropping it closes the link at once.
@@ -197,6 +198,11 @@ impl Link {
         self.peer_role
     }
 
+    /// Returns the peer's [`Credentials::compute_certificate_digest`].
+    pub fn get_certificate_digest(&self) -> &str {
+        &self.certificate_digest
+    }
+
     /// Returns whether [`LinkConnector::connect_control`] opened the link.
     pub fn is_control(&self) -> bool {
         self.stream.get_ref().1.alpn_protocol() == Some(&get_control_alpn_protocol())
@@ -235,11 +241,13 @@ impl Link {
         if session.alpn_protocol().is_none() {
             return Err(LinkError::UnsupportedVersion);
         }
-        let peer_role = session
-            .peer_certificates()
-            .and_then(|chain| Role::from_certificate(chain.first()?))
-            .ok_or(LinkError::MissingRole)?;
-        Ok(Self { stream, peer_role })
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.ok_or(LinkError::MissingRole)?;
+        Ok(Self {
+            peer_role: Role::from_certificate(certificate).ok_or(LinkError::MissingRole)?,
+            certificate_digest: crate::credentials::compute_digest(certificate),
+            stream,
+        })
     }
 }
 

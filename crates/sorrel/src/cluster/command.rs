@@ -17,6 +17,7 @@ use super::endpoint::{self, Endpoint, Location};
 use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
 use super::progress::wait_for_status;
 use super::provisioning::{Shape, build_size_settings};
+use super::record::build_next_setting;
 use super::{
     ClusterOptions, ClusterStatus, LocalCluster, ProcessId, gateways, membership, rotation,
 };
@@ -166,7 +167,7 @@ async fn print_status(arguments: StatusArguments) -> Result<()> {
         true => print_line(serde_json::to_string(&status)?)?,
         false => print_line(&status)?,
     }
-    for warning in list_warnings(&layout, &status) {
+    for warning in list_warnings(&layout, &status).await {
         print_note(format_args!("warning: {warning}"));
     }
     ensure!(
@@ -211,6 +212,9 @@ async fn add_notifier(arguments: AddNotifierArguments) -> Result<()> {
     let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
     let endpoint = arguments.notifier.to_endpoint(arguments.metrics.ip);
     layout.create_notifier(&endpoint, &arguments.push_origins)?;
+    let setting = &mut layout.summary.record.notifier_address;
+    *setting = build_next_setting(setting, &[endpoint.address])?;
+    layout.publish_addresses().await?;
     print_note(
         "add the keys of APNs and FCM to notifier/config.toml, copy the directory to its machine, and \
          run `sorrel notifier --config notifier/config.toml` there. Then copy each \
@@ -229,12 +233,15 @@ async fn remove_gateways(arguments: RemoveGatewayArguments) -> Result<()> {
     print_line(layout.get_url())
 }
 
-/// It writes no process's files, so it also works on a directory that `refresh` has yet to update.
+/// It writes no process's settings, so it also works on a directory that `refresh` has yet to update.
 async fn set_public_addresses(arguments: PublicAddressArguments) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&arguments.directory.path).await?;
+    let (record, _) = layout.sync_record().await?;
+    layout.summary.record.public_address =
+        build_next_setting(&record.public_address, &arguments.addresses)?;
     layout.summary.url.gateways = arguments.addresses;
     layout.summary.has_public_address = true;
-    layout.save_summary()?;
+    layout.publish_addresses().await?;
     print_note("devices keep dialing the previous addresses until they get this URL");
     print_line(layout.get_url())
 }
@@ -243,6 +250,7 @@ async fn refresh_directory(directory: DirectoryArgument) -> Result<()> {
     let (mut layout, _lock) = Layout::load_exclusively(&directory.path).await?;
     let map = layout.build_operator()?.fetch_map().await;
     layout.refresh_summary(&*map.map_err(membership::explain_error)?)?;
+    layout.refresh_record().await?;
     check_directory(&layout).await?;
     let secrets = layout.load_shared_secrets()?;
     // Without a running gateway, nothing would show that all their files are outdated.

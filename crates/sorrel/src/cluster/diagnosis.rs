@@ -19,18 +19,18 @@ pub(super) async fn check_directory(layout: &Layout) -> Result<()> {
     if status.map.is_none() {
         print_note("warning: no node answers, so the directory was not compared with the cluster");
     }
-    match find_staleness(layout, &status)? {
+    match find_staleness(layout, &status).await? {
         Some(message) => bail!(message),
         None => Ok(()),
     }
 }
 
 /// Returns what needs an operator's attention, besides the status's own problems.
-pub(super) fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Vec<String> {
+pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Vec<String> {
     let Some(map) = &status.map else {
         return Vec::new();
     };
-    let staleness = find_staleness(layout, status);
+    let staleness = find_staleness(layout, status).await;
     let staleness = staleness.unwrap_or_else(|error| Some(format!("{error:#}")));
     let mut warnings = Vec::from_iter(staleness);
     warnings.extend(list_key_warnings(layout));
@@ -127,7 +127,9 @@ pub(super) fn find_zone_warning(
     })
 }
 
-fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+/// Also gives the directory's record to the nodes that have missed it.
+async fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<String>> {
+    let (record, _) = layout.exchange_record(status).await?;
     let secrets = layout.load_shared_secrets()?;
     let has_current_url = secrets
         .access_tokens
@@ -136,7 +138,8 @@ fn find_staleness(layout: &Layout, status: &ClusterStatus) -> Result<Option<Stri
         .or_else(|| find_gateway_change(layout, &secrets, status))
         .or_else(|| {
             (!has_current_url).then(|| "a gateway-N has revoked the token of its URL".to_owned())
-        });
+        })
+        .or_else(|| layout.find_record_change(&record));
     Ok(change.map(|change| {
         format!(
             "{:?} is older than the cluster: {change}; use the current copy, or copy each node-N \

@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sorrel_control::{GATEWAY_REPORT_LIFETIME, GatewayStatus};
-use sorrel_net::AccessToken;
+use sorrel_net::{AccessToken, Credentials};
 use sorrel_wire::discovery::GatewayReport;
 use tokio::time::sleep;
 
-use super::layout::Layout;
+use super::layout::{Layout, TLS_FILE_NAME};
 use super::progress::get_poll_interval;
+use super::summary::GatewayEntry;
+use crate::output::print_note;
 
 /// By then, the last report of a process that had stopped before has expired.
 const REPORT_TIMEOUT: Duration = GATEWAY_REPORT_LIFETIME.saturating_add(Duration::from_secs(5));
@@ -39,6 +41,17 @@ pub(super) fn remove_gateways(layout: &mut Layout, gateway_ids: &BTreeSet<u32>) 
     );
     (summary.removed_gateway_ids).extend(removed.iter().map(|entry| entry.gateway_id));
     summary.set_gateways(remaining);
+    for id in removed.iter().map(GatewayEntry::get_process_id) {
+        match Credentials::load(&layout.get_process_directory(id).join(TLS_FILE_NAME)) {
+            Ok(credentials) => {
+                let digest = credentials.compute_certificate_digest();
+                layout.summary.removed_certificate_digests.insert(digest);
+            }
+            Err(error) => print_note(format_args!(
+                "warning: the certificate of {id} cannot be revoked, so erase its machine: {error}"
+            )),
+        }
+    }
     layout.save_summary()?;
     layout.update_gateway_configs()
 }

@@ -19,6 +19,7 @@ mod ports;
 mod process;
 mod progress;
 mod provisioning;
+mod record;
 mod rotation;
 mod shared_secrets;
 mod summary;

@@ -182,6 +182,7 @@ impl Layout {
     pub fn save_nodes(&self) -> Result<()> {
         self.save_summary()?;
         self.save_added_nodes()?;
+        self.save_record()?;
         self.update_gateway_configs()
     }
 

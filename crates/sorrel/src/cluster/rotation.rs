@@ -91,6 +91,7 @@ pub(super) async fn rotate_token(layout: &mut Layout, step: TokenStep) -> Result
                     .then(|| format!("still accepts an old token; {RELOAD_GATEWAYS}"))
             })
             .await?;
+            layout.revoke_removed_certificates().await?;
             Ok("every gateway accepts only the token of this URL".to_owned())
         }
     }

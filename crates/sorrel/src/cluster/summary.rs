@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use sorrel_control::DirectoryRecord;
 use sorrel_net::RelayUrl;
 use sorrel_net::relay_url::HostPort;
 use sorrel_relay::MemberConfig;
@@ -26,6 +27,11 @@ pub(super) struct Summary {
     /// They tell a gateway that has missed a rotation from a directory that has.
     #[serde(default)]
     pub revoked_token_digests: Vec<String>,
+    /// The certificates of removed gateways, until `rotate-token verify` revokes them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed_certificate_digests: BTreeSet<String>,
+    #[serde(default)]
+    pub record: DirectoryRecord,
     /// Where the gateways reach the notifier.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub notifier_address: Option<HostPort>,
@@ -54,6 +60,8 @@ impl Summary {
             removed_node_ids: Vec::new(),
             removed_gateway_ids: Vec::new(),
             revoked_token_digests: Vec::new(),
+            removed_certificate_digests: BTreeSet::new(),
+            record: DirectoryRecord::default(),
             notifier_address: None,
             nodes: Vec::new(),
             gateways: Vec::new(),

@@ -1,0 +1,149 @@
+//! The decisions of an operator's directory that no process's configuration shows.
+//!
+//! Each node keeps a copy outside its data directory. It refuses the revoked certificates, and exposes a
+//! backup of the directory that lacks a decision. Copies only grow, so they merge in any order.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use serde::{Deserialize, Serialize};
+use sorrel_net::config::{ConfigError, load_toml, save_toml};
+
+use super::Refusal;
+
+const FILE_NAME: &str = "directory-record.toml";
+
+/// What the nodes keep of an operator's directory.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectoryRecord {
+    /// No node accepts a link with one of these certificates.
+    pub revoked_certificate_digests: BTreeSet<String>,
+    /// The addresses of the last `set-public-address`.
+    pub public_address: AddressSetting,
+    /// The notifier's address, or none after its removal.
+    pub notifier_address: AddressSetting,
+}
+
+/// Addresses that an operator has set. The greater of two values is the later one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddressSetting {
+    /// Increases with each change. It is 0 before the first.
+    pub revision: u64,
+    /// Each is `HOST:PORT`.
+    pub addresses: Vec<String>,
+}
+
+/// A node's copy.
+pub struct StoredRecord {
+    directory: PathBuf,
+    record: Mutex<DirectoryRecord>,
+    write_lock: tokio::sync::Mutex<()>,
+}
+
+impl DirectoryRecord {
+    /// Adds the decisions of `other`.
+    pub fn merge(&mut self, other: Self) {
+        (self.revoked_certificate_digests).extend(other.revoked_certificate_digests);
+        self.public_address = other.public_address.max(self.public_address.clone());
+        self.notifier_address = other.notifier_address.max(self.notifier_address.clone());
+    }
+
+    /// Merges the record into the file in a node's credentials `directory`. Returns the result.
+    pub fn merge_into_file(self, directory: &Path) -> io::Result<Self> {
+        let stored_record = Self::load(directory).map_err(io::Error::other)?;
+        let mut record = stored_record.clone();
+        record.merge(self);
+        if record != stored_record {
+            save_toml(&directory.join(FILE_NAME), &record)?;
+        }
+        Ok(record)
+    }
+
+    fn load(directory: &Path) -> Result<Self, ConfigError> {
+        match load_toml(&directory.join(FILE_NAME)) {
+            Err(ConfigError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                Ok(Self::default())
+            }
+            result => result,
+        }
+    }
+}
+
+impl StoredRecord {
+    pub fn load(directory: &Path) -> Result<Self, ConfigError> {
+        Ok(Self {
+            directory: directory.to_owned(),
+            record: Mutex::new(DirectoryRecord::load(directory)?),
+            write_lock: Default::default(),
+        })
+    }
+
+    pub fn is_revoked(&self, certificate_digest: &str) -> bool {
+        let record = self.record.lock().expect("not poisoned");
+        (record.revoked_certificate_digests).contains(certificate_digest)
+    }
+
+    /// Applies `other` at once, and returns the merged record once it is durable.
+    pub async fn merge_record(&self, other: DirectoryRecord) -> Result<DirectoryRecord, Refusal> {
+        let (record, directory) = (self.merge_in_memory(other), self.directory.clone());
+        let _guard = self.write_lock.lock().await;
+        let write = tokio::task::spawn_blocking(move || record.merge_into_file(&directory));
+        match write.await.map_err(|_| Refusal::Unavailable)? {
+            Ok(record) => Ok(self.merge_in_memory(record)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot update {FILE_NAME} in the credentials directory");
+                Err(Refusal::Unavailable)
+            }
+        }
+    }
+
+    fn merge_in_memory(&self, other: DirectoryRecord) -> DirectoryRecord {
+        let mut record = self.record.lock().expect("not poisoned");
+        record.merge(other);
+        record.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sorrel_fixtures::{Fixtures, assert_refusal};
+
+    use super::*;
+
+    #[test]
+    fn keeps_version_1_file_in_a_merge_and_refuses_unknown_version() {
+        let build_setting = |revision, address: &str| AddressSetting {
+            revision,
+            addresses: vec![address.to_owned()],
+        };
+        let record = DirectoryRecord {
+            revoked_certificate_digests: ["ab".repeat(32)].into(),
+            public_address: build_setting(7, "current.example:443"),
+            notifier_address: build_setting(5, "notifier.example:7600"),
+        };
+        let directory =
+            Fixtures::new("directory-record", 1).copy_directory("credentials", |path| {
+                record.clone().merge_into_file(path).unwrap();
+            });
+        let directory = directory.path();
+        let outdated_record = DirectoryRecord {
+            public_address: build_setting(6, "retired.example:443"),
+            ..DirectoryRecord::default()
+        };
+
+        assert_eq!(outdated_record.merge_into_file(directory).unwrap(), record);
+        assert!(
+            StoredRecord::load(directory)
+                .unwrap()
+                .is_revoked(&"ab".repeat(32))
+        );
+        std::fs::write(directory.join(FILE_NAME), "format_version = 99").unwrap();
+        assert_refusal(directory, "format_version", || {
+            record.clone().merge_into_file(directory)
+        });
+    }
+}
