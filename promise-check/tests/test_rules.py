@@ -133,6 +133,17 @@ REFUSAL = [
 ]
 SYNC_C = [start_session("c"), *HISTORY]
 REMOVE_B = [e.RemovalFinished("a", "B"), e.RemovalReported("b"), *list_members("a", "c")]
+SKIP_HISTORY = [
+    *COMPLETE_PAIR,
+    e.Pruned("a"),
+    *ADD_C,
+    *send_blob(3),
+    LOSS,
+    receive_blob(3, "c"),
+    receive_blob(3),
+]
+RECOVER_HISTORY = [replace(event, is_recovered=True) for event in HISTORY]
+UNKNOWN_LOSS = e.LossReported("c", "unknown loss", None, None, None)
 
 CORRECT_HISTORIES: dict[str, Events] = {
     "a pair": [*COMPLETE_PAIR, e.Synced("b", 2), report_state("delivered", 1)],
@@ -201,16 +212,9 @@ CORRECT_HISTORIES: dict[str, Events] = {
         LOSS,
         replace(receive_blob(1, "c"), is_recovered=True),
     ],
-    "skipped history": [
-        *COMPLETE_PAIR,
-        e.Pruned("a"),
-        *ADD_C,
-        *send_blob(3),
-        LOSS,
-        receive_blob(3, "c"),
-        receive_blob(3),
-        *(replace(event, is_recovered=True) for event in HISTORY),
-    ],
+    "skipped history": [*SKIP_HISTORY, *RECOVER_HISTORY],
+    "skipped history whose holder is destroyed": [*SKIP_HISTORY, e.DeviceDestroyed("b")],
+    "a lost branch": [*PAIR, *COPY_A, *RUN_COPY, *LOSE_COPIES, replace(UNKNOWN_LOSS, device="b")],
     "a removal": [*COMPLETE_TRIO, *REMOVE_C, *send_blob(2), receive_blob(2), submit_blob(1, "c")],
     "a refusal": [*QUOTA, e.Refused("a", "a2", "B", "mailbox_quota"), *WAKE[:2]],
     "a private directory": [*COMPLETE_PAIR, e.DirectoryScanned("a", [], [])],
@@ -231,7 +235,7 @@ EXEMPT_HISTORIES: dict[str, Events] = {
         *NEW_DEVICE,
         *remove_devices("c", "ab", True),
         *list_members("c"),
-        e.LossReported("c", "loss", None, None, None),
+        UNKNOWN_LOSS,
     ],
 }
 
@@ -314,7 +318,20 @@ DOCTORED_HISTORIES: list[tuple[str, Events]] = [
     ),
     ("loss", [*RESTORE_B, RESTORE_LOSS, e.DeviceDestroyed("b'")]),
     ("loss", [*EVICTED, *destroy_devices("ab"), replace(LOSS, last_seq=3)]),
-    ("loss", [*NEW_DEVICE, *HISTORY, e.LossReported("c", "loss", None, None, None)]),
+    *(
+        ("loss", [*NEW_DEVICE, *HISTORY, *history, UNKNOWN_LOSS])
+        for history in [
+            Events(),
+            # The founder, or a member that was synced, has the heads.
+            [*remove_devices("c", "b", True), *list_members("a", "c")],
+            [e.Synced("b", 3), *remove_devices("c", "a", True), *list_members("b", "c")],
+            [e.DeviceCopied("b'", "b"), e.CopyOpened("b'"), e.DeviceDestroyed("b'")],
+            [e.Synced("c", 3), *remove_devices("c", "ab", True), *list_members("c")],
+            [*remove_devices("c", "ab", is_forced=False), *list_members("c")],
+        ]
+    ),
+    ("completeness", SKIP_HISTORY),
+    ("completeness", [*SKIP_HISTORY, RECOVER_HISTORY[0]]),
     ("completeness", [*EVICTED, *destroy_devices("ab")]),
     ("completeness", RESTORE_B),
     (

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from .. import events
 from .departures import list_departure_losses
-from .losses import find_loss_cause, is_skippable
+from .losses import find_loss_cause, is_skippable, is_unrecovered, may_report_unknown_size
 from .rule import describe_blobs
 from .state import Blob, DeviceState, GroupState, get_lost_seqs, has_two_holders
 
@@ -45,8 +45,8 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
     if not isinstance(event, events.LossReported) or group.devices[event.device].is_replaying():
         return
     if event.sender_id is None:
-        if not group.removal_times and not group.copied_ids:
-            yield f"{event.device} reported a loss of unknown size without a removal or a copy"
+        if not may_report_unknown_size(group, group.devices[event.device]):
+            yield f"{event.device} reported a loss of unknown size, although a member has the heads"
         return
     yield from list_departure_losses(group, event)
     blobs = group.list_reported_blobs(event)
@@ -56,8 +56,7 @@ def check_loss(group: GroupState, event: events.Event) -> Iterator[str]:
     ]
     kept_blobs = [blob for blob in blobs if blob not in lost_blobs and blob.seq is not None]
     # After a fork, another branch can have the same numbers, and the device must still get it.
-    may_have_forked = any(map(group.is_copied, group.list_directories(event.sender_id)))
-    if kept_blobs and not may_have_forked:
+    if kept_blobs and not group.may_have_forked(event.sender_id):
         yield f"{event.device} reported {describe_blobs(kept_blobs)} as lost, which is available"
     elif len(lost_blobs) < len(get_lost_seqs(event)):
         yield f"{event.device} reported blobs as lost that it has, or that do not exist: {event}"
@@ -76,7 +75,7 @@ def list_missing_blobs(group: GroupState, device: DeviceState) -> list[Blob]:
     return [
         blob
         for blob in group.blobs.values()
-        if device.is_missing(blob)
+        if (device.is_missing(blob) or is_unrecovered(group, device, blob))
         and (
             blob.is_sent
             or (blob.seq is not None and any(other.has_blob(blob) for other in remaining_devices))

@@ -1,8 +1,10 @@
 """The only exemption: a blob that no member can supply may be reported as lost.
 
 Only the destruction, restore or forced removal of all its holders, or pruning, may cause that.
+Skipped history is reported too, and must still arrive.
 """
 
+from .. import events
 from .state import Blob, DeviceState, GroupState, has_two_holders
 
 PRUNING = "pruning"
@@ -101,5 +103,30 @@ def is_skippable(blob: Blob, device_id: str) -> bool:
     return (
         device_id not in blob.recipient_ids
         and blob in author.pruned_blobs
-        and any(other not in author.pruned_blobs for other in author.own_blobs)
+        and any(
+            other.submit_time > blob.submit_time for other in author.own_blobs - author.pruned_blobs
+        )
     )
+
+
+def is_unrecovered(group: GroupState, device: DeviceState, blob: Blob) -> bool:
+    """Returns whether `device` has skipped `blob` and lacks it, although a member can supply it."""
+    is_skipped = blob in device.skipped_blobs and not device.has_blob(blob)
+    return is_skipped and find_loss_cause(group, blob) is None
+
+
+def update_lost_heads(group: GroupState) -> None:
+    """The result is permanent, because each later device inherits a loss of unknown size."""
+    has_failure = bool(group.copied_ids) or any(removal.is_forced for removal in group.removals)
+    group.may_have_lost_heads |= has_failure and not any(
+        device.has_heads and not group.is_copied(device) and not group.may_be_removed(device)
+        for device in group.devices.values()
+    )
+
+
+def may_report_unknown_size(group: GroupState, device: DeviceState) -> bool:
+    """That needs a device without heads that no member can give them, or a copied sender's loss."""
+    match device.inbox[-1:]:
+        case [events.LossReported(sender_id=str(sender_id))] if group.may_have_forked(sender_id):
+            return True
+    return group.may_have_lost_heads and (not device.has_heads or group.is_copied(device))

@@ -90,6 +90,8 @@ class DeviceState:
     is_destroyed: bool = False
     has_reported_removal: bool = False
     has_joined: bool = False
+    has_heads: bool = False
+    """Whether it has founded the group or was `synced`, and so knows which blobs exist."""
     has_had_full_disk: bool = False
     invalid_input_count: int = 0
     """Invalid lines that have not had their `error` yet."""
@@ -99,6 +101,8 @@ class DeviceState:
     inbox: list[InboxEntry] = field(default_factory=list)
     received_blobs: set[Blob] = field(default_factory=set)
     lost_blobs: set[Blob] = field(default_factory=set)
+    skipped_blobs: set[Blob] = field(default_factory=set)
+    """The subset of `lost_blobs` that a member could still supply at the report."""
     pruned_blobs: set[Blob] = field(default_factory=set)
     """An upper bound."""
     covered_seqs: set[tuple[str, int]] = field(default_factory=set)
@@ -168,6 +172,8 @@ class GroupState:
     """The IDs of the remover and the target."""
     copied_ids: set[str] = field(default_factory=set)
     """The `original_id` of each copy that was opened."""
+    may_have_lost_heads: bool = False
+    """Whether a forced removal or a copy has ever left no certain member with `has_heads`."""
     refused_ids: set[str] = field(default_factory=set)
     mailbox_quota_bytes: int | None = None
     exemption_counts: Counter[str] = field(default_factory=Counter)
@@ -181,6 +187,9 @@ class GroupState:
 
     def is_copied(self, device: DeviceState) -> bool:
         return device.original_id in self.copied_ids
+
+    def may_have_forked(self, sender_id: str) -> bool:
+        return any(map(self.is_copied, self.list_directories(sender_id)))
 
     def list_remaining_devices(self) -> list[DeviceState]:
         devices = self.devices.values()

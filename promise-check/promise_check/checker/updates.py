@@ -6,7 +6,13 @@ from .. import events
 from ..history import Record
 from .departures import record_departure
 from .group_rules import EARLIER_REMOVAL, find_failure_cause
-from .losses import find_loss_cause, is_intact_holder, is_skippable, update_loss_cause
+from .losses import (
+    find_loss_cause,
+    is_intact_holder,
+    is_skippable,
+    update_loss_cause,
+    update_lost_heads,
+)
 from .state import Blob, DeviceState, GroupState, InboxEntry, Removal, Session, get_lost_seqs
 
 HOLDER_EVENTS = (
@@ -29,6 +35,7 @@ def apply_record(group: GroupState, record: Record) -> None:
         case events.DeviceCreated() | events.DeviceLinked() | events.DeviceAdded():
             group.devices.setdefault(event.device, DeviceState(event.device, [event.device_id]))
             group.devices[event.device].has_joined |= isinstance(event, events.DeviceCreated)
+            group.devices[event.device].has_heads |= isinstance(event, events.DeviceCreated)
             if not isinstance(event, events.DeviceLinked):
                 group.added_ids.add(event.device_id)
                 group.join_times.setdefault(event.device_id, record.time)
@@ -40,6 +47,7 @@ def apply_record(group: GroupState, record: Record) -> None:
             _apply_roster_event(group, device, event, record.time)
             _apply_blob_event(group, device, event, record.time)
     if isinstance(event, HOLDER_EVENTS):
+        update_lost_heads(group)
         for blob in group.blobs.values():
             update_loss_cause(group, blob)
 
@@ -56,6 +64,7 @@ def _copy_device(source: DeviceState, name: str) -> DeviceState:
         inbox=list(source.inbox),
         received_blobs=set(source.received_blobs),
         lost_blobs=set(source.lost_blobs),
+        skipped_blobs=set(source.skipped_blobs),
         pruned_blobs=set(source.pruned_blobs),
         covered_seqs=set(source.covered_seqs),
     )
@@ -138,6 +147,7 @@ def _apply_roster_event(
             device.roster_changes.append((event.member_id, event.is_addition))
         case events.Synced():
             device.confirmed_id_index = len(device.device_ids) - 1
+            device.has_heads = True
             group.added_ids.add(device.device_id)
         case events.HandoverFinished():
             record_departure(group, device, is_handover=True)
@@ -272,6 +282,7 @@ def _append_to_inbox(group: GroupState, device: DeviceState, event: InboxEntry) 
                 group.exemption_counts[f"loss by {cause}{size}"] += 1
         elif device.is_missing(blob) and event.sender_id and is_skippable(blob, device.device_id):
             device.lost_blobs.add(blob)
+            device.skipped_blobs.add(blob)
             group.exemption_counts["skipped history"] += 1
 
 

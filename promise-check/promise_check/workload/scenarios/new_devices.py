@@ -99,6 +99,20 @@ async def run_pruned_adder(group: Group) -> None:
     await group.drain_devices_in_turn([await group.add_device(phone)])
 
 
+async def run_skipped_history(group: Group) -> None:
+    """The author has pruned its history and sends more, while the only holder is dormant."""
+    author, holder = await group.create_devices(2, WEEK_S)
+    await send_blobs(group, author, 10)
+    await converge_group(group)
+    await author.prune()
+    await group.stop_devices([holder])
+    device = await group.add_device(author)
+    await send_blobs(group, author, 5)
+    await group.start_devices([device])
+    state = group.state.devices[device.name]
+    await group.wait_until(f"{device.name} has a later blob", lambda: bool(state.received_blobs))
+
+
 async def run_stale_sender(group: Group) -> None:
     """A member that slept through an addition sends. The new device then syncs alone."""
     adder, sender = await group.create_devices(2, WEEK_S)
