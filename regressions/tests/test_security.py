@@ -1,11 +1,12 @@
 """What a holder of the access token, an old URL or a link code can do."""
 
 import os
+import signal
 
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Device, Session, create_group
-from harness.processes import MIB
+from harness.processes import MIB, wait_until
 
 
 @pytest.mark.known_issue("18.2")
@@ -27,19 +28,35 @@ def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
     assert not Session(phone).wait_for_event("sent", 240 if has_trigger else 10, key=key)
 
 
-def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger, is_paused):
+    """A paused gateway keeps its links to the nodes, and `verify` does not see it."""
     cluster = Cluster(root, gateway_count=2).start_all()
-    phone, _ = create_group(cluster, "phone laptop")
+    phone, laptop = create_group(cluster, "phone laptop")
     cluster.run_command("remove-gateway", 0)
-    cluster.stop_processes("gateway-0")
+    if is_paused:
+        cluster.processes["gateway-0"].send_signal(signal.SIGSTOP)
+    else:
+        cluster.stop_processes("gateway-0")
     for step in ("start", "finish", "verify"):
-        cluster.run_command("rotate-token", step)
+        url = cluster.run_command("rotate-token", step).stdout
         cluster.reload_gateways()
 
-    if has_trigger:
+    if has_trigger and is_paused:
+        cluster.processes["gateway-0"].send_signal(signal.SIGCONT)
+    elif has_trigger:
         cluster.start_processes("gateway-0")
+    session = Session(phone)
+    session.send_blob(b"note")
 
-    assert not phone.try_send(b"note", 240 if has_trigger else 10)
+    def is_gateway_refused():
+        logs = ((root / f"{name}.log").read_text() for name in cluster.nodes)
+        return not has_trigger or all("links of a removed gateway" in log for log in logs)
+
+    wait_until(lambda: session.list_events("sent") or is_gateway_refused(), 240)
+    assert not session.wait_for_event("sent", 10)
+    laptop.run_command("set-relay", "--relay", url)
+    assert laptop.try_send(b"note", 240)
 
 
 @pytest.mark.known_issue("18.4")

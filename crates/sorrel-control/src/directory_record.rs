@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use serde::{Deserialize, Serialize};
 use sorrel_net::config::{ConfigError, load_toml, save_toml};
+use tokio::sync::watch;
 
 use super::Refusal;
 
@@ -40,7 +40,7 @@ pub struct AddressSetting {
 /// A node's copy.
 pub struct StoredRecord {
     directory: PathBuf,
-    record: Mutex<DirectoryRecord>,
+    record: watch::Sender<DirectoryRecord>,
     write_lock: tokio::sync::Mutex<()>,
 }
 
@@ -77,14 +77,23 @@ impl StoredRecord {
     pub fn load(directory: &Path) -> Result<Self, ConfigError> {
         Ok(Self {
             directory: directory.to_owned(),
-            record: Mutex::new(DirectoryRecord::load(directory)?),
+            record: watch::Sender::new(DirectoryRecord::load(directory)?),
             write_lock: Default::default(),
         })
     }
 
     pub fn is_revoked(&self, certificate_digest: &str) -> bool {
-        let record = self.record.lock().expect("not poisoned");
-        (record.revoked_certificate_digests).contains(certificate_digest)
+        (self.record.borrow().revoked_certificate_digests).contains(certificate_digest)
+    }
+
+    /// Also completes when `self` is dropped.
+    pub fn wait_for_revocation(&self, digest: String) -> impl Future<Output = ()> + use<> {
+        let mut receiver = self.record.subscribe();
+        async move {
+            let result =
+                receiver.wait_for(|record| record.revoked_certificate_digests.contains(&digest));
+            drop(result.await);
+        }
     }
 
     /// Applies `other` at once, and returns the merged record once it is durable.
@@ -102,9 +111,8 @@ impl StoredRecord {
     }
 
     fn merge_in_memory(&self, other: DirectoryRecord) -> DirectoryRecord {
-        let mut record = self.record.lock().expect("not poisoned");
-        record.merge(other);
-        record.clone()
+        self.record.send_modify(|record| record.merge(other));
+        self.record.borrow().clone()
     }
 }
 

@@ -220,6 +220,11 @@ impl ControlPlane {
             .is_revoked(link.get_certificate_digest())
     }
 
+    /// Completes once [`Self::is_link_revoked`] is true for `link`.
+    pub fn wait_for_revocation(&self, link: &Link) -> impl Future<Output = ()> + use<> {
+        (self.directory_record).wait_for_revocation(link.get_certificate_digest().to_owned())
+    }
+
     /// Returns this node's role in the control group.
     pub fn get_role(&self) -> Option<ControlRole> {
         self.find_member().map(|member| member.get_role())

@@ -29,6 +29,7 @@ const LARGE_MESSAGE_BYTES: usize = 48 << 10;
 
 pub async fn serve_link(
     link: Link,
+    revocation: impl Future<Output = ()> + Send + 'static,
     gateway_id: GatewayId,
     cache: Arc<ChannelCache>,
     handle: Handle,
@@ -39,7 +40,11 @@ pub async fn serve_link(
     } = handle;
     let (reader, sender) = scheduler.split_link(link, SEND_QUEUE_BYTES);
     let task = async move {
-        exchange_frames(reader, sender, gateway_id, session, &inbox).await;
+        tokio::select! {
+            biased;
+            () = revocation => {}
+            _ = exchange_frames(reader, sender, gateway_id, session, &inbox) => {}
+        }
         // It fails only if the node has stopped.
         let _ = (inbox.gateway_events.send(Event::GatewayClosed(gateway_id))).await;
     };

@@ -232,7 +232,9 @@ async fn accept_links(
             match link.get_peer_role() {
                 _ if link.is_control() => control.serve_link(link).await,
                 Role::Gateway => {
-                    gateway_link::serve_link(link, GatewayId(link_number), cache, handle).await;
+                    let revocation = control.wait_for_revocation(&link);
+                    let gateway_id = GatewayId(link_number);
+                    gateway_link::serve_link(link, revocation, gateway_id, cache, handle).await;
                 }
                 Role::Node(node_id) => peer_links::serve_accepted_link(link, node_id, handle).await,
                 Role::Operator | Role::Notifier => {}
