@@ -97,4 +97,5 @@ def test_backup_from_before_add_notifier_is_refused(root, has_trigger):
             file.write_bytes(contents)
 
     for command in (["rotate-token", "start"], ["refresh"]):
-        assert ("notifier_address" in cluster.run_command(*command, check=False).stderr) == has_trigger
+        message = cluster.run_command(*command, check=False).stderr
+        assert ("notifier_address" in message) == has_trigger
