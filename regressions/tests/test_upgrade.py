@@ -243,3 +243,43 @@ def test_removal_releases_the_mailbox_of_a_device_that_never_upgraded(
         phone.remove_device(laptop.get_id(), "--force")
 
         assert wait_until(lambda: cluster.get_metric("node-0", "cells") < 100, timeout_s)
+
+
+def test_backup_that_upgrades_first_adds_a_later_member(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    (phone,) = create_group(cluster, "phone", release_after="10s")
+    backup = phone.copy_directory("backup")
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone], 3)
+    laptop.send_blobs(NOTES)
+    sync_devices([phone, laptop], 3)
+
+    cluster.upgrade_program()
+    sync_devices([backup if has_trigger else laptop])
+
+    with Session(laptop) as laptop_session, Session(backup) as session:
+        session.send_blob(b"new")
+        assert wait_until(lambda: session.list_blobs() == NOTES, timeout_s)
+        assert wait_until(lambda: laptop_session.list_blobs()[-1:] == [b"new"], timeout_s)
+
+
+def test_backup_gets_the_blobs_of_a_former_member_that_it_never_knew(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop", release_after="10s")
+    backup = laptop.copy_directory("backup")
+    tablet = phone.add_device("tablet")
+    sync_devices([tablet, laptop, phone], 2)
+    tablet.send_blobs(NOTES)
+    sync_devices([laptop, phone, tablet], 2)
+    laptop.remove_device(tablet.get_id())
+    sync_devices([phone, laptop], 3)
+
+    cluster.upgrade_program()
+    sync_devices([phone] if has_trigger else [phone, laptop])
+
+    with Session(phone), Session(backup) as session:
+        assert session.wait_for_event("synced", timeout_s) and session.list_blobs() == NOTES

@@ -179,6 +179,16 @@ impl Changes {
         !self.stored.queued.is_empty()
     }
 
+    pub fn iterate_queued_additions(&self) -> impl Iterator<Item = DeviceId> {
+        let queued = self.stored.queued.iter();
+        queued.filter_map(|queued| match &queued.change {
+            Change::Add {
+                public_identity, ..
+            } => Some(public_identity.derive_device_id()),
+            _ => None,
+        })
+    }
+
     pub fn has_queued_removal(&self, device_id: DeviceId) -> bool {
         let mut changes = self.stored.queued.iter().map(|queued| &queued.change);
         changes.any(|change| matches!(change, Change::Remove(target) if *target == device_id))

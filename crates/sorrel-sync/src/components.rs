@@ -267,7 +267,9 @@ impl Components {
             });
         }
         if self.knows_heads() && !self.repair.is_reported() {
-            if !self.reader.has_confirmed_token(group.epoch) {
+            if !self.reader.has_confirmed_token(group.epoch)
+                || self.import.join_requests.is_check_pending()
+            {
                 return Ok(SyncState::Draining);
             }
             return Ok(SyncState::Synced {

@@ -91,6 +91,7 @@ pub(crate) enum Singleton {
     AwaitedConfirmations = 110,
     ExcludedSenders = 111,
     FirstEpochReplay = 112,
+    JoinRequests = 113,
     Holdings = 50,
     ReadPosition = 70,
     ProbedPeers = 71,

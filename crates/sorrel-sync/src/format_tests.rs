@@ -65,6 +65,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         AwaitedConfirmations,
         ExcludedSenders,
         FirstEpochReplay,
+        JoinRequests,
         Holdings,
         ReadPosition,
         ProbedPeers,
@@ -169,6 +170,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Shares => Fixtures::assert_samples::<custody::StoredShares>,
         Singleton::EnteredEpoch => Fixtures::assert_samples::<Option<(u64, DeviceId)>>,
         Singleton::Import => Fixtures::assert_samples::<import::StoredImport>,
+        Singleton::JoinRequests => Fixtures::assert_samples::<Option<BTreeSet<DeviceId>>>,
         Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
         Singleton::AwaitedConfirmations | Singleton::ExcludedSenders => {
             Fixtures::assert_samples::<BTreeSet<DeviceId>>
@@ -239,6 +241,7 @@ fn decodes_version_2_messages_and_slot_values() {
     fixtures.assert_samples::<SealedWelcome>("sealed-welcome.txt");
     fixtures.assert_samples::<import::SignedWelcome>("signed-welcome.txt");
     fixtures.assert_samples::<Signature>("removal-notice.txt");
+    fixtures.assert_samples::<Vec<import::OldEntry>>("join-request.txt");
     fixtures.assert_samples::<Welcome>("welcome.txt");
 }
 

@@ -12,6 +12,7 @@ mod conversion;
 mod first_entry;
 mod first_epoch_replay;
 mod formats;
+mod join_requests;
 mod notices;
 mod omissions;
 mod records;
@@ -31,10 +32,14 @@ use self::backlog::Backlog;
 pub(crate) use self::conversion::convert_database;
 use self::first_entry::derive_group_id;
 use self::first_epoch_replay::FirstEpochReplay;
+use self::join_requests::JoinRequests;
 pub(crate) use self::notices::NoticeReads;
 use self::notices::build_removal_notice;
 #[cfg(test)]
-pub(crate) use self::{first_entry::FirstEntry, records::ImportedRecord, welcomes::SignedWelcome};
+pub(crate) use self::{
+    first_entry::FirstEntry, records::ImportedRecord, roster::Entry as OldEntry,
+    welcomes::SignedWelcome,
+};
 use crate::changes::Changes;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Key, Singleton};
@@ -68,6 +73,7 @@ pub(crate) struct Import {
     agreement: Agreement,
     removal_notice: Option<Requests>,
     pub first_epoch_replay: FirstEpochReplay,
+    pub join_requests: JoinRequests,
     pub notice_reads: Option<NoticeReads>,
 }
 
@@ -119,6 +125,7 @@ impl Import {
         self.excluded_ids
             .transfer(database, Singleton::ExcludedSenders, direction)?;
         self.first_epoch_replay.transfer(database, direction)?;
+        self.join_requests.transfer(database, direction)?;
         self.stored.transfer(database, Singleton::Import, direction)
     }
 
@@ -130,6 +137,10 @@ impl Import {
     pub fn has_group(&self) -> bool {
         let backlog = self.stored.backlog.as_ref();
         backlog.is_some_and(|backlog| !backlog.entries.is_empty())
+    }
+
+    pub fn is_converted(&self) -> bool {
+        self.is_converted
     }
 
     /// Returns whether this device has followed an imported epoch 0.
@@ -275,6 +286,12 @@ impl Import {
             BTreeSet::from_iter(member_ids.chain(outcome.epoch.members.keys().copied()));
         peer_ids
             .retain(|id| *id != own_id && !is_removed(id) && !outcome.excluded_ids.contains(id));
+        if outcome.epoch.welcome.is_some() && outcome.epoch.has_all_removals {
+            let listed_ids = inputs.roster.iterate_listings().map(|(id, _)| id);
+            let mut removed_ids = BTreeSet::from_iter(listed_ids.filter(is_removed));
+            removed_ids.extend((outcome.epoch.removed_ids.iter()).chain(&outcome.excluded_ids));
+            self.join_requests.start_reading(removed_ids);
+        }
         outcome.epoch.apply(own_id, &mut inputs, context)?;
         // Stored statuses do not cover what an original has taken, or what the relay has lost.
         if inputs.identities.get_all().len() > 1 || outcome.has_relay_loss {

@@ -51,6 +51,12 @@ pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Between two reads of the join requests by an imported device that stays connected.
+pub(crate) const JOIN_REQUEST_BACKOFF: BackoffLimits = BackoffLimits {
+    first: Duration::from_secs(2),
+    longest: Duration::from_secs(600),
+};
+
 /// Between two reads of the welcome slot by a device that has seen its signal, or lost its subscription.
 pub(crate) const WELCOME_BACKOFF: BackoffLimits = BackoffLimits {
     first: Duration::from_millis(20),

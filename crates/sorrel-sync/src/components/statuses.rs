@@ -422,6 +422,9 @@ impl Components {
             .roster
             .get_listing(peer_id)
             .map_or(0, |listing| listing.first_epoch);
+        let needs_heads = self.needs_heads(peer_id, group);
+        // A backup of version 1 keeps its original's ID, and so inherits its acknowledgments.
+        let may_be_backup = needs_heads && self.import.is_converted();
         let may_be_unknown = |&author: &DeviceId| {
             let end_epoch = self
                 .roster
@@ -435,11 +438,11 @@ impl Components {
             // An acknowledged record shows that the peer could verify it.
             end_epoch.is_some_and(|epoch| epoch <= joined_epoch)
                 && branches.any(|branch| {
-                    branch.get_watermarks(peer_id).acknowledged < branch.head.seq.max(1)
+                    may_be_backup
+                        || branch.get_watermarks(peer_id).acknowledged < branch.head.seq.max(1)
                 })
         };
         let former_ids = self.history.iterate_authors().filter(may_be_unknown);
-        let needs_heads = self.needs_heads(peer_id, group);
         // The copy of a device that has no stream may have brought back lost blobs too.
         let listings = self.roster.iterate_listings();
         let original_ids = listings.filter_map(|(_, listing)| listing.member.previous_id);

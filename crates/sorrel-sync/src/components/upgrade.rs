@@ -46,6 +46,11 @@ impl Components {
         source: Source,
         context: &mut Context,
     ) -> StorageResult {
+        if self.import.get_awaited_ids().contains(&sender)
+            || (self.roster).was_member(self.roster.get_holder_id(sender), 0)
+        {
+            self.import.join_requests.stop_reading();
+        }
         let awaited_ids = self.import.get_awaited_ids();
         if awaited_ids.is_empty()
             || !(awaited_ids.contains(&sender) || self.is_peer(sender, source))
@@ -81,6 +86,7 @@ impl Components {
         let is_abandoned = !awaited_ids.is_empty()
             && !group
                 .iterate_peer_ids()
+                .chain(self.changes.iterate_queued_additions())
                 .any(|id| awaited_ids.contains(&id) && !self.repair.is_abandoned(id));
         if is_abandoned {
             self.confirm_heads(Some(group.epoch), context)?;
@@ -105,6 +111,7 @@ impl Components {
         if !self.import.has_first_epoch(&self.roster) {
             return Ok(());
         }
+        self.accept_join_requests(group, is_new_drain, context);
         let silent_ids = group.iterate_peer_ids().filter(|&id| {
             self.liveness.get_inventory_epoch(id).is_none()
                 && (is_new_drain || self.liveness.is_probe_due(id, &context.timers))
@@ -146,6 +153,26 @@ impl Components {
             }
         }
         Ok(())
+    }
+
+    /// Adds the devices of version 1 that ask for it. They may have blobs, so the heads become unconfirmed.
+    fn accept_join_requests(&mut self, group: &Group, is_new_drain: bool, context: &mut Context) {
+        let requests = &mut self.import.join_requests;
+        for public_identity in requests.poll(&self.roster, is_new_drain, context) {
+            let device_id = public_identity.derive_device_id();
+            if (self.changes.iterate_queued_additions()).any(|id| id == device_id) {
+                continue;
+            }
+            if self.history.has_heads() {
+                let awaited_ids = self.import.get_awaited_ids() | &[device_id].into();
+                self.import.await_confirmation(awaited_ids);
+            }
+            let change = Change::Add {
+                public_identity,
+                may_change_roster: true,
+            };
+            self.changes.push(change, true, group.own_id, context);
+        }
     }
 
     fn confirm_heads(

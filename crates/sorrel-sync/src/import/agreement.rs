@@ -10,6 +10,7 @@ use sorrel_wire::slot::SlotValue;
 
 use super::backlog::Backlog;
 use super::first_entry::{FirstEntry, FirstEpoch, UnverifiedEntry, derive_group_id};
+use super::join_requests::JoinClaim;
 use super::notices::push_revocation;
 use super::roster::Roster as OldRoster;
 use super::skipped_log::SkippedLog;
@@ -57,6 +58,7 @@ struct Finish {
     outcome: Outcome,
     welcomes: Option<WelcomeClaims>,
     revocations: Requests,
+    join_claim: Option<JoinClaim>,
 }
 
 pub(super) struct Outcome {
@@ -234,6 +236,13 @@ impl Agreement {
                 push_revocation(&listing.member.public_identity, &mut revocations);
             }
         }
+        let is_omitted =
+            epoch.welcome.is_none() && !epoch.removed_ids.contains(&identity.device_id);
+        let join_claim = is_omitted.then(|| {
+            let old_roster = OldRoster::from_stored(inputs.backlog.entries.clone());
+            let additions = old_roster.list_additions(identity.device_id);
+            JoinClaim::new(derive_group_id(inputs.backlog), additions)
+        });
         let outcome = Outcome {
             epoch,
             has_conflict,
@@ -244,6 +253,7 @@ impl Agreement {
             outcome,
             welcomes,
             revocations,
+            join_claim,
         }))
     }
 }
@@ -268,7 +278,8 @@ impl Finish {
         for log in skipped_logs {
             is_finished &= log.drive(inputs.identities, context)?;
         }
-        Ok(is_finished && self.welcomes.is_none())
+        self.join_claim.take_if(|claim| claim.drive(context));
+        Ok(is_finished && self.welcomes.is_none() && self.join_claim.is_none())
     }
 }
 

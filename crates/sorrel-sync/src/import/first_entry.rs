@@ -28,7 +28,7 @@ const MAX_REMOVED_COUNT: usize = 64;
 const MAX_ENTRY_BYTES: usize = SLOT_BYTES - 128;
 
 /// The additions in one overflow slot. They fit it with names of `MAX_NAME_BYTES`.
-const OVERFLOW_SLOT_ADDITIONS: usize = 32;
+pub(super) const OVERFLOW_SLOT_ADDITIONS: usize = 32;
 
 /// Proposes the first epoch.
 #[derive(Serialize, Deserialize)]

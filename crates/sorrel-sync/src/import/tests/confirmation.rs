@@ -41,6 +41,65 @@ fn waits_for_member_and_fetches_what_original_has_taken() {
 }
 
 #[test]
+fn backup_adds_devices_that_joined_after_it_and_waits_for_them() {
+    let [founder, second, third] = [1, 2, 3].map(create_identity);
+    let (mut entries, relay) = (found_group(&[&founder, &second]), &mut Default::default());
+    entries.push(sign_add(&second, &third));
+    let storage = build_storage(&founder, &entries[..1], &[]);
+    upgrade_storage(relay, &storage);
+    let mut requester = upgrade_device(relay, &third, &entries);
+
+    let mut backup = relay.open_device(&storage).unwrap();
+    while relay.run_commit(&mut backup) {
+        let state = backup.device.get_sync_state();
+        assert!(!matches!(state, SyncState::Synced { .. }));
+    }
+
+    assert_waits_for(&backup, &[&third]);
+    let mut second = upgrade_device(relay, &second, &entries);
+    assert_one_group(relay, &mut [&mut requester, &mut second, &mut backup]);
+    assert!(!backup.list_inbox().contains(&InboxContent::LostHistory));
+}
+
+#[test]
+fn ignores_join_request_through_removed_device() {
+    for is_backup_first in [false, true] {
+        let [founder, peer, removed, injected] = [1, 2, 3, 4].map(create_identity);
+        let stale = found_group(&[&founder, &peer, &removed]);
+        let entries = [&stale[..], &[sign_remove(&founder, &removed, &[])]].concat();
+        let (relay, entry_count) = (&mut Default::default(), if is_backup_first { 1 } else { 4 });
+        let storage = build_storage(&founder, &entries[..entry_count], &[]);
+        let mut process = upgrade_storage(relay, &storage);
+        if is_backup_first {
+            let mut peer = upgrade_device(relay, &peer, &entries);
+            // The connected backup finds the request by polling.
+            (0..3).for_each(|_| relay.run_devices(&mut [&mut process]));
+            assert_one_group(relay, &mut [&mut process, &mut peer]);
+        }
+
+        let injected_entries = [stale, vec![sign_add(&removed, &injected)]].concat();
+        upgrade_device(relay, &injected, &injected_entries);
+
+        let member_ids = upgrade_storage(relay, &storage).list_member_ids();
+        assert_eq!(member_ids, [founder.device_id, peer.device_id].into());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.84")]
+fn backup_from_before_first_addition_is_not_synced_by_itself() {
+    let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&founder, &added]);
+    upload_bootstrap(relay, &added, &entries);
+    upload_record(relay, [&founder, &added], START, "later");
+
+    let backup = upgrade_device(relay, &founder, &entries[..1]);
+
+    let is_synced = matches!(backup.device.get_sync_state(), SyncState::Synced { .. });
+    assert!(!is_synced, "known issue: 20.84");
+}
+
+#[test]
 fn syncs_group_of_one_by_itself() {
     let ([member, removed], relay) = ([1, 2].map(create_identity), &mut Default::default());
     let mut entries = found_group(&[&member, &removed]);
