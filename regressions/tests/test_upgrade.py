@@ -283,3 +283,37 @@ def test_backup_gets_the_blobs_of_a_former_member_that_it_never_knew(
 
     with Session(phone), Session(backup) as session:
         assert session.wait_for_event("synced", timeout_s) and session.list_blobs() == NOTES
+
+
+def test_member_that_joined_after_a_removal_does_not_split_the_group(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="10s")
+    # Neither backup knows of the removal.
+    removed, unaware = tablet.copy_directory("removed"), laptop.copy_directory("unaware")
+    phone.remove_device(tablet.get_id())
+    desktop = phone.add_device("desktop")
+    sync_devices([desktop, phone, laptop, tablet], 3)
+
+    cluster.upgrade_program()
+    sync_devices([removed, unaware, *([desktop, phone] if has_trigger else [phone, desktop])])
+    desktop_session, session, _ = map(Session, (desktop, unaware, phone))
+    desktop_session.send_blob(b"note")
+
+    assert wait_until(lambda: b"note" in session.list_blobs(), timeout_s)
+
+
+def test_backup_from_before_the_first_addition_reports_unreadable_blobs(
+    root, first_release, has_trigger
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    (phone,) = create_group(cluster, "phone")
+    backup = phone.copy_directory("backup")
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone], 3)
+    laptop.send_blobs(NOTES)
+
+    cluster.upgrade_program()
+
+    assert_complete_or_told(backup if has_trigger else phone, NOTES)

@@ -135,6 +135,11 @@ impl History {
         Ok(())
     }
 
+    /// Reports a loss of unknown size that concerns only this device, so no status passes it on.
+    pub fn report_unreadable_cells(&mut self, database: &mut Database) -> StorageResult {
+        (self.stored.inbox).append(database, StoredContent::LostHistory)
+    }
+
     /// For a copy, whose original has taken cells from their mailbox.
     pub fn forget_heads(&mut self) {
         self.stored.has_heads = false;

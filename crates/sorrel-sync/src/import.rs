@@ -9,6 +9,7 @@
 mod agreement;
 mod backlog;
 mod conversion;
+mod endorsement;
 mod first_entry;
 mod first_epoch_replay;
 mod formats;
@@ -185,7 +186,7 @@ impl Import {
 
     pub fn drive(
         &mut self,
-        inputs: ImportInputs,
+        mut inputs: ImportInputs,
         context: &mut Context,
     ) -> StorageResult<ImportOutcome> {
         let identity = inputs.identities.get_first();
@@ -216,14 +217,22 @@ impl Import {
                 return Ok(ImportOutcome::Progressed);
             };
             self.agreement = Agreement::default();
-            self.follow_epoch(outcome, inputs, context)?;
+            self.follow_epoch(outcome, &mut inputs, context)?;
         } else if inputs.roster.has_removed(inputs.identities) {
             let build = || build_removal_notice(identity, derive_group_id(backlog));
             if (self.removal_notice.get_or_insert_with(build).poll(context)).is_none() {
                 return Ok(ImportOutcome::Progressed);
             }
         }
-        self.stored.backlog = None;
+        let backlog = self.stored.backlog.take().expect("the import is running");
+        let has_unknown_sender = backlog.delete_unreadable_cells(&mut context.database)?;
+        // A backup that knows no other member has nobody to ask for the blobs of those cells.
+        let needs_no_confirmation = inputs.roster.get_epoch().is_some()
+            && inputs.history.has_heads()
+            && self.awaited_ids.is_empty();
+        if has_unknown_sender && needs_no_confirmation {
+            (inputs.history).report_unreadable_cells(&mut context.database)?;
+        }
         Ok(ImportOutcome::Progressed)
     }
 
@@ -274,7 +283,7 @@ impl Import {
     fn follow_epoch(
         &mut self,
         outcome: Outcome,
-        mut inputs: ImportInputs,
+        inputs: &mut ImportInputs,
         context: &mut Context,
     ) -> StorageResult {
         let own_id = inputs.identities.get_first().device_id;
@@ -292,7 +301,7 @@ impl Import {
             removed_ids.extend((outcome.epoch.removed_ids.iter()).chain(&outcome.excluded_ids));
             self.join_requests.start_reading(removed_ids);
         }
-        outcome.epoch.apply(own_id, &mut inputs, context)?;
+        outcome.epoch.apply(own_id, inputs, context)?;
         // Stored statuses do not cover what an original has taken, or what the relay has lost.
         if inputs.identities.get_all().len() > 1 || outcome.has_relay_loss {
             inputs.history.forget_heads();

@@ -9,6 +9,7 @@ use sorrel_wire::mailbox::WriteOperation;
 use sorrel_wire::slot::SlotValue;
 
 use super::backlog::Backlog;
+use super::endorsement::{Candidate, Verdict};
 use super::first_entry::{FirstEntry, FirstEpoch, UnverifiedEntry, derive_group_id};
 use super::join_requests::JoinClaim;
 use super::notices::push_revocation;
@@ -38,13 +39,16 @@ pub(super) struct Agreement {
     /// The members of each skipped entry that lacks this device or whose author is unknown. A later
     /// entry that repeats it has the same.
     unreadable_members: Vec<BTreeSet<DeviceId>>,
+    /// Those of these entries that list this device as removed.
+    excluding_epochs: Vec<FirstEpoch>,
+    candidate: Option<Candidate>,
 }
 
 enum Step {
     ReadWelcome(Requests),
     /// With the value for the first slot.
     ClaimOverflow(Requests, SlotValue),
-    /// A claim, or a read if a member has welcomed this device.
+    /// A claim, or a read if a member has welcomed this device or may have endorsed the candidate.
     AccessSlot(Requests),
     /// With the index of the overflow slot.
     ReadOverflow(Requests, Box<UnverifiedEntry>, u32),
@@ -150,18 +154,29 @@ impl Agreement {
 
     fn skip_slot(&mut self, inputs: AgreementInputs, context: &mut Context) -> Step {
         self.attempt += 1;
-        self.start_attempt(inputs, context)
+        if self.candidate.is_none() {
+            return self.start_attempt(inputs, context);
+        }
+        let slot = FirstEntry::derive_slot(inputs.backlog, self.attempt);
+        match (self.candidate).take_if(|candidate| candidate.exceeds_slot_limit(self.attempt)) {
+            Some(candidate) => self.start_finish(candidate.epoch, false, inputs),
+            None => Step::AccessSlot(build_read(&slot)),
+        }
     }
 
-    /// Proposes the first epoch of an intact skipped log again, or else a new one.
+    /// Proposes the first epoch of the candidate or of an intact skipped log again, or else a new one.
     fn start_attempt(&self, inputs: AgreementInputs, context: &mut Context) -> Step {
         let slot = FirstEntry::derive_slot(inputs.backlog, self.attempt);
         if self.welcomed_epoch.is_some() {
             return Step::AccessSlot(build_read(&slot));
         }
         let identity = inputs.get_identity();
-        let (members, secret) = match self.skipped_logs.iter().find(|log| log.is_intact) {
-            Some(log) => (log.first_members.clone(), log.first_secret.clone()),
+        let endorsed = (self.candidate.as_ref())
+            .and_then(|candidate| Some((&candidate.epoch.members, candidate.epoch.get_secret()?)));
+        let intact_log = self.skipped_logs.iter().find(|log| log.is_intact);
+        let repeated = endorsed.or(intact_log.map(|log| (&log.first_members, &log.first_secret)));
+        let (members, secret) = match repeated {
+            Some((members, secret)) => (members.clone(), secret.clone()),
             None => (
                 FirstEntry::select_members(identity.device_id, inputs.roster),
                 Secret(context.rng.random()),
@@ -186,26 +201,88 @@ impl Agreement {
             let read = build_read(&entry.get_overflow_slot(index));
             return Ok(Step::ReadOverflow(read, entry, index));
         }
-        let Some(epoch) = entry.verify(inputs.get_identity(), inputs.backlog) else {
+        let (own_id, old_roster) = (inputs.get_identity().device_id, &entry.old_roster);
+        let epoch = entry.verify(inputs.get_identity(), inputs.backlog);
+        // That includes a device whose removal this one has only decided: no other member knows of it.
+        let mut member_ids = BTreeSet::from_iter(old_roster.iterate_members());
+        let Some(mut candidate) = self.candidate.take() else {
+            return self.judge_first_entry(epoch, member_ids, inputs, context);
+        };
+        if let Some(epoch) = epoch.filter(|epoch| member_ids.contains(&epoch.author)) {
+            match candidate.judge_later_entry(&epoch, own_id, old_roster) {
+                Verdict::Endorsed => return Ok(self.start_finish(candidate.epoch, false, inputs)),
+                Verdict::Superseded => {
+                    member_ids.retain(|id| *id == own_id || !epoch.removed_ids.contains(id));
+                    let welcome = candidate
+                        .epoch
+                        .welcome
+                        .expect("a candidate has this device");
+                    (self.skipped_logs).push(SkippedLog::new(welcome, member_ids)?);
+                    return Ok(self.accept_entry(epoch, inputs, context));
+                }
+                Verdict::Unchanged => {}
+            }
+        }
+        self.candidate = Some(candidate);
+        Ok(self.skip_slot(inputs, context))
+    }
+
+    /// Accepts or skips an entry while there is no candidate. `epoch` is `None` if the entry is invalid.
+    fn judge_first_entry(
+        &mut self,
+        epoch: Option<FirstEpoch>,
+        member_ids: BTreeSet<DeviceId>,
+        inputs: AgreementInputs,
+        context: &mut Context,
+    ) -> StorageResult<Step> {
+        let Some(epoch) = epoch else {
             self.unreadable_members.push(BTreeSet::new());
             return Ok(self.skip_slot(inputs, context));
         };
-        // That includes a device whose removal this one has only decided: no other member knows of it.
-        let is_member = |id| entry.old_roster.is_member(id);
-        if is_member(epoch.author) {
+        if self.is_rejected_endorsement(&epoch) {
+            return Ok(self.skip_slot(inputs, context));
+        }
+        if member_ids.contains(&epoch.author) {
             // The slot has a second winner if the welcome is to another epoch.
-            let is_other = |other: &mut FirstEpoch| other.get_secret() != epoch.get_secret();
-            return Ok(match self.welcomed_epoch.take_if(is_other) {
+            let is_other = |other: &FirstEpoch| other.get_secret() != epoch.get_secret();
+            return Ok(match self.welcomed_epoch.take().filter(is_other) {
                 Some(welcomed_epoch) => self.start_finish(welcomed_epoch, true, inputs),
-                None => self.start_finish(epoch, false, inputs),
+                None => self.accept_entry(epoch, inputs, context),
             });
         }
         let Some(welcome) = epoch.welcome else {
-            (self.unreadable_members).push(epoch.members.into_keys().collect());
+            (self.unreadable_members).push(epoch.members.keys().copied().collect());
+            if (epoch.removed_ids).contains(&inputs.get_identity().device_id) {
+                self.excluding_epochs.push(epoch);
+            }
             return Ok(self.skip_slot(inputs, context));
         };
-        self.skipped_logs.push(SkippedLog::new(welcome, is_member)?);
+        (self.skipped_logs).push(SkippedLog::new(welcome, member_ids)?);
         Ok(Step::RemoveExcluded)
+    }
+
+    /// Returns whether `epoch` repeats that of a removed device which has excluded a member.
+    fn is_rejected_endorsement(&self, epoch: &FirstEpoch) -> bool {
+        let mut logs = self.skipped_logs.iter();
+        logs.any(|log| !log.is_intact && epoch.get_secret() == Some(&log.first_secret))
+            || self.excluding_epochs.iter().any(|skipped| {
+                // An author that knows of the removal adds this device if it is a member.
+                skipped.members.keys().eq(epoch.members.keys())
+                    && !epoch.removed_ids.contains(&skipped.author)
+            })
+    }
+
+    fn accept_entry(
+        &mut self,
+        epoch: FirstEpoch,
+        inputs: AgreementInputs,
+        context: &mut Context,
+    ) -> Step {
+        if epoch.welcome.is_none() || epoch.author == inputs.get_identity().device_id {
+            return self.start_finish(epoch, false, inputs);
+        }
+        self.candidate = Some(Candidate::new(epoch, self.attempt));
+        self.skip_slot(inputs, context)
     }
 
     fn start_finish(

@@ -98,7 +98,7 @@ impl Backlog {
         Ok(())
     }
 
-    /// Applies all that is stored, and empties the import's tables. The mailboxes are drained.
+    /// Applies all that is stored, and keeps only the cells that no key opens. The mailboxes are drained.
     ///
     /// Returns the number of blobs that exceed `max_blob_bytes`. If there are any, it applies only the
     /// roster, and a process with a higher limit calls it again.
@@ -120,9 +120,7 @@ impl Backlog {
         for peer in self.peers.values_mut() {
             peer.link_secrets.clear();
         }
-        for table in [Table::ImportedCell, Table::Fragment] {
-            context.database.delete_table(table)?;
-        }
+        context.database.delete_table(Table::Fragment)?;
         if self.has_full_status {
             history.accept_heads(None, &mut context.database)?;
         }
@@ -136,6 +134,14 @@ impl Backlog {
         }));
         apply_records(claims, &uncut_ids, (&old_roster, roster), history, context)?;
         Ok(0)
+    }
+
+    /// Deletes the cells that [`Self::apply`] has kept. Returns whether they are from an unknown device.
+    pub fn delete_unreadable_cells(&self, database: &mut Database) -> StorageResult<bool> {
+        let cell = database.take_first::<Cell>(Key::new(Table::ImportedCell))?;
+        database.delete_table(Table::ImportedCell)?;
+        let is_retired = |peer: &Peer| peer.membership_state == MembershipState::Retired;
+        Ok(cell.is_some() && !self.peers.values().any(is_retired))
     }
 
     /// Merges the arrived roster entries, with those in the cells that they make readable. Returns the

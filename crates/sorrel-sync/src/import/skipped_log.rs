@@ -28,6 +28,8 @@ pub(super) struct SkippedLog {
     pub is_intact: bool,
     /// This device follows another log, so the members of this one must stop sending to it.
     pub should_leave: bool,
+    /// The members of version 1. They are not excluded, whoever adds them.
+    member_ids: BTreeSet<DeviceId>,
     roster: Roster,
     database: Database<MemoryStorage>,
     /// The claim of the next slot, or the seals and the welcome that finish an entry.
@@ -41,7 +43,7 @@ enum Step {
 }
 
 impl SkippedLog {
-    pub fn new(welcome: Welcome, is_member: impl Fn(DeviceId) -> bool) -> StorageResult<Self> {
+    pub fn new(welcome: Welcome, member_ids: BTreeSet<DeviceId>) -> StorageResult<Self> {
         let (mut roster, mut database) =
             (Roster::default(), Database::new(MemoryStorage::default()));
         let first_secret = welcome.secret.clone();
@@ -49,12 +51,13 @@ impl SkippedLog {
         let first_members = roster.copy_members(0);
         Ok(Self {
             excluded_ids: (first_members.keys().copied())
-                .filter(|&id| !is_member(id))
+                .filter(|id| !member_ids.contains(id))
                 .collect(),
             first_members,
             first_secret,
             is_intact: true,
             should_leave: false,
+            member_ids,
             roster,
             database,
             step: None,
@@ -127,7 +130,10 @@ impl SkippedLog {
                 public_identity, ..
             }
             | Change::Continue(public_identity) => {
-                self.excluded_ids.insert(public_identity.derive_device_id());
+                let device_id = public_identity.derive_device_id();
+                if !self.member_ids.contains(&device_id) {
+                    self.excluded_ids.insert(device_id);
+                }
             }
             Change::Remove(target) => self.is_intact &= self.excluded_ids.contains(target),
             Change::Empty | Change::Leave => {}

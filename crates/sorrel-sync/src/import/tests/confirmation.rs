@@ -100,6 +100,39 @@ fn backup_from_before_first_addition_is_not_synced_by_itself() {
 }
 
 #[test]
+fn backup_from_before_first_addition_reports_cells_of_unknown_member() {
+    for is_backup_first in [false, true] {
+        let ([founder, added], relay) = ([1, 2].map(create_identity), &mut Default::default());
+        let entries = found_group(&[&founder, &added]);
+        upload_record(relay, [&added, &founder], START, "unreadable");
+        if !is_backup_first {
+            upgrade_device(relay, &added, &entries);
+        }
+
+        let mut backup = upgrade_device(relay, &founder, &entries[..1]);
+
+        let expected_report = is_backup_first.then_some(InboxContent::LostHistory);
+        assert_eq!(backup.list_inbox(), Vec::from_iter(expected_report));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.182")]
+fn two_backups_do_not_confirm_each_other() {
+    let ([first, second, sender], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    // The originals of `first` and `second` have taken the blobs of `sender`.
+    let entries = found_group(&[&first, &second, &sender]);
+
+    let [mut first, mut second] =
+        [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
+    relay.run_devices(&mut [&mut first, &mut second]);
+
+    let is_synced = matches!(first.device.get_sync_state(), SyncState::Synced { .. });
+    assert!(!is_synced, "known issue: 20.182");
+}
+
+#[test]
 fn syncs_group_of_one_by_itself() {
     let ([member, removed], relay) = ([1, 2].map(create_identity), &mut Default::default());
     let mut entries = found_group(&[&member, &removed]);

@@ -113,20 +113,117 @@ fn leaves_log_in_which_removed_device_has_removed_member() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 20.80")]
-fn keeps_group_whole_when_member_that_removed_device_lacks_upgrades_next() {
+fn keeps_group_whole_in_any_order_with_member_that_removed_devices_lack() {
+    let [remover, unaware, removed, other_removed, later] = [1, 2, 3, 4, 5].map(create_identity);
+    let [stale, mut entries] = build_rosters(&[&remover, &unaware, &other_removed, &removed]);
+    entries.push(sign_remove(&remover, &other_removed, &[]));
+    entries.push(sign_add(&remover, &later));
+    for (permutation_index, is_removed_online) in (0..24).flat_map(|i| [(i, false), (i, true)]) {
+        // A failed assertion shows the captured output.
+        println!("permutation_index={permutation_index} is_removed_online={is_removed_online}");
+        let relay = &mut TestRelay::default();
+        let mut upgrades = vec![
+            (&unaware, &stale),
+            (&later, &entries),
+            (&remover, &entries),
+            (&other_removed, &stale),
+        ];
+        let mut processes = vec![upgrade_device(relay, &removed, &stale)];
+
+        for divisor in [6, 2, 1, 1] {
+            let (owner, entries) = upgrades.remove(permutation_index / divisor % upgrades.len());
+            processes.push(upgrade_device(relay, owner, entries));
+            if is_removed_online {
+                processes[0] = upgrade_storage(relay, processes[0].device.get_storage());
+            }
+        }
+
+        relay.run_devices(&mut Vec::from_iter(&mut processes));
+        processes.retain(|process| process.device.get_sync_state() != SyncState::Removed);
+        assert_one_group(relay, &mut Vec::from_iter(&mut processes));
+        let expected_ids = [&remover, &unaware, &later].map(|member| member.device_id);
+        assert_eq!(processes[0].list_member_ids(), expected_ids.into());
+    }
+}
+
+#[test]
+fn keeps_group_whole_when_endorsement_races_with_second_log() {
     let [remover, unaware, removed, later] = [1, 2, 3, 4].map(create_identity);
     let [stale, mut entries] = build_rosters(&[&remover, &unaware, &removed]);
     entries.push(sign_add(&remover, &later));
+    for (commit_count, is_restarted) in (0..12).flat_map(|count| [(count, false), (count, true)]) {
+        let relay = &mut TestRelay::default();
+        upgrade_device(relay, &removed, &stale);
+        let storage = build_storage(&unaware, &stale, &[]);
+        let mut unaware = relay.open_device(&storage).unwrap();
+        for _ in 0..commit_count {
+            relay.run_commit(&mut unaware);
+        }
+
+        let mut later = upgrade_device(relay, &later, &entries);
+        if is_restarted {
+            unaware = reconnect_device(relay, &unaware);
+        }
+        relay.run_devices(&mut [&mut unaware]);
+
+        let mut remover = upgrade_device(relay, &remover, &entries);
+        assert_one_group(relay, &mut [&mut later, &mut remover, &mut unaware]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.181")]
+fn keeps_group_whole_when_removed_device_adds_unlisted_member() {
+    let [remover, removed, unaware, later] = [1, 2, 3, 4].map(create_identity);
+    let [stale, mut entries] = build_rosters(&[&remover, &removed]);
+    entries.insert(stale.len(), sign_add(&remover, &unaware));
+    entries.push(sign_add(&remover, &later));
     let relay = &mut TestRelay::default();
-    let [_, mut unaware] = [&removed, &unaware].map(|owner| upgrade_device(relay, owner, &stale));
+    let removed = upgrade_device(relay, &removed, &stale);
+    let mut unaware = upgrade_device(relay, &unaware, &entries[..=stale.len()]);
+    upgrade_storage(relay, removed.device.get_storage());
 
     let [mut later, mut remover] =
         [&later, &remover].map(|owner| upgrade_device(relay, owner, &entries));
 
     relay.run_devices(&mut [&mut later, &mut remover, &mut unaware]);
     assert!(remover.events.contains(&Event::UpgradeConflict));
-    assert_eq!(unaware.list_member_ids().len(), 3, "known issue: 20.80");
+    assert_eq!(unaware.list_member_ids().len(), 3, "known issue: 20.181");
+}
+
+#[test]
+fn ignores_second_log_of_device_that_winner_has_removed() {
+    let [winner, unaware, removed, injected] = [1, 2, 3, 4].map(create_identity);
+    let [stale, entries] = build_rosters(&[&winner, &unaware, &removed]);
+    let own_changes = [
+        sign_remove(&removed, &winner, &stale),
+        sign_add(&removed, &injected),
+    ];
+    for author in [&removed, &injected] {
+        let relay = &mut TestRelay::default();
+        let mut winner = upgrade_device(relay, &winner, &entries);
+        upgrade_device(relay, author, &[&stale[..], &own_changes].concat());
+
+        let mut unaware = upgrade_device(relay, &unaware, &stale);
+
+        assert_one_group(relay, &mut [&mut unaware, &mut winner]);
+    }
+}
+
+#[test]
+fn skips_endorsement_of_entry_in_which_removed_device_excludes_its_remover() {
+    let [remover, unaware, removed] = [1, 2, 3].map(create_identity);
+    let [stale, entries] = build_rosters(&[&remover, &unaware, &removed]);
+    let own_removal = sign_remove(&removed, &remover, &stale);
+    let relay = &mut TestRelay::default();
+    upgrade_device(relay, &removed, &[&stale[..], &[own_removal]].concat());
+    upgrade_device(relay, &unaware, &stale);
+
+    let remover = upgrade_device(relay, &remover, &entries);
+
+    assert!(remover.events.contains(&Event::UpgradeConflict));
+    let state = remover.device.get_sync_state();
+    assert!(matches!(state, SyncState::Waiting { .. }), "{state:?}");
 }
 
 #[test]
