@@ -154,6 +154,21 @@ fn damage_that_all_nodes_find_at_their_start_loses_nothing() -> TestResult {
 }
 
 #[test]
+fn directory_that_is_damaged_on_every_replica_at_the_start_loses_nothing() -> TestResult {
+    let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+    let expected = store_in_runs(&mut cluster, 200)?;
+    for node_id in [A, B, C] {
+        let (disk, name, length) = find_largest_run(&mut cluster, node_id);
+        disk.flip_bit(&name, length - 1);
+        cluster.cut_power(node_id);
+    }
+    cluster.stop_faults();
+    cluster.wait_until_healthy()?;
+    assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
+    cluster.verify_recovery()
+}
+
+#[test]
 fn damaged_index_page_stops_no_other_shard_and_heals_beside_a_dead_node() -> TestResult {
     let mut cluster = start_quiet_cluster(ClusterOptions {
         shard_count: 4,

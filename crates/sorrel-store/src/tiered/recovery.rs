@@ -17,7 +17,7 @@ use super::log::record::{Record, decode_record};
 use super::log::{self, LogEpoch, LogTail};
 use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::run::Run;
-use super::run::format::RunId;
+use super::run::format::{RunDescriptor, RunId};
 use super::state::State;
 use super::summaries::overlay_rows;
 use crate::fs::{Access, AlignedBuffer, File, FileSystem};
@@ -83,7 +83,7 @@ pub(super) fn load_state(
         Run::start_directory_readahead(&*context.file_system, descriptor);
     }
     for record in &manifest.shards {
-        if !load_shard(context, record, &mut state)?.is_empty() {
+        if !load_shard(context, record, &mut state, |_, _| Ok(None))?.is_empty() {
             let detail = format!("a run of shard={} is damaged or missing", record.shard.0);
             return Err(StoreError::Corrupt { detail });
         }
@@ -103,12 +103,13 @@ pub(super) fn load_state(
     Ok(state)
 }
 
-/// Leaves out the runs that are missing or have a damaged directory, and returns their ranges. The
-/// shard's summaries and totals are then wrong.
+/// Calls `replace_run` for the runs that are missing or have a damaged directory, and returns their
+/// ranges. The shard's summaries and totals are then wrong.
 pub(super) fn load_shard(
     context: &Context,
     record: &ShardRecord,
     state: &mut State,
+    mut replace_run: impl FnMut(RunDescriptor, MailboxRange) -> Result<Option<Run>, StoreError>,
 ) -> Result<Vec<MailboxRange>, StoreError> {
     let shard = &mut state.shards[usize::from(record.shard.0)];
     let (mut rows, mut lost_ranges) = (Vec::new(), Vec::new());
@@ -127,6 +128,7 @@ pub(super) fn load_shard(
                 match Run::open(file_system, storage_key, record.shard, *descriptor) {
                     Err(StoreError::CorruptShard { .. }) => {
                         lost_ranges.push(range);
+                        runs.extend(replace_run(*descriptor, range)?.map(Arc::new));
                         continue;
                     }
                     result => result?,

@@ -1,5 +1,5 @@
 //! Makes a store consistent that does not open, because a run's directory or the log is damaged or
-//! a file is missing. It keeps every run and every frame that is intact.
+//! a file is missing. It keeps every cell, record and frame that is intact.
 //!
 //! One manifest commits the result together with its [`LostData`]. Until then no file is changed, so
 //! after a crash the next start repeats it.
@@ -20,7 +20,9 @@ use super::log::{self, LogEpoch};
 use super::manifest::{Checkpoint, Manifest};
 use super::records::{RecordChange, find_in_memtables, read_from_layers};
 use super::recovery::{load_shard, open_log_file};
+use super::run::Run;
 use super::run::flush::Flush;
+use super::run::format::RunId;
 use super::run::page_cache::PageCache;
 use super::run::rebuild::Rebuild;
 use super::state::State;
@@ -80,7 +82,14 @@ impl Salvage<'_> {
         rng: &mut ChaCha20Rng,
     ) -> Result<(), StoreError> {
         for record in &manifest.shards {
-            let ranges = load_shard(self.context, record, &mut self.state)?;
+            let context = self.context;
+            let ranges = load_shard(context, record, &mut self.state, |descriptor, range| {
+                let (file_system, id) = (&*context.file_system, RunId(rng.random()));
+                match Run::open_file(file_system, &context.storage_key, record.shard, descriptor) {
+                    Err(StoreError::CorruptShard { .. }) => Ok(None),
+                    run => run?.reconstruct_run(context, range, record.generations, id),
+                }
+            })?;
             if ranges.is_empty() && !damaged_shards.contains(&record.shard) {
                 continue;
             }

@@ -7,8 +7,9 @@ use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
 use sorrel_store::{
     EntryState, LostData, MailboxRange, ShardId, Store, StoreError, StoreOptions, Summary, Update,
 };
+use sorrel_store_fakes::MemoryStore;
 
-use crate::common::{create_cell, create_config, create_mailbox_id, create_record};
+use crate::common::{assert_same_contents, create_cell, create_config, create_mailbox_id, create_record};
 use crate::node::Node;
 
 const INDEX_PAGE_BYTES: usize = 2016;
@@ -258,11 +259,48 @@ fn damaged_or_missing_run_at_start_costs_only_its_cells() {
         }
         for seed in 1..3 {
             node = Node::open(node.disk, StoreOptions::default(), seed).unwrap();
-            assert_eq!(count_readable_cells(&mut node), 13);
+            assert_eq!(count_readable_cells(&mut node), if is_missing { 13 } else { 28 });
             assert!(has_lost_mailbox(&node, 0));
             assert!(!LostData::load(&node.store).unwrap().has_log_gap);
         }
     }
+}
+
+#[test]
+fn damaged_directories_at_start_cost_no_cell_and_no_record() {
+    let mut node = Node::create(StoreOptions::default());
+    let mut model = MemoryStore::new(create_config());
+    for index in 0..100 {
+        let cells = Vec::from_iter((0..[1, 60, 0, 2][index as usize % 4]).map(create_cell));
+        let record = create_record(index % 2 == 0, 0, [0, 17, 256, 257, 3000][index as usize % 5]);
+        let update = Update {
+            record: Some(&record),
+            ..Update::from_appends(create_mailbox_id(index), &cells)
+        };
+        node.store.apply_update(update).unwrap();
+        model.apply_update(update).unwrap();
+    }
+    node.run_seconds(500);
+    let files = node.disk.read_files();
+    for name in node.list_run_names() {
+        assert!(node.disk.flip_bit(&name, files[&name].len() - 20));
+    }
+    for seed in 1..3 {
+        node = Node::open(node.disk, StoreOptions::default(), seed).unwrap();
+        assert!((0..100).all(|index| has_lost_mailbox(&node, index)));
+        assert_same_contents(&mut node.store, &mut model);
+    }
+}
+
+#[test]
+fn damaged_body_and_index_page_beside_a_damaged_directory_cost_only_their_cells() {
+    let (node, name) = create_node_with_run(300, StoreOptions::default());
+    for offset in [INDEX_PAGE_BYTES, 20_000, node.disk.read_files()[&name].len() - 1] {
+        assert!(node.disk.flip_bit(&name, offset));
+    }
+    let mut node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+    assert_eq!(count_readable_cells(&mut node), 199);
+    assert_eq!(node.store.get_usage().mailbox_count, 1);
 }
 
 #[test]

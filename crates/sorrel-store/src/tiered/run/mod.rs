@@ -10,6 +10,7 @@ pub(super) mod merge;
 mod output;
 pub(super) mod page_cache;
 pub(super) mod rebuild;
+mod reconstruction;
 pub(super) mod records;
 pub(super) mod scanner;
 mod writer;
@@ -74,20 +75,20 @@ impl StorageKey {
 }
 
 impl Run {
-    /// Opens a run and returns its directory too. Reads nothing else.
-    pub fn open(
+    /// Opens the run's file. Without its directory, the run lists no mailbox and no record.
+    pub fn open_file(
         file_system: &dyn FileSystem,
         storage_key: &StorageKey,
         shard: ShardId,
         descriptor: RunDescriptor,
-    ) -> Result<(Self, Vec<DirectoryRecord>), StoreError> {
+    ) -> Result<Self, StoreError> {
         let file = match file_system.open_file(&descriptor.get_file_name(), Access::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(StoreError::CorruptShard { shard });
             }
             result => result?,
         };
-        let mut run = Self {
+        Ok(Self {
             descriptor,
             shard,
             filter: OnceLock::new(),
@@ -98,7 +99,17 @@ impl Run {
                 .then(|| Box::new(storage_key.derive_body_key(shard))),
             directory: Box::default(),
             faults: RunFaults::default(),
-        };
+        })
+    }
+
+    /// Opens a run and returns its directory too. Reads nothing else.
+    pub fn open(
+        file_system: &dyn FileSystem,
+        storage_key: &StorageKey,
+        shard: ShardId,
+        descriptor: RunDescriptor,
+    ) -> Result<(Self, Vec<DirectoryRecord>), StoreError> {
+        let mut run = Self::open_file(file_system, storage_key, shard, descriptor)?;
         // Without its directory the run cannot be used, so a read error prevents the start.
         let mut buffer = vec![0; descriptor.directory_bytes as usize];
         (run.file

@@ -208,7 +208,7 @@ impl RebuiltShard {
 }
 
 /// Returns whether every page of `indexes` is intact.
-fn visit_intact_entries(
+pub(super) fn visit_intact_entries(
     run: &Run,
     page_cache: &mut PageCache,
     mut indexes: Range<u32>,
