@@ -1,7 +1,5 @@
 # 20.113 Damaged run directories erase intact cells
 
-Open.
-
 **Found by** a model that checked recorded histories. Only its title survived, so the case was derived from the source again. It is a gap in the fix of 5.4.
 
 **Symptom.** With one flipped bit in each run's directory on three stopped nodes, the cluster started healthy, and 0 of 4 sent blobs arrived.
@@ -9,11 +7,12 @@ Open.
 **Cause.** Only the directory stores a run's mailbox IDs and the bounds of its record pages. A start left such a run out and deleted it.
 The simulator missed that, because it asks the store's own start which cells are readable.
 
-**Attempt.** The following change is not in the code, because it has not passed all tests. The start reconstructs the run (`run/reconstruction.rs`). A body's AES-GCM tag is an affine function of its mailbox ID, which is one block of the associated
+**Fix.** The start reconstructs the run (`run/reconstruction.rs`). A body's AES-GCM tag is an affine function of its mailbox ID, which is one block of the associated
 data, so the run's key yields the ID. Record pages are found by trying each length. The range is still noted as lost and pulled from the other replicas.
 A second copy of the directory was rejected: it changes the format, and protects no stored run.
 
-**Cost of that attempt.** The start reads the run twice and writes it twice. A tombstone is kept only between cells of its mailbox, or after a cell of the run's last one, so removed cells can return (20.117).
+**Cost.** The start reads the run twice and writes it twice. A tombstone is kept only between cells of its mailbox, or after a cell of the run's last one, so removed cells can return (20.117).
 Records after a damaged page of the same run are lost on that replica. A damaged body in such a run can stay for good as a cell of a random mailbox ID. An only replica still stops.
 
-**Test.** None yet.
+**Test.** `test_damaged_run_directories_on_all_replicas_lose_no_blob` in `regressions/tests/test_damaged_pages.py`, `damaged_directories_at_start_cost_no_cell_and_no_record`,
+`recovers_the_cells_of_version_1_runs_with_damaged_directories`, and the simulator's `directory_that_is_damaged_on_every_replica_at_the_start_loses_nothing`.

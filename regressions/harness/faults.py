@@ -1,6 +1,7 @@
 """Slow links and failing system calls."""
 
 import contextlib
+import os
 import queue
 import socket
 import subprocess
@@ -55,6 +56,12 @@ class SlowLink:
         for stream in (source, target):
             with contextlib.suppress(OSError):
                 stream.shutdown(socket.SHUT_RDWR)
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with open(path, "r+b") as file:
+        (byte,) = os.pread(file.fileno(), 1, offset)
+        os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
 
 
 def inject_fault(process_id: int, system_calls: str, fault: str) -> subprocess.Popen[bytes]:

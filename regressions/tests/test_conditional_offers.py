@@ -2,11 +2,14 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import time
 
+import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group, decode_blobs, sync_devices
+from harness.devices import Session, create_group, create_groups, decode_blobs, sync_devices
+from harness.faults import flip_bit
 from harness.processes import MIB, SORREL, require_condition, wait_until
 
 
@@ -45,9 +48,9 @@ def wait_for_stable_run(data_directory):
     return max(data_directory.glob("*.run"), key=os.path.getsize)
 
 
-def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, timeout_s):
-    """The trigger is one erased disk, which adds a third epoch to the lost node's absence."""
-    cluster = Cluster(root, "aaaa", ["--mailbox-quota", "2MiB", "--shards", 1])
+def fill_mailboxes(root, zones):
+    """Returns the cluster, the offline tablet, the sender's session, and its last blob's key."""
+    cluster = Cluster(root, zones, ["--mailbox-quota", "2MiB", "--shards", 1])
     cluster.set_option(cluster.nodes, "tombstone_retention_s", 2)
     cluster.start_all()
     phone, tablet, laptop = create_group(cluster, "phone tablet laptop")
@@ -61,6 +64,37 @@ def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, ti
         "a mailbox is not full",
     )
     time.sleep(2)
+    return cluster, tablet, session, last_key
+
+
+def evict_blobs(cluster, tablet, session, last_key):
+    """Returns the cell count of a replica once the eviction's tombstones have expired."""
+    Session(tablet)
+    session.require_event("sent", key=last_key)
+    time.sleep(3)
+    require_condition(
+        lambda: not any(cluster.get_metric(name, "tombstones") for name in cluster.nodes),
+        "the tombstones did not expire",
+    )
+    return max(cluster.list_node_values("cell_count").values())
+
+
+def assert_mailbox_is_evicted(cluster, session, previous_count, timeout_s):
+    time.sleep(10)
+    cluster.wait_until_healthy()
+    print(f"{previous_count=}", cluster.list_node_values("cell_count"))
+
+    assert session.wait_for_event("sent", timeout_s, key=session.send_blob(os.urandom(MIB)))
+    # The new blob adds 1,077 cells. Status messages can add a few, but fewer than one evicted blob has.
+    assert wait_until(
+        lambda: max(cluster.list_node_values("cell_count").values()) < previous_count + 1077 + 64,
+        timeout_s,
+    )
+
+
+def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, timeout_s):
+    """The trigger is one erased disk, which adds a third epoch to the lost node's absence."""
+    cluster, tablet, session, last_key = fill_mailboxes(root, "aaaa")
     cell_counts = cluster.list_node_values("cell_count")
     lost_node = max(cell_counts, key=cell_counts.get)
     live_nodes = [name for name in cluster.nodes if name != lost_node]
@@ -79,28 +113,32 @@ def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, ti
         time.sleep(3)
         wait_until_voting(cluster, live_nodes, 1)
 
-    Session(tablet)
-    session.require_event("sent", key=last_key)
-    time.sleep(3)
-    require_condition(
-        lambda: not any(cluster.get_metric(name, "tombstones") for name in live_nodes),
-        "the tombstones did not expire",
-    )
-    previous_count = max(cluster.list_node_values("cell_count").values())
+    previous_count = evict_blobs(cluster, tablet, session, last_key)
     cluster.start_processes(lost_node)
-    time.sleep(10)
+    assert_mailbox_is_evicted(cluster, session, previous_count, timeout_s)
+
+
+def test_mailbox_that_a_restored_node_refills_is_evicted_again(root, has_trigger, timeout_s):
+    """The trigger is the restore of a backup from before the eviction."""
+    cluster, tablet, session, last_key = fill_mailboxes(root, "abc")
+    data_directory, backup_directory = cluster.get_data_directory("node-2"), root / "backup"
+    cluster.stop_processes("node-2", signal_number=signal.SIGTERM)
+    shutil.copytree(data_directory, backup_directory)
+    cluster.start_processes("node-2")
     cluster.wait_until_healthy()
 
-    assert session.wait_for_event("sent", timeout_s, key=session.send_blob(os.urandom(MIB)))
-    # The new blob adds 1,077 cells. Status messages can add a few, but fewer than one evicted blob has.
-    assert wait_until(
-        lambda: max(cluster.list_node_values("cell_count").values()) < previous_count + 1077 + 64,
-        timeout_s,
-    )
+    previous_count = evict_blobs(cluster, tablet, session, last_key)
+    cluster.stop_processes("node-2")
+    if has_trigger:
+        shutil.rmtree(data_directory)
+        shutil.copytree(backup_directory, data_directory)
+    cluster.start_processes("node-2")
+    assert_mailbox_is_evicted(cluster, session, previous_count, timeout_s)
 
 
+@pytest.mark.parametrize("misses_upgrade", [False, True])
 def test_lost_node_restores_a_cell_that_was_damaged_before_the_upgrade(
-    root, previous_release, has_trigger
+    root, previous_release, has_trigger, misses_upgrade
 ):
     """The trigger is the previous release. The control runs the current program throughout."""
     program = previous_release if has_trigger else SORREL
@@ -117,10 +155,7 @@ def test_lost_node_restores_a_cell_that_was_damaged_before_the_upgrade(
     run_file = wait_for_stable_run(cluster.get_data_directory(damaged_node))
     print("cell_count before the damage:", cluster.list_node_values("cell_count"))
     cluster.stop_processes(lost_node)
-    with open(run_file, "r+b") as file:
-        offset = os.fstat(file.fileno()).st_size // 2
-        (byte,) = os.pread(file.fileno(), 1, offset)
-        os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+    flip_bit(run_file, os.path.getsize(run_file) // 2)
     cluster.start_processes(lagging_node)
     require_condition(
         lambda: (
@@ -140,6 +175,13 @@ def test_lost_node_restores_a_cell_that_was_damaged_before_the_upgrade(
         cluster.start_processes(name)
         wait_until_voting(cluster, live_nodes, 1)
     time.sleep(5)
+    if misses_upgrade:
+        cluster.program = program
+        cluster.start_processes(lost_node)
+        time.sleep(15)
+        print(cluster.run_command("status", check=False).stdout)
+        cluster.stop_processes(lost_node, signal_number=signal.SIGTERM)
+        cluster.program = SORREL
     cluster.start_processes(lost_node)
     time.sleep(10)
     cluster.wait_until_healthy()
@@ -149,3 +191,32 @@ def test_lost_node_restores_a_cell_that_was_damaged_before_the_upgrade(
     received_count = len(set(blobs) & set(decode_blobs(inbox)))
     print("is_synced:", is_synced, "events:", [event["event"] for event in inbox])
     assert received_count == len(blobs)
+
+
+def test_node_of_an_earlier_history_returns_after_the_upgrade(root, previous_release, has_trigger):
+    """0.2.0 has begun both histories, so only their versions differ. The trigger is the return."""
+    cluster = Cluster(root, "abc", ["--shards", 8], program=previous_release).start_all()
+    founders = list(cluster.nodes)
+    cluster.start_processes(*cluster.add_nodes("a"))
+    cluster.wait_until_healthy()
+    cluster.erase_nodes(*founders)
+    require_condition(lambda: cluster.get_metric("node-3", "map_version") >> 20, "no new group")
+    cluster.wait_until_healthy()
+    cluster.stop_processes("node-3")
+    cluster.erase_nodes(*founders)
+    wait_until_voting(cluster, founders, 8)
+    groups = create_groups(cluster, 6)
+    for sender, _ in groups:
+        sender.send_blobs([b"note"])
+    cluster.program = SORREL
+    for name in founders + cluster.gateways:
+        cluster.stop_processes(name, signal_number=signal.SIGTERM)
+        cluster.start_processes(name)
+        wait_until_voting(cluster, founders, 8)
+    if has_trigger:
+        cluster.start_processes("node-3")
+        time.sleep(10)
+        cluster.wait_until_healthy()
+
+    for _, receiver in groups:
+        assert decode_blobs(receiver.receive_inbox()[1]) == [b"note"]

@@ -1,13 +1,15 @@
-"""A damaged index page of a mailbox that is being written, beside a dead node."""
+"""Damaged index pages and directories of runs."""
 
 import os
+import signal
 import threading
 import time
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group
-from harness.processes import MIB, require_condition
+from harness.devices import Session, create_group, decode_blobs
+from harness.faults import flip_bit
+from harness.processes import MIB, require, require_condition
 
 INDEX_OFFSET = 100
 
@@ -33,9 +35,7 @@ def test_damaged_index_page_heals_beside_a_dead_node_during_sends(root, has_trig
     thread.start()
     time.sleep(0.5)
     run_file = max(cluster.get_data_directory("node-1").glob("*.run"), key=os.path.getsize)
-    with open(run_file, "r+b") as file:
-        (byte,) = os.pread(file.fileno(), 1, INDEX_OFFSET)
-        os.pwrite(file.fileno(), bytes([byte ^ 1]), INDEX_OFFSET)
+    flip_bit(run_file, INDEX_OFFSET)
     try:
         require_condition(
             lambda: (
@@ -59,3 +59,22 @@ def test_damaged_index_page_heals_beside_a_dead_node_during_sends(root, has_trig
         print("sent after `recover --lost`:", session.wait_for_event("sent", 40, key=key))
 
     assert result.returncode == 0 and is_sent, result.stderr[-600:]
+
+
+def test_damaged_run_directories_on_all_replicas_lose_no_blob(root, has_trigger, timeout_s):
+    cluster = Cluster(root, "abc", ["--shards", 1]).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    blobs = [os.urandom(MIB) for _ in range(4)]
+    phone.send_blobs(blobs)
+    # A checkpoint moves the cells from the log to runs.
+    time.sleep(20)
+    cluster.stop_processes(*cluster.nodes, signal_number=signal.SIGTERM)
+    for name in cluster.nodes:
+        run_files = list(cluster.get_data_directory(name).glob("*.run"))
+        require(sum(map(os.path.getsize, run_files)) > MIB, f"{name} has no blob in a run")
+        for path in filter(os.path.getsize, run_files if has_trigger else []):
+            flip_bit(path, os.path.getsize(path) - 1)
+    cluster.start_processes(*cluster.nodes)
+    cluster.wait_until_healthy()
+
+    assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == blobs

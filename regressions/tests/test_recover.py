@@ -1,5 +1,7 @@
 """`recover --lost` for a node that runs, cannot write, and has rejoined since its last start."""
 
+import time
+
 from harness.cluster import Cluster
 from harness.devices import create_group
 from harness.faults import stall_fsync
@@ -55,3 +57,27 @@ def test_shards_leave_a_stalled_node_that_is_declared_lost(root, has_trigger, ti
 
     assert wait_until(have_shards_moved, timeout_s)
     tracer.terminate()
+
+
+def test_stalled_node_with_unregistered_incarnation_stays_lost(root, has_trigger, timeout_s):
+    """The trigger is the erasure, after which node-2 draws an incarnation without a leader."""
+    cluster = Cluster(root).start_all()
+    create_group(cluster, "phone laptop")
+    cluster.stop_processes("node-1")
+    if has_trigger:
+        cluster.erase_nodes("node-2")
+        require_condition(lambda: cluster.get_metric("node-2", "rejoins_total"), "no rejoin")
+        time.sleep(2)
+    tracer = stall_fsync(cluster.processes["node-2"].pid)
+    cluster.network.partition_hosts(["node-2"], ["node-0", "node-1"])
+    cluster.start_processes("node-1")
+    declare_stalled_node_lost(cluster)
+
+    def is_lost():
+        return cluster.get_status()["nodes"][2]["is_lost"]
+
+    require_condition(is_lost, "node-2 is not lost")
+    cluster.network.heal_partitions()
+    assert not wait_until(lambda: not is_lost(), 20)
+    tracer.terminate()
+    assert wait_until(lambda: cluster.get_metric("node-2", "voting_shards") == 64, timeout_s)

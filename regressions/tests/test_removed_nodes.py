@@ -1,5 +1,8 @@
 """The return of a removed node with a map from before all disks were erased."""
 
+import re
+import time
+
 from harness.cluster import Cluster
 from harness.devices import count_unsent_blobs, create_groups, create_notes
 from harness.processes import map_in_parallel, require_condition, wait_until
@@ -35,3 +38,34 @@ def test_returning_removed_node_does_not_stop_the_cluster(root, has_trigger, tim
     wait_until(lambda: not any(cluster.get_metric(n, "voting_shards") for n in live_nodes), 10)
     unsent_count = count_unsent_blobs([sender for sender, _ in groups], min(timeout_s, 60))
     assert unsent_count == 0
+
+
+def test_gateway_ignores_the_node_list_of_a_removed_node_with_a_higher_version(root, has_trigger):
+    """The trigger is the return of node-3, whose map lists neither node-4 nor node-5."""
+    cluster = Cluster(root, "abc", ["--shards", 8]).start_all()
+    cluster.start_processes(*cluster.add_nodes("a"))
+    cluster.wait_until_healthy()
+    # A new control group adds 2^20 to the version.
+    cluster.erase_nodes(*cluster.nodes[:3])
+    require_condition(lambda: cluster.get_metric("node-3", "map_version") >> 20, "no new group")
+    cluster.wait_until_healthy()
+    cluster.stop_processes("node-3")
+    cluster.start_processes(*cluster.add_nodes("bc"))
+    cluster.run_command("remove", 3)
+    cluster.erase_nodes(*(name for name in cluster.nodes if name != "node-3"))
+    require_condition(lambda: cluster.get_metric("node-5", "voting_shards"), "node-5 has no shard")
+    cluster.wait_until_healthy()
+
+    def list_node_counts():
+        log = (root / "gateway-0.log").read_text()
+        return [int(count) for count in re.findall(r"node list changed node_count=(\d+)", log)]
+
+    # The gateway accepts the lower version after 10 s.
+    time.sleep(12)
+    require_condition(lambda: list_node_counts()[-1] == 5, "the gateway lacks a node")
+    change_count = len(list_node_counts())
+    if has_trigger:
+        cluster.start_processes("node-3")
+    # A failed dial makes the gateway ask the nodes that are no longer listed.
+    cluster.stop_processes("node-1", "node-4")
+    assert not wait_until(lambda: list_node_counts()[change_count:], 45)

@@ -73,6 +73,11 @@ impl AddedNodes {
         unknown_nodes.cloned().collect()
     }
 
+    pub fn list_removed_ids(&self) -> BTreeSet<NodeId> {
+        let contents = self.contents.lock().expect("not poisoned");
+        contents.removed_node_ids.clone()
+    }
+
     /// Returns whether `node_id` was removed and `map` lacks that removal, so that the node's own map
     /// could replace `map`. Otherwise `map` is the newer one, and tells the node of its removal.
     pub fn is_excluded(&self, node_id: NodeId, map: &ClusterMap) -> bool {

@@ -23,6 +23,7 @@ mod proposals;
 mod protocol;
 mod raft;
 mod rebalancer;
+mod registrations;
 mod service;
 mod status;
 mod status_text;
@@ -134,6 +135,8 @@ pub struct ControlPlane {
     formation_lock: tokio::sync::Mutex<()>,
     /// Held from the check of a drain until its commit.
     drain_lock: tokio::sync::Mutex<()>,
+    /// Exclusive while this node commits that nodes are lost, and shared while it registers any.
+    registration_lock: tokio::sync::RwLock<()>,
     hints: Mutex<Hints>,
     proposal_queue: Mutex<ProposalQueue>,
     /// Signals that `member` was set.
@@ -175,6 +178,7 @@ impl ControlPlane {
             admission_lock: Default::default(),
             formation_lock: Default::default(),
             drain_lock: Default::default(),
+            registration_lock: Default::default(),
             hints: Default::default(),
             proposal_queue: Default::default(),
             admitted: Default::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sorrel_net::link::{Link, LinkSender};
 use sorrel_net::{RELEASE_VERSION, Role};
 use sorrel_wire::codec;
-use sorrel_wire::discovery::{GatewayQuery, NodeListAnswer, NodeListQuery};
+use sorrel_wire::discovery::{GatewayQuery, NodeListAnswer, NodeListQuery, REMOVED_NODES_QUERY};
 use tokio::time::timeout;
 
 use super::ControlPlane;
@@ -32,6 +32,10 @@ impl ControlPlane {
     }
 
     async fn answer_message(&self, role: Role, message: &[u8], sender: &LinkSender) -> Option<()> {
+        if role == Role::Gateway && message == [REMOVED_NODES_QUERY] {
+            let removed_ids = self.added_nodes.list_removed_ids();
+            return sender.send_frame(&removed_ids).await.ok();
+        }
         if role == Role::Gateway {
             let message = (message.len() <= MAX_GATEWAY_QUERY_BYTES).then_some(message)?;
             let GatewayQuery {
@@ -139,7 +143,7 @@ impl ControlPlane {
         });
         let drained_ids: BTreeSet<_> = drained_ids.collect();
         if drained_ids.is_empty() {
-            return leader.commit_changes(&self.core, changes).await;
+            return self.commit_current_changes(&leader, changes).await;
         }
         let _guard = self.drain_lock.lock().await;
         // This applies any drain that a timeout or an earlier leader has left in the log.

@@ -109,6 +109,9 @@ impl fmt::Display for MemberStatus {
             status.cell_count,
             status.used_percent,
         )?;
+        if self.is_lost {
+            write!(formatter, ", declared lost")?;
+        }
         (self.control_role.iter()).try_for_each(|role| write!(formatter, ", control {role:?}"))
     }
 }

@@ -1,15 +1,19 @@
 //! Follows the cluster's node list by asking one node at a time, and reports the gateway's settings
 //! and load with each query.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::{IteratorRandom, SliceRandom};
-use sorrel_net::link::{Link, LinkConnector, LinkReader, LinkSender};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sorrel_net::link::{LinkConnector, LinkReader, LinkSender};
 use sorrel_net::{AccessToken, RELEASE_VERSION};
 use sorrel_wire::codec;
-use sorrel_wire::discovery::{GatewayQuery, GatewayReport, NodeListAnswer, NodeListQuery};
+use sorrel_wire::discovery::{
+    GatewayQuery, GatewayReport, NodeListAnswer, NodeListQuery, REMOVED_NODES_QUERY,
+};
 use sorrel_wire::frame::NodeId;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -30,6 +34,9 @@ const MAX_UNLISTED_DIAL_COUNT: usize = 4;
 /// An older map counts once no node has had the known one for this long: the disks were erased.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A removal that no node reports for this long is forgotten: the cluster may be rebuilt from a backup.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(300);
+
 const SEND_QUEUE_BYTES: usize = 1 << 10;
 
 pub(crate) struct Discovery {
@@ -37,15 +44,24 @@ pub(crate) struct Discovery {
     config: watch::Receiver<Arc<GatewayConfig>>,
     process_nonce: u32,
     shedder: Shedder,
-    /// An idle link, and the number of queries that it has left.
-    link: Option<(LinkReader, LinkSender, u32)>,
+    /// An idle link.
+    link: Option<NodeLink>,
     /// Every node that was configured or listed. The list in use may come from a removed node with an
     /// old map, and then only these lead back to the cluster.
     known_nodes: BTreeSet<(NodeId, String)>,
     /// Dials of known nodes that are not listed. Most are gone, so no query waits for them.
-    unlisted_dials: JoinSet<Option<Link>>,
-    /// The newest map version, and when a node last had it.
-    newest: Option<(u64, Instant)>,
+    unlisted_dials: JoinSet<Option<NodeLink>>,
+    /// The newest map version, when a node last had it, and that node.
+    newest: Option<(u64, Instant, NodeId)>,
+    /// When each removed node was last reported. Its map may have the higher version of another history.
+    removed_nodes: BTreeMap<NodeId, Instant>,
+}
+
+struct NodeLink {
+    node_id: NodeId,
+    reader: LinkReader,
+    sender: LinkSender,
+    remaining_query_count: u32,
 }
 
 impl Discovery {
@@ -63,6 +79,7 @@ impl Discovery {
             known_nodes: BTreeSet::new(),
             unlisted_dials: JoinSet::new(),
             newest: None,
+            removed_nodes: BTreeMap::new(),
         }
     }
 
@@ -93,19 +110,25 @@ impl Discovery {
         self.known_nodes.extend(nodes.iter().cloned());
         while let Some(result) = self.unlisted_dials.try_join_next() {
             if let Ok(Some(link)) = result {
-                self.set_link(link, 1);
+                self.link = Some(link);
             }
         }
         if let Some(answer) = self.query_link(query).await {
             return Some(answer);
         }
+        let listed_count = nodes.len();
+        nodes.retain(|(node_id, _)| !self.is_removed(*node_id));
+        if nodes.len() < listed_count {
+            self.dial_unlisted_nodes(&nodes);
+        }
         nodes.shuffle(&mut rand::rng());
         for (node_id, address) in nodes.iter().take(MAX_DIALS_PER_ROUND) {
-            let Some(link) = dial_node(&self.connector, *node_id, address).await else {
+            let Some(link) = dial_node(&self.connector, *node_id, address, QUERIES_PER_LINK).await
+            else {
                 self.dial_unlisted_nodes(&nodes);
                 continue;
             };
-            self.set_link(link, QUERIES_PER_LINK);
+            self.link = Some(link);
             if let Some(answer) = self.query_link(query).await {
                 return Some(answer);
             }
@@ -113,42 +136,50 @@ impl Discovery {
         None
     }
 
-    /// Closes the link unless its answer is current.
     fn dial_unlisted_nodes(&mut self, listed_nodes: &[(NodeId, String)]) {
         if !self.unlisted_dials.is_empty() {
             return;
         }
-        let unlisted = (self.known_nodes.iter()).filter(|node| !listed_nodes.contains(node));
+        let unlisted = (self.known_nodes.iter())
+            .filter(|node| !listed_nodes.contains(node) && !self.is_removed(node.0));
         for (node_id, address) in unlisted
             .cloned()
             .sample(&mut rand::rng(), MAX_UNLISTED_DIAL_COUNT)
         {
             let connector = self.connector.clone();
             (self.unlisted_dials)
-                .spawn(async move { dial_node(&connector, node_id, &address).await });
+                .spawn(async move { dial_node(&connector, node_id, &address, 1).await });
         }
     }
 
-    fn set_link(&mut self, link: Link, query_count: u32) {
-        let (reader, sender) = link.split(SEND_QUEUE_BYTES);
-        self.link = Some((reader, sender, query_count));
+    fn is_removed(&self, node_id: NodeId) -> bool {
+        (self.removed_nodes.get(&node_id)).is_some_and(|time| time.elapsed() < REMOVAL_TIMEOUT)
     }
 
+    /// Closes the link unless its answer is current.
     async fn query_link(&mut self, node_list: NodeListQuery) -> Option<NodeListAnswer> {
-        let (mut reader, sender, query_count) = self.link.take()?;
+        let mut link = self
+            .link
+            .take()
+            .filter(|link| !self.is_removed(link.node_id))?;
         let node_count = self.config.borrow().nodes.len();
         let query = GatewayQuery {
             node_list,
             report: self.build_report(),
             load: self.shedder.sample_load(node_count, Instant::now()),
         };
-        sender.send_frame(&query).await.ok()?;
-        let message = timeout(QUERY_TIMEOUT, reader.read_message()).await.ok()?;
-        let answer = codec::decode(&message.ok()?).ok();
-        let answer = answer.filter(|answer| self.accept_version(answer))?;
-        self.shedder.apply_mean(answer.mean_connection_count);
-        self.link = (query_count > 1).then_some((reader, sender, query_count - 1));
-        Some(answer)
+        let answer: NodeListAnswer = link.call_node(&query).await?;
+        let is_current = self.accept_version(link.node_id, &answer);
+        if is_current {
+            self.shedder.apply_mean(answer.mean_connection_count);
+        }
+        link.remaining_query_count -= 1;
+        if is_current && link.remaining_query_count > 0 {
+            self.link = Some(link);
+        } else if let Some(node_ids) = link.call_node::<Vec<NodeId>>(&REMOVED_NODES_QUERY).await {
+            (self.removed_nodes).extend(node_ids.into_iter().map(|id| (id, Instant::now())));
+        }
+        is_current.then_some(answer)
     }
 
     fn build_report(&self) -> GatewayReport {
@@ -163,20 +194,44 @@ impl Discovery {
         }
     }
 
-    fn accept_version(&mut self, answer: &NodeListAnswer) -> bool {
+    fn accept_version(&mut self, node_id: NodeId, answer: &NodeListAnswer) -> bool {
         let version = answer.map_version.filter(|version| {
-            (self.newest).is_none_or(|(newest_version, seen_at)| {
-                *version >= newest_version || seen_at.elapsed() > VERSION_TIMEOUT
+            (self.newest).is_none_or(|(newest_version, seen_at, source_id)| {
+                *version >= newest_version
+                    || seen_at.elapsed() > VERSION_TIMEOUT
+                    || self.is_removed(source_id)
             })
         });
         self.newest = version
-            .map(|version| (version, Instant::now()))
+            .map(|version| (version, Instant::now(), node_id))
             .or(self.newest);
         version.is_some()
     }
 }
 
-async fn dial_node(connector: &LinkConnector, node_id: NodeId, address: &str) -> Option<Link> {
+impl NodeLink {
+    async fn call_node<T: DeserializeOwned>(&mut self, query: &impl Serialize) -> Option<T> {
+        self.sender.send_frame(query).await.ok()?;
+        let message = timeout(QUERY_TIMEOUT, self.reader.read_message())
+            .await
+            .ok()?;
+        codec::decode(&message.ok()?).ok()
+    }
+}
+
+async fn dial_node(
+    connector: &LinkConnector,
+    node_id: NodeId,
+    address: &str,
+    query_count: u32,
+) -> Option<NodeLink> {
     let dial = connector.connect_control(address, node_id);
-    timeout(QUERY_TIMEOUT, dial).await.ok()?.ok()
+    let link = timeout(QUERY_TIMEOUT, dial).await.ok()?.ok()?;
+    let (reader, sender) = link.split(SEND_QUEUE_BYTES);
+    Some(NodeLink {
+        node_id,
+        reader,
+        sender,
+        remaining_query_count: query_count,
+    })
 }

@@ -38,7 +38,7 @@ struct Inode {
     unsynced_ranges: Vec<std::ops::Range<usize>>,
     /// The page cache. Only reads fill it, so that the first read of every block misses.
     cached_blocks: BTreeSet<usize>,
-    unreadable_blocks: BTreeSet<usize>,
+    unreadable_ranges: Vec<std::ops::Range<usize>>,
     /// The file has been synced. Until then a durable name does not make it exist.
     is_durable: bool,
 }
@@ -152,8 +152,14 @@ impl SimulatedFileSystem {
 
     /// Makes every read of the block at `offset` fail with `EIO`, until the next power loss.
     pub fn fail_block_reads(&self, name: &str, offset: usize) -> io::Result<()> {
+        let start = offset - offset % BLOCK_BYTES;
+        self.fail_range_reads(name, start..start + BLOCK_BYTES)
+    }
+
+    /// The same for every read that overlaps `offsets`.
+    pub fn fail_range_reads(&self, name: &str, offsets: std::ops::Range<usize>) -> io::Result<()> {
         let inode = lock_mutex(&self.0).find_inode(name)?;
-        (lock_mutex(&inode).unreadable_blocks).insert(offset / BLOCK_BYTES);
+        lock_mutex(&inode).unreadable_ranges.push(offsets);
         Ok(())
     }
 
@@ -165,7 +171,7 @@ impl SimulatedFileSystem {
     /// Ends the failures of [`Self::fail_block_reads`].
     pub fn restore_blocks(&self) {
         for inode in lock_mutex(&self.0).entries.values() {
-            lock_mutex(inode).unreadable_blocks.clear();
+            lock_mutex(inode).unreadable_ranges.clear();
         }
     }
 
@@ -234,7 +240,9 @@ impl DirectoryChange {
 
 impl Inode {
     fn read_contents(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        if list_blocks(offset, buffer.len()).any(|block| self.unreadable_blocks.contains(&block)) {
+        let (start, end) = (offset as usize, offset as usize + buffer.len());
+        if (self.unreadable_ranges.iter()).any(|range| range.start.max(start) < range.end.min(end))
+        {
             return Err(rustix::io::Errno::IO.into());
         }
         let bytes = (self.contents).get(offset as usize..offset as usize + buffer.len());

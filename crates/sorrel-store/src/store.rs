@@ -92,6 +92,14 @@ pub trait Store: Send {
     /// everything that is intact, and [`crate::LostData`] then names the mailboxes that lack something.
     fn start_repair(&mut self, _shard: ShardId) {}
 
+    /// Returns the live cells in bad sectors for which the repair of `shard` awaits a copy.
+    fn list_unreadable_cells(&self, _shard: ShardId) -> Vec<CellKey> {
+        Vec::new()
+    }
+
+    /// Gives a repair another replica's `copy` of an unreadable cell, or `None` if that has removed it.
+    fn replace_unreadable_cell(&mut self, _key: CellKey, _copy: Option<Cell>) {}
+
     /// Lets the repair of `shard` treat the blocks that are still unreadable as damaged, unless they
     /// are too many for bad sectors. The caller must know that another replica can read the shard.
     fn abandon_unreadable_blocks(&mut self, _shard: ShardId) {}

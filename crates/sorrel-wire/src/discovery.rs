@@ -9,6 +9,10 @@ use crate::codec;
 use crate::frame::NodeId;
 use crate::keys::derive_bytes;
 
+/// Sent in place of a [`GatewayQuery`], as which it does not decode. The answer is the set of the
+/// [`NodeId`]s that were removed in any history. A node of release 0.2.0 closes the link instead.
+pub const REMOVED_NODES_QUERY: u8 = 0;
+
 /// From a gateway to a node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayQuery {

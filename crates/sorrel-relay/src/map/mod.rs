@@ -206,6 +206,11 @@ impl ClusterMap {
 }
 
 impl NodeEntry {
+    /// Returns the version of the map that last changed this entry.
+    pub fn get_change_version(&self) -> MapVersion {
+        self.changed_in
+    }
+
     /// Returns whether the node should hold shards: it is neither leaving nor lost.
     pub fn is_active(&self) -> bool {
         self.state == NodeState::Active && self.incarnation != Incarnation::LOST

@@ -25,6 +25,7 @@ use super::scrub::Scrubber;
 use super::subscriptions::Subscriptions;
 use super::sync::{self, Exports, PullResult, Pulls, Purpose};
 use super::transfers::{PROPOSAL_INTERVAL, Transfers};
+use super::unreadable_cells::UnreadableCells;
 use super::{MAP_KEY, gossip, metadata, replica};
 use crate::map::{ClusterMap, MapChange, Topology};
 use crate::message::{PeerMessage, TunnelMessage};
@@ -41,6 +42,7 @@ pub struct Components {
     pub anti_entropy: AntiEntropy,
     pub transfers: Transfers,
     recoveries: Recoveries,
+    unreadable_cells: UnreadableCells,
     pub retention: Retention,
     handoffs: Handoffs,
     heartbeats: Heartbeats,
@@ -60,6 +62,7 @@ impl Components {
             anti_entropy: AntiEntropy::default(),
             transfers: Transfers::default(),
             recoveries: Recoveries::default(),
+            unreadable_cells: UnreadableCells::default(),
             retention,
             handoffs: Handoffs::default(),
             heartbeats: Heartbeats::default(),
@@ -277,6 +280,7 @@ impl Components {
             }
             PeerMessage::SyncResponse(ref response) => {
                 self.retention.handle_response(response);
+                self.unreadable_cells.handle_response(context, response);
                 let result = self.pulls.handle_response(context, subscriptions, response);
                 context.park_on_miss(result, || Work::Message(node_id, message))?;
             }
@@ -324,6 +328,7 @@ impl Components {
     /// Installs a newer map. No vote of this disk counts in another history, so there the node is a
     /// new incarnation. That precedes the map in the log, and its links start again.
     fn adopt_map(&mut self, context: &mut Context, map: Arc<ClusterMap>) -> Result<(), StoreError> {
+        let own_id = context.get_node_id();
         if context.map.conflicts_with(map.find_history()) {
             context.identity.forget_peers(&mut context.store)?;
             self.start_incarnation(context)?;
@@ -332,6 +337,8 @@ impl Components {
                 self.handle_disconnection(context, node_id);
             }
             self.coordinator.invalidate_epochs();
+        } else if map.is_lost(own_id) && !context.map.is_lost(own_id) {
+            context.identity.retire_incarnation();
         }
         self.install_map(context, map)
     }
@@ -395,6 +402,7 @@ impl Components {
         self.anti_entropy.start_pulls(context, &mut self.pulls);
         self.anti_entropy.rotate_tombstones(context)?;
         self.recoveries.handle_tick(context, &mut self.pulls)?;
+        self.unreadable_cells.handle_tick(context);
         self.retention.handle_tick(context)?;
         self.scrubber.handle_tick(context)
     }

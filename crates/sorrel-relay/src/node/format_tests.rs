@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sorrel_fixtures::Fixtures;
-use sorrel_store::{CellKey, DigestKey, LogPosition, Store, StoreConfig, StoreError};
+use sorrel_store::{CellKey, DigestKey, LogPosition, ShardId, Store, StoreConfig, StoreError};
 use sorrel_store_fakes::MemoryStore;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::{CellId, MailboxId, ReaderToken, codec};
@@ -12,6 +12,7 @@ use sorrel_wire::{CellId, MailboxId, ReaderToken, codec};
 use super::MAP_KEY;
 use super::context::corrupt_cells::CorruptCells;
 use super::context::identity::{Identity, Record};
+use super::loss_records::{record_possible_losses, start_loss_records};
 use super::metadata::{load_value, save_value};
 use super::record::RecordState;
 use crate::format_tests::{build_fixed_map, build_sample_map};
@@ -129,4 +130,10 @@ fn decodes_stored_losses_and_retained_shards() {
     let fixtures = Fixtures::new("node-recovery", 1);
     fixtures.assert_samples::<sorrel_store::LostData>("lost-data.txt");
     fixtures.assert_samples::<super::retention::RetainedShard>("retained-shard.txt");
+
+    let store = &mut create_store();
+    start_loss_records(store).unwrap();
+    record_possible_losses(store, [ShardId(1), ShardId(300)]).unwrap();
+    let value = store.get_metadata(b"relay/possible-losses").unwrap();
+    fixtures.assert_vectors("possible-losses.txt", &[("shards 1 and 300", value)]);
 }

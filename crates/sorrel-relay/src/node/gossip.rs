@@ -18,9 +18,21 @@ pub fn announce_history(context: &mut Context, node_id: NodeId) {
     }
 }
 
-/// Returns false if `message` comes from another history, and must be dropped.
+/// Returns false if `message` must be dropped, because it comes from another history or from a lost node
+/// of release 0.2.0. That release announces no history, and deletes the shards that a map takes from it.
+/// A lost node may have their last copies, so it gets no map until it is upgraded or empty.
 pub fn admit_message(context: &mut Context, node_id: NodeId, message: &PeerMessage) -> bool {
-    let history = context.peers.get_peer(node_id).history;
+    let peer = context.peers.get_peer(node_id);
+    peer.is_map_safe |= match message {
+        PeerMessage::Map(delta) => delta.is_announcement(),
+        PeerMessage::Heartbeat(heartbeat) => heartbeat.map_version == MapVersion::INITIAL,
+        _ => false,
+    };
+    if !peer.is_map_safe && context.options.requires_control_group && context.map.is_lost(node_id) {
+        peer.map_version = None;
+        return false;
+    }
+    let history = peer.history;
     if !context.map.conflicts_with(history) {
         return true;
     }

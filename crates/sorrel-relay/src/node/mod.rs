@@ -27,6 +27,7 @@ mod subscriptions;
 mod sync;
 mod tally;
 mod transfers;
+mod unreadable_cells;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

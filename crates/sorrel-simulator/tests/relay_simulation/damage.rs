@@ -98,6 +98,47 @@ fn bad_sector_is_replaced_only_while_another_replica_can_read_the_shard() -> Tes
 }
 
 #[test]
+fn replicas_with_different_bad_sectors_repair_each_other() -> TestResult {
+    for sector_offsets in [0..4096, 1024..1536] {
+        let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+        let expected = store_in_runs(&mut cluster, 200)?;
+        let runs = [A, B, C].map(|node_id| find_largest_run(&mut cluster, node_id));
+        for ((disk, name, _), block_offset) in runs.iter().zip([10 << 12, 11 << 12, 30 << 12]) {
+            let offsets = block_offset + sector_offsets.start..block_offset + sector_offsets.end;
+            disk.fail_range_reads(name, offsets).unwrap();
+        }
+        cluster.run_for(100 * SECOND)?;
+        assert!((runs.iter()).all(|(disk, name, _)| !disk.read_files().contains_key(name)));
+        for node_id in [A, B, C] {
+            assert_eq!(cluster.read_mailbox(node_id, MAILBOX)?, expected);
+            assert_eq!(cluster.get_status(node_id).counters.corrupt_cells, 0);
+        }
+        cluster.verify_recovery()?;
+    }
+    Ok(())
+}
+
+/// One cell gives a run of one block.
+#[test]
+fn bad_sector_in_an_index_page_is_repaired_whatever_its_offset_and_the_size_of_the_run()
+-> TestResult {
+    for (cell_count, offsets) in [(200, 512..1024), (1, 0..4096)] {
+        let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+        let expected = store_in_runs(&mut cluster, cell_count)?;
+        let (disk, name, _) = find_largest_run(&mut cluster, B);
+        disk.fail_range_reads(&name, offsets).unwrap();
+        cluster.run_for(800 * SECOND)?;
+        assert!(
+            !disk.read_files().contains_key(&name),
+            "cell_count={cell_count}"
+        );
+        assert_eq!(cluster.read_mailbox(B, MAILBOX)?, expected);
+        cluster.verify_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn replicas_with_different_damaged_index_pages_repair_each_other() -> TestResult {
     let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
     let expected = store_in_runs(&mut cluster, 300)?;

@@ -19,7 +19,7 @@ use super::marker::Generations;
 use super::records::RecordTotals;
 use super::run::format::RunDescriptor;
 use super::version_1;
-use crate::fs::{Access, FileSystem, is_disk_full, sync_or_fail};
+use crate::fs::{Access, FileSystem, is_disk_full, is_unreadable, sync_or_fail};
 use crate::{LogPosition, ShardId, StoreConfig, StoreError};
 
 const FILE_NAME: &str = "manifest";
@@ -71,7 +71,12 @@ impl Manifest {
         self.shards.iter().flat_map(ShardRecord::iterate_runs)
     }
 
-    /// Reads the manifest, or its copy if it is damaged or missing. Returns `None` if neither exists.
+    /// Returns whether the disk can read the file.
+    pub fn is_readable(file_system: &dyn FileSystem) -> bool {
+        read_bytes(file_system, FILE_NAME).is_ok()
+    }
+
+    /// Reads the manifest, or its copy if it is not intact. Returns `None` if neither exists.
     pub fn read_file(
         file_system: &dyn FileSystem,
         storage_key: &StorageKey,
@@ -79,9 +84,9 @@ impl Manifest {
         let create_corruption_error = || StoreError::Corrupt {
             detail: "manifest failed its checksum, and has no intact copy".into(),
         };
-        let mut bytes = read_bytes(file_system, FILE_NAME)?;
+        let [mut bytes, copy] = read_both_files(file_system)?;
         if !bytes.as_deref().is_some_and(has_valid_checksum) {
-            bytes = read_bytes(file_system, COPY_FILE_NAME)?.or(bytes);
+            bytes = copy.or(bytes);
         }
         let Some(mut bytes) = bytes else {
             return Ok(None);
@@ -134,8 +139,7 @@ impl Manifest {
     /// Makes both files equal to the one that [`Self::read_file`] has read, and returns whether the
     /// other was damaged. A crash between the two renames leaves them different, but intact.
     pub fn restore_copy(file_system: &dyn FileSystem) -> io::Result<bool> {
-        let original = read_bytes(file_system, FILE_NAME)?;
-        let copy = read_bytes(file_system, COPY_FILE_NAME)?;
+        let [original, copy] = read_both_files(file_system)?;
         let (name, bytes, outdated_bytes) =
             match original.as_deref().is_some_and(has_valid_checksum) {
                 true => (COPY_FILE_NAME, original, copy),
@@ -153,6 +157,21 @@ impl Manifest {
         }
         Ok(outdated_bytes.map_or(name == FILE_NAME, |bytes| !has_valid_checksum(&bytes)))
     }
+}
+
+/// Returns the manifest and its copy. If one is intact and the other is unreadable, that one is empty.
+fn read_both_files(file_system: &dyn FileSystem) -> io::Result<[Option<Vec<u8>>; 2]> {
+    let results = [FILE_NAME, COPY_FILE_NAME].map(|name| read_bytes(file_system, name));
+    let has_intact_file = results
+        .iter()
+        .flatten()
+        .flatten()
+        .any(|bytes| has_valid_checksum(bytes));
+    let [original, copy] = results.map(|result| match result {
+        Err(error) if has_intact_file && is_unreadable(&error) => Ok(Some(Vec::new())),
+        result => result,
+    });
+    Ok([original?, copy?])
 }
 
 fn read_bytes(file_system: &dyn FileSystem, name: &str) -> io::Result<Option<Vec<u8>>> {

@@ -44,7 +44,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use rand::rngs::ChaCha20Rng;
-use sorrel_wire::{CELL_BYTES, CellId, MailboxId};
+use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
 
 use self::background::Event;
 use self::checkpoint::{ManifestStatus, Phase};
@@ -396,6 +396,15 @@ impl Store for TieredStore {
 
     fn start_repair(&mut self, shard: ShardId) {
         self.open_repair(shard);
+    }
+
+    fn list_unreadable_cells(&self, shard: ShardId) -> Vec<CellKey> {
+        self.repairs.list_unreadable_cells(shard)
+    }
+
+    fn replace_unreadable_cell(&mut self, key: CellKey, copy: Option<Cell>) {
+        let shard = self.state.config.layout.get_shard(&key.mailbox_id);
+        self.repairs.add_copy(shard, key, copy);
     }
 
     fn abandon_unreadable_blocks(&mut self, shard: ShardId) {

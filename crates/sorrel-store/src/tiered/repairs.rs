@@ -4,19 +4,22 @@
 //! starts only when the memtables have no change of the shard, and admits none until a manifest names
 //! its runs. The old runs are removed after that manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
+use sorrel_wire::Cell;
 
 use super::TieredStore;
 use super::background::Event;
-use super::run::rebuild::{Rebuild, RebuiltShard};
+use super::context::Context;
+use super::run::Run;
+use super::run::rebuild::{CellCopies, Rebuild, RebuiltShard};
 use crate::executor::TaskQueue;
-use crate::{LogPosition, LostData, ShardId, StoreError};
+use crate::{CellKey, EntryState, LogPosition, LostData, ShardId, StoreError};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,6 +42,16 @@ struct Repair {
     id: u64,
     step: Step,
     outage_start: Option<Duration>,
+    /// The result of the last retry.
+    unreadable_bodies: Vec<UnreadableBodies>,
+    copies: CellCopies,
+}
+
+/// Unreadable blocks of one run that hold nothing irreplaceable but the bodies of `keys`.
+struct UnreadableBodies {
+    run: Arc<Run>,
+    block_indexes: BTreeSet<u64>,
+    keys: Vec<CellKey>,
 }
 
 enum Step {
@@ -59,13 +72,32 @@ pub(super) struct RepairStep {
 }
 
 enum Outcome {
-    Retried { is_outage: bool },
+    Outage,
+    Retried(Vec<UnreadableBodies>),
     Rebuilt(Result<Box<RebuiltShard>, StoreError>),
 }
 
 impl Repairs {
     pub fn is_active(&self, shard: ShardId) -> bool {
         self.shards.contains_key(&shard)
+    }
+
+    pub fn list_unreadable_cells(&self, shard: ShardId) -> Vec<CellKey> {
+        let keys = self.shards.get(&shard).into_iter().flat_map(|repair| {
+            let keys = repair
+                .unreadable_bodies
+                .iter()
+                .flat_map(|bodies| &bodies.keys);
+            keys.filter(|key| !repair.copies.contains_key(key))
+        });
+        keys.copied().collect()
+    }
+
+    pub fn add_copy(&mut self, shard: ShardId, key: CellKey, copy: Option<Cell>) {
+        if let Some(repair) = self.shards.get_mut(&shard) {
+            let stored_copy = repair.copies.entry(key).or_default();
+            *stored_copy = stored_copy.take().or(copy);
+        }
     }
 
     /// Returns whether a repair would advance without the passing of time.
@@ -87,6 +119,8 @@ impl TieredStore {
             id: self.repairs.last_id,
             step: Step::Waiting(self.now),
             outage_start: None,
+            unreadable_bodies: Vec::new(),
+            copies: CellCopies::new(),
         };
         self.repairs.shards.insert(shard_id, repair);
     }
@@ -99,16 +133,46 @@ impl TieredStore {
     }
 
     pub(super) fn abandon_blocks(&mut self, shard: ShardId) {
-        let layers = self.state.shards[usize::from(shard.0)].get_visible_layers();
-        let runs = layers.iter().flat_map(|layer| layer.get_runs());
-        let counts =
-            (runs.clone()).map(|run| run.count_unreadable_blocks() + run.count_abandoned_blocks());
-        let repair = self.repairs.shards.get(&shard);
-        if repair.is_some_and(|repair| repair.outage_start.is_none())
-            && counts.sum::<usize>() <= MAX_ABANDONED_BLOCKS
-        {
-            runs.for_each(|run| run.abandon_unreadable_blocks());
+        if self.has_only_bad_sectors(shard) {
+            for run in self.state.shards[usize::from(shard.0)].cold.iterate_runs() {
+                run.abandon_unreadable_blocks(&run.list_unreadable_blocks());
+            }
         }
+    }
+
+    /// Returns whether `shard` is being repaired, and has too few unreadable blocks for an outage.
+    fn has_only_bad_sectors(&self, shard: ShardId) -> bool {
+        let runs = self.state.shards[usize::from(shard.0)].cold.iterate_runs();
+        let counts = runs.map(|run| run.count_unreadable_blocks() + run.count_abandoned_blocks());
+        let repair = self.repairs.shards.get(&shard);
+        repair.is_some_and(|repair| repair.outage_start.is_none())
+            && counts.sum::<usize>() <= MAX_ABANDONED_BLOCKS
+    }
+
+    /// Abandons the blocks whose live cells all have a copy, and keeps the others in the repair.
+    fn replace_bodies(&mut self, shard: ShardId, mut unreadable_bodies: Vec<UnreadableBodies>) {
+        if !self.has_only_bad_sectors(shard) {
+            unreadable_bodies.clear();
+        }
+        for bodies in &mut unreadable_bodies {
+            bodies.keys.retain(|key| {
+                let state =
+                    self.read_blocking(&key.mailbox_id, |view| view.get_state(&key.cell_id));
+                !matches!(state, Ok(EntryState::Absent | EntryState::Tombstone))
+            });
+        }
+        self.repairs.shards.entry(shard).and_modify(|repair| {
+            let has_copies = |bodies: &mut UnreadableBodies| {
+                bodies
+                    .keys
+                    .iter()
+                    .all(|key| repair.copies.contains_key(key))
+            };
+            for bodies in unreadable_bodies.extract_if(.., has_copies) {
+                bodies.run.abandon_unreadable_blocks(&bodies.block_indexes);
+            }
+            repair.unreadable_bodies = unreadable_bodies;
+        });
     }
 
     /// Counts the runs' new faults, and takes the step of each repair whose conditions hold.
@@ -119,7 +183,7 @@ impl TieredStore {
             let shard = &mut self.state.shards[usize::from(shard_id.0)];
             let step = match repair.step {
                 Step::Waiting(time) if self.now >= time => {
-                    self.start_repair_job(shard_id, repair.id)
+                    self.start_repair_job(shard_id, repair.id, &repair.copies)
                 }
                 // A checkpoint would overwrite the shard's totals with those that it has frozen.
                 Step::Installing(rebuilt, position)
@@ -139,7 +203,12 @@ impl TieredStore {
     }
 
     /// Returns `None` if the shard has no fault any more.
-    fn start_repair_job(&mut self, shard_id: ShardId, repair_id: u64) -> Option<Step> {
+    fn start_repair_job(
+        &mut self,
+        shard_id: ShardId,
+        repair_id: u64,
+        copies: &CellCopies,
+    ) -> Option<Step> {
         let to_event = move |outcome| {
             Event::Repaired(RepairStep {
                 shard: shard_id,
@@ -153,10 +222,8 @@ impl TieredStore {
             .filter(|run| run.count_unreadable_blocks() > 0)
             .collect();
         if !unreadable_runs.is_empty() {
-            self.spawn_job(TaskQueue::Scan, move |_| {
-                let runs = unreadable_runs.iter();
-                let is_outage = runs.filter(|run| !run.retry_unreadable_blocks()).count() > 0;
-                to_event(Outcome::Retried { is_outage })
+            self.spawn_job(TaskQueue::Scan, move |context| {
+                to_event(retry_runs(context, unreadable_runs))
             });
             return Some(Step::Running);
         }
@@ -177,7 +244,8 @@ impl TieredStore {
             (shard_id, &shard.cold),
             ChaCha20Rng::from_rng(&mut self.rng),
         );
-        let rebuild = Rebuild::new(&self.context, input, true, self.options.slice_bytes, rng);
+        let mut rebuild = Rebuild::new(&self.context, input, true, self.options.slice_bytes, rng);
+        rebuild.copies = copies.clone();
         self.spawn_job(TaskQueue::LargeMerge, move |context| {
             to_event(Outcome::Rebuilt(rebuild.write_runs(context).map(Box::new)))
         });
@@ -195,8 +263,11 @@ impl TieredStore {
         };
         repair.step = Step::Waiting(now + RETRY_INTERVAL);
         match step.outcome {
-            Outcome::Retried { is_outage: false } => repair.outage_start = None,
-            Outcome::Retried { is_outage: true } => {
+            Outcome::Retried(unreadable_bodies) => {
+                repair.outage_start = None;
+                self.replace_bodies(shard, unreadable_bodies);
+            }
+            Outcome::Outage => {
                 if now >= *repair.outage_start.get_or_insert(now) + OUTAGE_TIMEOUT {
                     let message = format!(
                         "reads of shard={} have failed for timeout={OUTAGE_TIMEOUT:?}",
@@ -225,4 +296,21 @@ impl TieredStore {
         self.manifest.is_stale = true;
         (self.manifest.obsolete_runs).extend(rebuilt.runs.into_iter().map(Arc::new));
     }
+}
+
+fn retry_runs(context: &Context, runs: Vec<Arc<Run>>) -> Outcome {
+    let is_failing = |run: &&Arc<Run>| !run.retry_unreadable_blocks(&*context.file_system);
+    if runs.iter().filter(is_failing).count() > 0 {
+        return Outcome::Outage;
+    }
+    let unreadable_bodies = runs.into_iter().filter_map(|run| {
+        let block_indexes = Some(run.list_unreadable_blocks()).filter(|set| !set.is_empty())?;
+        let keys = run.list_cells_in_blocks(&block_indexes)?;
+        Some(UnreadableBodies {
+            run,
+            block_indexes,
+            keys,
+        })
+    });
+    Outcome::Retried(unreadable_bodies.collect())
 }

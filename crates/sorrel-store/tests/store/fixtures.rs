@@ -117,6 +117,30 @@ fn opens_version_2_directory() {
     assert_directory_opens(2);
 }
 
+#[test]
+fn recovers_the_cells_of_version_1_runs_with_damaged_directories() {
+    let directory = copy_stored_directory(1);
+    for entry in fs::read_dir(directory.path()).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "run") {
+            let mut bytes = fs::read(&path).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    let mut store = open_store(directory.path()).unwrap();
+    let mut expected = MemoryStore::new(create_config());
+    apply_operations(&list_operations(1).concat(), &mut expected);
+    for key in expected
+        .list_cell_keys(MailboxRange::ALL, None, usize::MAX)
+        .unwrap()
+    {
+        let read_cell =
+            |store: &mut dyn Store| store.read_cells(&key.mailbox_id, &[key.cell_id]).unwrap();
+        assert_eq!(read_cell(&mut store), read_cell(&mut expected));
+    }
+}
+
 /// An earlier release must refuse the directory before its log holds a newer record.
 #[test]
 fn upgrades_the_manifest_when_it_opens_version_1() {

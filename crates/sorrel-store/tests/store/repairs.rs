@@ -9,7 +9,9 @@ use sorrel_store::{
 };
 use sorrel_store_fakes::MemoryStore;
 
-use crate::common::{assert_same_contents, create_cell, create_config, create_mailbox_id, create_record};
+use crate::common::{
+    assert_same_contents, create_cell, create_config, create_mailbox_id, create_record,
+};
 use crate::node::Node;
 
 const INDEX_PAGE_BYTES: usize = 2016;
@@ -241,6 +243,20 @@ fn either_manifest_opens_the_store_and_restores_the_other() {
 }
 
 #[test]
+fn unreadable_manifest_is_replaced_only_if_the_other_is_intact() {
+    let (mut node, _) = create_node_with_run(20, StoreOptions::default());
+    for name in ["manifest", "manifest.copy", "manifest"] {
+        node.disk.fail_block_reads(name, 0).unwrap();
+        node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+        assert_eq!(count_readable_cells(&mut node), 20);
+    }
+    node.disk.fail_block_reads("manifest", 0).unwrap();
+    node.disk.flip_bit("manifest.copy", 100);
+    let result = Node::open(node.disk, StoreOptions::default(), 2);
+    assert!(matches!(result, Err(StoreError::Io(_))));
+}
+
+#[test]
 fn damaged_or_missing_run_at_start_costs_only_its_cells() {
     for is_missing in [false, true] {
         let (mut node, name) = create_node_with_run(20, StoreOptions::default());
@@ -259,7 +275,10 @@ fn damaged_or_missing_run_at_start_costs_only_its_cells() {
         }
         for seed in 1..3 {
             node = Node::open(node.disk, StoreOptions::default(), seed).unwrap();
-            assert_eq!(count_readable_cells(&mut node), if is_missing { 13 } else { 28 });
+            assert_eq!(
+                count_readable_cells(&mut node),
+                if is_missing { 13 } else { 28 }
+            );
             assert!(has_lost_mailbox(&node, 0));
             assert!(!LostData::load(&node.store).unwrap().has_log_gap);
         }
@@ -272,7 +291,11 @@ fn damaged_directories_at_start_cost_no_cell_and_no_record() {
     let mut model = MemoryStore::new(create_config());
     for index in 0..100 {
         let cells = Vec::from_iter((0..[1, 60, 0, 2][index as usize % 4]).map(create_cell));
-        let record = create_record(index % 2 == 0, 0, [0, 17, 256, 257, 3000][index as usize % 5]);
+        let record = create_record(
+            index % 2 == 0,
+            0,
+            [0, 17, 256, 257, 3000][index as usize % 5],
+        );
         let update = Update {
             record: Some(&record),
             ..Update::from_appends(create_mailbox_id(index), &cells)
@@ -295,7 +318,11 @@ fn damaged_directories_at_start_cost_no_cell_and_no_record() {
 #[test]
 fn damaged_body_and_index_page_beside_a_damaged_directory_cost_only_their_cells() {
     let (node, name) = create_node_with_run(300, StoreOptions::default());
-    for offset in [INDEX_PAGE_BYTES, 20_000, node.disk.read_files()[&name].len() - 1] {
+    for offset in [
+        INDEX_PAGE_BYTES,
+        20_000,
+        node.disk.read_files()[&name].len() - 1,
+    ] {
         assert!(node.disk.flip_bit(&name, offset));
     }
     let mut node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();

@@ -92,6 +92,11 @@ impl Identity {
         Ok(())
     }
 
+    /// Makes the node draw another incarnation, instead of registering this one.
+    pub fn retire_incarnation(&mut self) {
+        self.has_drawn_incarnation = false;
+    }
+
     pub fn get_incarnation(&self) -> Incarnation {
         self.record.incarnation
     }

@@ -43,6 +43,8 @@ pub struct Peer {
     pub map_version: Option<MapVersion>,
     /// That of the last delta from the peer. A replaced link may still deliver messages.
     pub history: Option<History>,
+    /// The current link has shown that no map makes the peer delete the last copy of a cell.
+    pub is_map_safe: bool,
     pub space_level: SpaceLevel,
     pub contact: Contact,
     pub probes: LinkProbes,
@@ -231,6 +233,7 @@ impl Peer {
         self.link = Link::Open;
         self.is_down = false;
         self.map_version = None;
+        self.is_map_safe = false;
         self.reset_liveness();
     }
 

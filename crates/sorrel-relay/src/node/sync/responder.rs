@@ -109,7 +109,9 @@ fn answer_query(
             {
                 return Ok(SyncAnswer::Rejected);
             }
-            subscriptions.apply_update(context, Update::from_removals(mailbox_id, remove))?;
+            if !is_copy_request(request) {
+                subscriptions.apply_update(context, Update::from_removals(mailbox_id, remove))?;
+            }
             exchange_cells(context, mailbox_id, fetch, check)
         }
     }
@@ -124,6 +126,13 @@ fn must_be_durable(query: &SyncQuery) -> bool {
     }
 }
 
+/// Returns whether `request` asks for an [unreadable cell](crate::node::unreadable_cells). No pull both
+/// fetches and checks a cell.
+fn is_copy_request(request: &SyncRequest) -> bool {
+    matches!(&request.query, SyncQuery::Exchange { fetch, remove, check, record: None, .. }
+        if fetch.len() == 1 && fetch == check && remove.is_empty())
+}
+
 fn can_answer(context: &Context, request: &SyncRequest) -> bool {
     let is_in_shard = |mailbox_id| context.get_shard(mailbox_id) == request.shard;
     let range = request.query.get_mailbox_range();
@@ -135,7 +144,8 @@ fn can_answer(context: &Context, request: &SyncRequest) -> bool {
         entry.epoch == request.epoch
             && (entry.is_holder(context.get_node_id())
                 || context.offered_shards.contains(&request.shard))
-            && !context.is_suspended(request.shard)
+            && (!context.is_suspended(request.shard)
+                || (is_copy_request(request) && !context.is_importing(request.shard)))
             && (context.is_source[usize::from(index)] || !request.is_quorum_read)
     }
 }

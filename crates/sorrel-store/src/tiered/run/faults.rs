@@ -8,9 +8,14 @@ use std::io;
 use std::sync::Mutex;
 
 use super::Run;
-use crate::StoreError;
+use super::format::{Entry, count_index_bytes};
+use super::page_cache::PageCache;
+use super::rebuild::visit_intact_entries;
 use crate::executor::lock_mutex;
-use crate::fs::{BLOCK_BYTES, File, is_unreadable};
+use crate::fs::{BLOCK_BYTES, File, FileSystem, is_unreadable};
+use crate::tiered::manifest::Manifest;
+use crate::tiered::memtable::to_cell_id;
+use crate::{CellKey, MailboxRange, StoreError};
 
 #[derive(Default)]
 pub(super) struct RunFaults(Mutex<Faults>);
@@ -43,26 +48,74 @@ impl Run {
         std::mem::take(&mut lock_mutex(&self.faults.0).unreported_count)
     }
 
-    pub fn abandon_unreadable_blocks(&self) {
+    /// Returns the indexes of the unreadable blocks.
+    pub fn list_unreadable_blocks(&self) -> BTreeSet<u64> {
+        lock_mutex(&self.faults.0).unreadable_blocks.clone()
+    }
+
+    /// Abandons those of `block_indexes` that are still unreadable.
+    pub fn abandon_unreadable_blocks(&self, block_indexes: &BTreeSet<u64>) {
         let faults = &mut *lock_mutex(&self.faults.0);
-        faults.is_damaged |= !faults.unreadable_blocks.is_empty();
-        (faults.abandoned_blocks).append(&mut faults.unreadable_blocks);
+        let blocks =
+            (faults.unreadable_blocks).extract_if(.., |index| block_indexes.contains(index));
+        faults.abandoned_blocks.extend(blocks);
+        faults.is_damaged |= !faults.abandoned_blocks.is_empty();
     }
 
     /// Reads the unreadable blocks again. Returns false if some still fail, and so do the first and
-    /// the last byte of the run, which points to an outage of the disk and not to bad sectors.
-    pub fn retry_unreadable_blocks(&self) -> bool {
-        let is_readable = |offset| {
-            let result = self.file.read_exact_at(&mut [0], offset);
+    /// the last block of the run, or its only block and the manifest. That points to an outage of the disk.
+    pub fn retry_unreadable_blocks(&self, file_system: &dyn FileSystem) -> bool {
+        let is_readable = |block_index: &u64| {
+            let offset = block_index * BLOCK_BYTES as u64;
+            let result = self.file.read_exact_at(&mut [0; BLOCK_BYTES], offset);
             !result.is_err_and(|error| is_unreadable(&error))
         };
-        let mut blocks = lock_mutex(&self.faults.0).unreadable_blocks.clone();
-        blocks.retain(|block_index| is_readable(block_index * BLOCK_BYTES as u64));
+        let mut blocks = self.list_unreadable_blocks();
+        blocks.retain(is_readable);
         (lock_mutex(&self.faults.0).unreadable_blocks).retain(|index| !blocks.contains(index));
         let descriptor = &self.descriptor;
+        let end_blocks = [
+            descriptor.index_offset.min(descriptor.body_offset),
+            descriptor.get_directory_offset() + descriptor.directory_bytes - 1,
+        ]
+        .map(|offset| offset / BLOCK_BYTES as u64);
         self.count_unreadable_blocks() == 0
-            || is_readable(descriptor.index_offset.min(descriptor.body_offset))
-            || is_readable(descriptor.get_directory_offset() + descriptor.directory_bytes - 1)
+            || end_blocks.iter().any(is_readable)
+            || (end_blocks[0] == end_blocks[1] && Manifest::is_readable(file_system))
+    }
+
+    /// Returns the cells with a body in `block_indexes`, or `None` if those also have index pages or records.
+    pub fn list_cells_in_blocks(&self, block_indexes: &BTreeSet<u64>) -> Option<Vec<CellKey>> {
+        let is_affected = |offset: u64, byte_count: u64| {
+            let blocks =
+                offset / BLOCK_BYTES as u64..(offset + byte_count).div_ceil(BLOCK_BYTES as u64);
+            byte_count > 0 && block_indexes.range(blocks).next().is_some()
+        };
+        let descriptor = &self.descriptor;
+        if is_affected(
+            descriptor.index_offset,
+            count_index_bytes(descriptor.entry_count),
+        ) || is_affected(descriptor.get_record_offset(), descriptor.record_bytes)
+        {
+            return None;
+        }
+        let (mut keys, page_cache) = (Vec::new(), &mut PageCache::from_slot_count(1));
+        let body_bytes = descriptor.get_body_bytes() as u64;
+        for (mailbox_id, entries) in self.iterate_mailboxes(&MailboxRange::ALL.first) {
+            let visit_entry = |key, entry| {
+                if let Entry::Cell { body_index } = entry
+                    && is_affected(descriptor.get_body_offset(body_index), body_bytes)
+                {
+                    let cell_id = to_cell_id(key);
+                    keys.push(CellKey {
+                        mailbox_id,
+                        cell_id,
+                    });
+                }
+            };
+            visit_intact_entries(self, page_cache, entries.indexes, visit_entry).ok()?;
+        }
+        Some(keys)
     }
 
     /// Marks the run as damaged, and returns the error for a failed checksum.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::ChaCha20Rng;
-use sorrel_wire::MailboxId;
+use sorrel_wire::{Cell, MailboxId};
 
 use super::Run;
 use super::format::{Entry, PAGE_ENTRIES, RunId, decode_entry};
@@ -27,7 +27,7 @@ use crate::tiered::marker::Generations;
 use crate::tiered::memtable::to_cell_id;
 use crate::tiered::records::{RecordChange, RecordTotals};
 use crate::tiered::summaries::{SummaryRow, SummaryTable};
-use crate::{LostRange, MailboxRange, ReadMode, ShardId, StoreError, Summary};
+use crate::{CellKey, LostRange, MailboxRange, ReadMode, ShardId, StoreError, Summary};
 
 /// More lost ranges than this are replaced by one that covers them all.
 const MAX_RANGE_COUNT: usize = 64;
@@ -35,7 +35,11 @@ const MAX_RANGE_COUNT: usize = 64;
 /// The runs that overlap a slice, newest layer first, each with its part of the slice.
 type SliceInputs = Vec<(Arc<Run>, MailboxRange)>;
 
+/// Other replicas' copies of unreadable cells. `None` means that a replica has removed the cell.
+pub(in crate::tiered) type CellCopies = BTreeMap<CellKey, Option<Cell>>;
+
 pub(in crate::tiered) struct Rebuild {
+    pub copies: CellCopies,
     shard: ShardId,
     slices: Vec<SliceInputs>,
     generations: Generations,
@@ -70,6 +74,7 @@ impl Rebuild {
             remainder = remainder.skip_through(Some(slice.last));
         }
         Self {
+            copies: CellCopies::new(),
             shard,
             slices,
             generations: cold.generations,
@@ -148,9 +153,15 @@ impl Rebuild {
                     Entry::Cell { body_index } => {
                         let body =
                             scanners[source_index].read_body(&mailbox_id, key, body_index)?;
+                        let cell_id = to_cell_id(key);
+                        let copy = self.copies.get(&CellKey {
+                            mailbox_id,
+                            cell_id,
+                        });
+                        let body = body.or_else(|| Some(copy?.as_ref()?.body.as_ref()));
                         writer.add_cell(&mailbox_id, key, body)?;
                         let digest_key = &context.config.digest_key;
-                        summary += digest_key.summarize_cell(&mailbox_id, &to_cell_id(key));
+                        summary += digest_key.summarize_cell(&mailbox_id, &cell_id);
                     }
                     Entry::Marker(mut marker) => {
                         marker.is_shadowing = false;

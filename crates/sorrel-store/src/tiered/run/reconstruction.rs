@@ -41,7 +41,10 @@ impl Run {
         id: RunId,
     ) -> Result<Option<Run>, StoreError> {
         let mut entries = Vec::new();
-        let (page_cache, entry_count) = (&mut PageCache::from_slot_count(1), self.descriptor.entry_count);
+        let (page_cache, entry_count) = (
+            &mut PageCache::from_slot_count(1),
+            self.descriptor.entry_count,
+        );
         visit_intact_entries(self, page_cache, 0..entry_count, |key, entry| {
             entries.push((key, entry));
         })?;
@@ -87,7 +90,9 @@ impl Run {
             self.read_bytes(&mut buffer, offset, ReadMode::Blocking)?;
             // Only version 1 stores the nonce.
             let (nonce, sealed_body) = buffer.split_at(buffer.len() - BODY_BYTES);
-            let nonce = nonce.try_into().unwrap_or(create_nonce(Section::Bodies, body_index));
+            let nonce = nonce
+                .try_into()
+                .unwrap_or(create_nonce(Section::Bodies, body_index));
             let is_zeroed = sealed_body.as_chunks().0.contains(&[0; TAG_BYTES]);
             let mailbox_id = solver.solve_mailbox_id(nonce, key, sealed_body);
             Ok((!is_zeroed && range.contains(&mailbox_id)).then_some(mailbox_id))
@@ -117,7 +122,10 @@ fn group_entries(
 
 impl<'a> MailboxSolver<'a> {
     fn new(key: &'a AeadKey) -> Self {
-        let mut solver = Self { key, basis: [(0, 0); 128] };
+        let mut solver = Self {
+            key,
+            basis: [(0, 0); 128],
+        };
         let (nonce, body) = (Nonce::default(), [0; CELL_BYTES]);
         let base_tag = solver.compute_tag(nonce, 0, 0, &body);
         for id in (0..128).map(|bit_index| 1 << bit_index) {

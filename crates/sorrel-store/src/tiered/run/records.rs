@@ -14,7 +14,10 @@ use super::Run;
 use super::filter::{FilterBlocks, FilterProbe};
 use super::format::{Section, create_nonce};
 use crate::tiered::key_hasher::RecordHashes;
-use crate::{Digest, DigestKey, LostRange, MAX_RECORD_BYTES, MailboxRange, Prefetch, ReadMode, Record, StoreError};
+use crate::{
+    Digest, DigestKey, LostRange, MAX_RECORD_BYTES, MailboxRange, Prefetch, ReadMode, Record,
+    StoreError,
+};
 
 /// A longer value is stored outside its page, so that pages stay dense and fences few.
 pub const MAX_INLINE_BYTES: usize = 256;
@@ -218,7 +221,11 @@ impl Run {
         digest_key: &DigestKey,
     ) -> Result<Vec<(MailboxId, Record, Digest)>, StoreError> {
         let mut section = vec![0; self.descriptor.record_bytes as usize];
-        self.read_bytes(&mut section, self.descriptor.get_record_offset(), ReadMode::Blocking)?;
+        self.read_bytes(
+            &mut section,
+            self.descriptor.get_record_offset(),
+            ReadMode::Blocking,
+        )?;
         let (mut plaintexts, mut offset) = (BTreeMap::new(), 0);
         while let Some(plaintext) = self.find_plaintext(&section, offset) {
             let byte_count = plaintext.len() + TAG_BYTES;
@@ -227,14 +234,20 @@ impl Run {
         }
         let mut records = Vec::new();
         for mut input in plaintexts.values().map(Vec::as_slice) {
-            while let Ok((entry, remainder)) = postcard::take_from_bytes::<PageEntry<&[u8]>>(input) {
-                let large_value = (entry.large_value).and_then(|extent| plaintexts.get(&extent.offset));
+            while let Ok((entry, remainder)) = postcard::take_from_bytes::<PageEntry<&[u8]>>(input)
+            {
+                let large_value =
+                    (entry.large_value).and_then(|extent| plaintexts.get(&extent.offset));
                 let record = Record {
                     is_sealed: entry.is_sealed,
                     value: large_value.map_or(entry.inline_value, Vec::as_slice).into(),
                 };
                 // A large value may decode as a page, but its writer does not know `digest_key`.
-                if digest_key.summarize_record(&entry.mailbox_id, &record).digest != entry.digest {
+                if digest_key
+                    .summarize_record(&entry.mailbox_id, &record)
+                    .digest
+                    != entry.digest
+                {
                     break;
                 }
                 records.push((entry.mailbox_id, record, entry.digest));
@@ -249,7 +262,14 @@ impl Run {
         let nonce = create_nonce(Section::Records, offset as u64);
         (TAG_BYTES..=MAX_RECORD_BYTES + TAG_BYTES)
             .map_while(|byte_count| section.get(offset..offset + byte_count))
-            .find_map(|bytes| Some(self.key.open(nonce, &[], &mut bytes.to_vec()).ok()?.to_vec()))
+            .find_map(|bytes| {
+                Some(
+                    self.key
+                        .open(nonce, &[], &mut bytes.to_vec())
+                        .ok()?
+                        .to_vec(),
+                )
+            })
     }
 
     fn locate_extent(&self, extent: Extent) -> Range<u64> {
