@@ -57,6 +57,5 @@ histories, one for `custody` and one for `loss`.
 **Weakened checks.** A model that reviewed the changed tests found these:
 
 - `promise-check` does not require a skipped blob (13.1) to arrive although a member holds it. Both `is_skippable` follow the rewritten promise.
-- The test of 20.27 no longer asserts that the mailbox is not refilled.
 - `delivers_only_records_that_removal_keeps` does not check the blobs before the remover upgrades.
 - The oracle's `waived_ids` (13.5) exempts more than the abandoning device.

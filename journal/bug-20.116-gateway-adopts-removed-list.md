@@ -6,9 +6,10 @@
 
 **Cause.** The gateway orders lists by version, and the erased history had the higher one. The nodes refuse the removed node, so its map is never corrected.
 
-**Fix.** Before it closes a discovery link, the gateway asks for the removed IDs of `added-nodes.toml`. It asks none of those nodes, and drops a version that came from one.
+**Fix.** Before it closes a discovery link, the gateway asks for the removed IDs of `added-nodes.toml`. It drops a version that came from one of those nodes, and asks them only once no other
+has answered for 10 s, because a cluster from a backup uses their IDs again.
 Ordering lists by history was rejected: the removed node's earlier history is the greater one.
 
-**Cost.** One more request per link, about every 4 s. A node of 0.2.0 closes the link instead of answering. A gateway that has just started can use the old list until it reaches a current node.
+**Cost.** One more request per link, about every 4 s. A node of 0.2.0 closes the link instead of answering. A gateway that has just started, or has lost all current nodes, can use the old list until it reaches a current node.
 
-**Test.** `test_gateway_ignores_the_node_list_of_a_removed_node_with_a_higher_version` in `regressions/tests/test_removed_nodes.py`.
+**Test.** `test_gateway_ignores_the_node_list_of_a_removed_node_with_a_higher_version` and `test_gateway_follows_a_restored_cluster_that_uses_removed_ids` in `regressions/tests/test_removed_nodes.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** That of 20.27: the authors release the returned copies again. It does not depend on how they returned.
 
-**Cost.** See 20.27.
+**Cost.** The cells stay until the mailbox refuses a blob ([20.160](bug-20.160-removed-cells-return.md)).
 
 **Test.** `test_mailbox_that_a_restored_node_refills_is_evicted_again` in `regressions/tests/test_conditional_offers.py`. No test refills a mailbox by damage.

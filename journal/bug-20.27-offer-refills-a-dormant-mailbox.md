@@ -14,7 +14,7 @@ returning node can have the last copy.
 Where no proof exists, the cells must return, so devices free the mailbox instead (`custody/residue.rs`). If it stays under pressure after a refusal, the sender probes it for its released and acknowledged
 copies, releases the stored ones under the holder rule, and asks the other authors to do the same.
 
-**Cost.** One metadata value. A move back to the node waits up to 5 s for the offer. Removed cells still return wherever there is no proof: after more epochs,
+**Cost.** One metadata value. A move back to the node waits up to 5 s for the offer. Removed cells [still return](bug-20.160-removed-cells-return.md) wherever there is no proof: after more epochs,
 a new control group, a restart during the offer, or any earlier record for the shard, and if the shard moves back while a replica does not answer. A store that an earlier
 release has created has no records, so there every offer is pulled (20.70). Returned cells stay until a mailbox refuses a blob, and then until their author is online. Those of a destroyed
 author stay unless a custodian has their keys. A refusal costs one probe per 2,048 settled records, and again every `R`/4.

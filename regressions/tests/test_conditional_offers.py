@@ -92,8 +92,11 @@ def assert_mailbox_is_evicted(cluster, session, previous_count, timeout_s):
     )
 
 
-def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, timeout_s):
-    """The trigger is one erased disk, which adds a third epoch to the lost node's absence."""
+def restart_lost_node_after_eviction(root, has_trigger):
+    """Returns the cluster, the sender's session, and a replica's cell count before the restart.
+
+    The trigger is one erased disk, which adds a third epoch to the lost node's absence.
+    """
     cluster, tablet, session, last_key = fill_mailboxes(root, "aaaa")
     cell_counts = cluster.list_node_values("cell_count")
     lost_node = max(cell_counts, key=cell_counts.get)
@@ -115,7 +118,21 @@ def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, ti
 
     previous_count = evict_blobs(cluster, tablet, session, last_key)
     cluster.start_processes(lost_node)
-    assert_mailbox_is_evicted(cluster, session, previous_count, timeout_s)
+    return cluster, session, previous_count
+
+
+@pytest.mark.known_issue("20.160")
+def test_lost_node_does_not_refill_a_mailbox_after_a_disk_replacement(root, has_trigger, timeout_s):
+    cluster, session, previous_count = restart_lost_node_after_eviction(root, has_trigger)
+    time.sleep(10)
+    cluster.wait_until_healthy()
+
+    assert max(cluster.list_node_values("cell_count").values()) < previous_count + 64
+    assert session.wait_for_event("sent", timeout_s, key=session.send_blob(os.urandom(MIB)))
+
+
+def test_mailbox_that_a_lost_node_refills_is_evicted_again(root, has_trigger, timeout_s):
+    assert_mailbox_is_evicted(*restart_lost_node_after_eviction(root, has_trigger), timeout_s)
 
 
 def test_mailbox_that_a_restored_node_refills_is_evicted_again(root, has_trigger, timeout_s):

@@ -1,6 +1,7 @@
 """The return of a removed node with a map from before all disks were erased."""
 
 import re
+import shutil
 import time
 
 from harness.cluster import Cluster
@@ -69,3 +70,24 @@ def test_gateway_ignores_the_node_list_of_a_removed_node_with_a_higher_version(r
     # A failed dial makes the gateway ask the nodes that are no longer listed.
     cluster.stop_processes("node-1", "node-4")
     assert not wait_until(lambda: list_node_counts()[change_count:], 45)
+
+
+def test_gateway_follows_a_restored_cluster_that_uses_removed_ids(root, has_trigger, timeout_s):
+    """The trigger is the replacement of all founders after the backup."""
+    cluster = Cluster(root, "abc", ["--shards", 4])
+    founders, backup_directory = list(cluster.nodes), root / "backup"
+    shutil.copytree(cluster.directory, backup_directory)
+    cluster.start_all()
+    if has_trigger:
+        cluster.start_processes(*cluster.add_nodes("abc"))
+        cluster.wait_until_healthy()
+        cluster.run_command("remove", 0, 1, 2)
+        # The gateway asks for the removed IDs about every 4 s.
+        time.sleep(12)
+    cluster.stop_processes(*cluster.nodes)
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(backup_directory, cluster.directory)
+    require_condition(lambda: not cluster.is_healthy("gateway-0"), "the gateway has a node")
+    cluster.start_processes(*founders)
+
+    assert wait_until(lambda: cluster.is_healthy("gateway-0"), min(timeout_s, 200))

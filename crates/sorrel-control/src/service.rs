@@ -150,7 +150,7 @@ impl ControlPlane {
         leader.commit_changes(&self.core, Vec::new()).await?;
         let map = leader.find_map().ok_or(Refusal::NotLeader)?;
         match map.check_drain(&drained_ids) {
-            Ok(()) => leader.commit_changes(&self.core, changes).await,
+            Ok(()) => self.commit_current_changes(&leader, changes).await,
             Err(error) => Ok(vec![Err(error); changes.len()]),
         }
     }

@@ -55,6 +55,8 @@ pub(crate) struct Discovery {
     newest: Option<(u64, Instant, NodeId)>,
     /// When each removed node was last reported. Its map may have the higher version of another history.
     removed_nodes: BTreeMap<NodeId, Instant>,
+    /// The last answer of a node that is not in `removed_nodes`.
+    member_answered_at: Instant,
 }
 
 struct NodeLink {
@@ -80,6 +82,7 @@ impl Discovery {
             unlisted_dials: JoinSet::new(),
             newest: None,
             removed_nodes: BTreeMap::new(),
+            member_answered_at: Instant::now(),
         }
     }
 
@@ -109,18 +112,19 @@ impl Discovery {
         let query = NodeListQuery::from_nodes(config.aperture.gateway_index, &nodes);
         self.known_nodes.extend(nodes.iter().cloned());
         while let Some(result) = self.unlisted_dials.try_join_next() {
-            if let Ok(Some(link)) = result {
+            if let Ok(Some(link)) = result
+                && (self.link.is_none() || !self.is_removed(link.node_id))
+            {
                 self.link = Some(link);
             }
+        }
+        if nodes.iter().any(|(node_id, _)| self.is_removed(*node_id)) {
+            self.dial_unlisted_nodes(&nodes);
         }
         if let Some(answer) = self.query_link(query).await {
             return Some(answer);
         }
-        let listed_count = nodes.len();
-        nodes.retain(|(node_id, _)| !self.is_removed(*node_id));
-        if nodes.len() < listed_count {
-            self.dial_unlisted_nodes(&nodes);
-        }
+        nodes.retain(|(node_id, _)| !self.is_ignored(*node_id));
         nodes.shuffle(&mut rand::rng());
         for (node_id, address) in nodes.iter().take(MAX_DIALS_PER_ROUND) {
             let Some(link) = dial_node(&self.connector, *node_id, address, QUERIES_PER_LINK).await
@@ -141,7 +145,7 @@ impl Discovery {
             return;
         }
         let unlisted = (self.known_nodes.iter())
-            .filter(|node| !listed_nodes.contains(node) && !self.is_removed(node.0));
+            .filter(|node| !listed_nodes.contains(node) && !self.is_ignored(node.0));
         for (node_id, address) in unlisted
             .cloned()
             .sample(&mut rand::rng(), MAX_UNLISTED_DIAL_COUNT)
@@ -156,12 +160,17 @@ impl Discovery {
         (self.removed_nodes.get(&node_id)).is_some_and(|time| time.elapsed() < REMOVAL_TIMEOUT)
     }
 
+    /// A removed node is asked only while no other answers: a cluster from a backup may use its ID again.
+    fn is_ignored(&self, node_id: NodeId) -> bool {
+        self.is_removed(node_id) && self.member_answered_at.elapsed() < VERSION_TIMEOUT
+    }
+
     /// Closes the link unless its answer is current.
     async fn query_link(&mut self, node_list: NodeListQuery) -> Option<NodeListAnswer> {
         let mut link = self
             .link
             .take()
-            .filter(|link| !self.is_removed(link.node_id))?;
+            .filter(|link| !self.is_ignored(link.node_id))?;
         let node_count = self.config.borrow().nodes.len();
         let query = GatewayQuery {
             node_list,
@@ -169,6 +178,9 @@ impl Discovery {
             load: self.shedder.sample_load(node_count, Instant::now()),
         };
         let answer: NodeListAnswer = link.call_node(&query).await?;
+        if !self.is_removed(link.node_id) {
+            self.member_answered_at = Instant::now();
+        }
         let is_current = self.accept_version(link.node_id, &answer);
         if is_current {
             self.shedder.apply_mean(answer.mean_connection_count);
@@ -199,7 +211,7 @@ impl Discovery {
             (self.newest).is_none_or(|(newest_version, seen_at, source_id)| {
                 *version >= newest_version
                     || seen_at.elapsed() > VERSION_TIMEOUT
-                    || self.is_removed(source_id)
+                    || (self.is_removed(source_id) && !self.is_removed(node_id))
             })
         });
         self.newest = version

@@ -88,6 +88,12 @@ pub(super) fn load_state(
             return Err(StoreError::Corrupt { detail });
         }
     }
+    remove_unlisted_runs(context, manifest)?;
+    Ok(state)
+}
+
+/// Removes the run files that `manifest` does not name.
+pub(super) fn remove_unlisted_runs(context: &Context, manifest: &Manifest) -> io::Result<()> {
     // After a process crash the manifest's rename may not be durable, and the runs that the
     // previous manifest names must outlive it.
     context.file_system.sync_directory()?;
@@ -100,7 +106,7 @@ pub(super) fn load_state(
             context.file_system.remove_file(&name)?;
         }
     }
-    Ok(state)
+    Ok(())
 }
 
 /// Calls `replace_run` for the runs that are missing or have a damaged directory, and returns their

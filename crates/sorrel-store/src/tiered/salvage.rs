@@ -1,8 +1,8 @@
 //! Makes a store consistent that does not open, because a run's directory or the log is damaged or
 //! a file is missing. It keeps every cell, record and frame that is intact.
 //!
-//! One manifest commits the result together with its [`LostData`]. Until then no file is changed, so
-//! after a crash the next start repeats it.
+//! One manifest commits the result together with its [`LostData`]. Until then no file of the old one is
+//! changed, so after a crash the next start repeats it.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,10 +19,9 @@ use super::log::record::{Control, Record, decode_record};
 use super::log::{self, LogEpoch};
 use super::manifest::{Checkpoint, Manifest};
 use super::records::{RecordChange, find_in_memtables, read_from_layers};
-use super::recovery::{load_shard, open_log_file};
+use super::recovery::{load_shard, open_log_file, remove_unlisted_runs};
 use super::run::Run;
 use super::run::flush::Flush;
-use super::run::format::RunId;
 use super::run::page_cache::PageCache;
 use super::run::rebuild::Rebuild;
 use super::state::State;
@@ -50,6 +49,8 @@ pub(super) fn salvage_store(
 ) -> Result<Manifest, StoreError> {
     let mut damaged_shards = BTreeSet::new();
     loop {
+        // The output of an earlier attempt would use up the space for this one.
+        remove_unlisted_runs(context, manifest)?;
         let mut salvage = Salvage {
             context,
             state: State::new(context, options),
@@ -84,10 +85,12 @@ impl Salvage<'_> {
         for record in &manifest.shards {
             let context = self.context;
             let ranges = load_shard(context, record, &mut self.state, |descriptor, range| {
-                let (file_system, id) = (&*context.file_system, RunId(rng.random()));
+                let file_system = &*context.file_system;
                 match Run::open_file(file_system, &context.storage_key, record.shard, descriptor) {
                     Err(StoreError::CorruptShard { .. }) => Ok(None),
-                    run => run?.reconstruct_run(context, range, record.generations, id),
+                    run => run?
+                        .reconstruct_directory(&context.config.digest_key, range)
+                        .map(Some),
                 }
             })?;
             if ranges.is_empty() && !damaged_shards.contains(&record.shard) {

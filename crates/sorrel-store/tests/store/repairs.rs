@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_store::executor::TaskQueue;
-use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
+use sorrel_store::fs::{Access, BLOCK_BYTES, FileSystem};
 use sorrel_store::{
     EntryState, LostData, MailboxRange, ShardId, Store, StoreError, StoreOptions, Summary, Update,
 };
@@ -15,6 +15,7 @@ use crate::common::{
 use crate::node::Node;
 
 const INDEX_PAGE_BYTES: usize = 2016;
+const BODY_BYTES: usize = 1040;
 
 fn get_shard() -> ShardId {
     create_config().layout.get_shard(&create_mailbox_id(0))
@@ -328,6 +329,76 @@ fn damaged_body_and_index_page_beside_a_damaged_directory_cost_only_their_cells(
     let mut node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
     assert_eq!(count_readable_cells(&mut node), 199);
     assert_eq!(node.store.get_usage().mailbox_count, 1);
+}
+
+/// Returns a node whose only run has `cell_count` cells of each of the returned mailboxes, in ID order.
+fn create_node_with_mailboxes(cell_count: u32) -> (Node, String, Vec<u32>) {
+    let mut node = Node::create(StoreOptions::default());
+    let layout = create_config().layout;
+    let indexes = (0..).filter(|index| layout.get_shard(&create_mailbox_id(*index)) == get_shard());
+    let mut indexes = Vec::from_iter(indexes.take(20));
+    indexes.sort_by_key(|index| create_mailbox_id(*index));
+    for index in &indexes {
+        node.append_cells(*index, 0..cell_count).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
+    (node, name, indexes)
+}
+
+#[test]
+fn damaged_body_beside_a_damaged_directory_is_never_returned() {
+    let (node, name, _) = create_node_with_mailboxes(1);
+    let file_bytes = node.disk.read_files()[&name].len();
+    for offset in (INDEX_PAGE_BYTES..INDEX_PAGE_BYTES + 20 * BODY_BYTES).step_by(100) {
+        let disk = node.disk.recover_after_power_loss(0);
+        assert!(disk.flip_bit(&name, offset));
+        assert!(disk.flip_bit(&name, file_bytes - offset / 100));
+        let mut node = Node::open(disk, StoreOptions::default(), 1).unwrap();
+        assert_eq!(count_readable_cells(&mut node), 19, "offset={offset}");
+    }
+}
+
+#[test]
+fn truncated_run_costs_only_the_cells_after_its_end() {
+    let (node, name) = create_node_with_run(200, StoreOptions::default());
+    for (length, expected_count) in [
+        (0, 0),
+        (INDEX_PAGE_BYTES + 1, 0),
+        (BLOCK_BYTES + 10 * BODY_BYTES - 1, 9),
+        (BLOCK_BYTES + 150 * BODY_BYTES + 1, 150),
+        (BLOCK_BYTES + 200 * BODY_BYTES, 200),
+    ] {
+        let disk = node.disk.recover_after_power_loss(0);
+        let file = disk.open_file(&name, Access::Direct).unwrap();
+        file.set_length(length as u64).unwrap();
+        let mut node = Node::open(disk, StoreOptions::default(), 1).unwrap();
+        assert_eq!(count_readable_cells(&mut node), expected_count);
+        assert!(has_lost_mailbox(&node, 0), "length={length}");
+    }
+}
+
+#[test]
+fn start_with_a_damaged_directory_needs_space_for_one_copy_and_leaks_none() {
+    let (node, name) = create_node_with_run(1000, StoreOptions::default());
+    let run_bytes = node.disk.read_files()[&name].len();
+    assert!(node.disk.flip_bit(&name, run_bytes - 1));
+    let used_bytes = node.disk.get_used_bytes();
+    for operation_count in 0.. {
+        let disk = node.disk.recover_after_power_loss(0);
+        disk.set_capacity(Some(used_bytes + run_bytes as u64 / 2));
+        assert!(Node::open(disk.clone(), StoreOptions::default(), 1).is_err());
+
+        disk.set_capacity(Some(used_bytes + run_bytes as u64 * 3 / 2));
+        disk.fail_after_operations(Some(operation_count));
+        let is_complete = Node::open(disk.clone(), StoreOptions::default(), 2).is_ok();
+        disk.fail_after_operations(None);
+        let mut node = Node::open(disk, StoreOptions::default(), 3).unwrap();
+        assert_eq!(count_readable_cells(&mut node), 1000);
+        if is_complete {
+            return;
+        }
+    }
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl Run {
         let (mut keys, page_cache) = (Vec::new(), &mut PageCache::from_slot_count(1));
         let body_bytes = descriptor.get_body_bytes() as u64;
         for (mailbox_id, entries) in self.iterate_mailboxes(&MailboxRange::ALL.first) {
-            let visit_entry = |key, entry| {
+            let visit_entry = |_, key, entry| {
                 if let Entry::Cell { body_index } = entry
                     && is_affected(descriptor.get_body_offset(body_index), body_bytes)
                 {

@@ -5,6 +5,7 @@ mod faults;
 pub(super) mod filter;
 pub(super) mod flush;
 pub(super) mod format;
+mod id_solver;
 pub(super) mod import;
 pub(super) mod merge;
 mod output;
@@ -15,6 +16,7 @@ pub(super) mod records;
 pub(super) mod scanner;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -49,6 +51,8 @@ pub(super) struct Run {
     /// Set if the bodies have their shard's key, as in version 1.
     shard_body_key: Option<Box<AeadKey>>,
     directory: Box<[DirectorySlot]>,
+    /// The entries whose mailbox is unknown, if `directory` is reconstructed.
+    unassigned_indexes: BTreeSet<u32>,
     faults: RunFaults,
 }
 
@@ -98,6 +102,7 @@ impl Run {
             shard_body_key: (descriptor.version == 1)
                 .then(|| Box::new(storage_key.derive_body_key(shard))),
             directory: Box::default(),
+            unassigned_indexes: BTreeSet::new(),
             faults: RunFaults::default(),
         })
     }
@@ -206,13 +211,17 @@ impl Run {
     }
 
     pub fn read_directory(&self) -> Result<Vec<DirectoryRecord>, StoreError> {
+        Ok(self.decode_directory(&mut self.read_sealed_directory()?)?.0)
+    }
+
+    fn read_sealed_directory(&self) -> Result<Vec<u8>, StoreError> {
         let mut buffer = vec![0; self.descriptor.directory_bytes as usize];
         self.read_bytes(
             &mut buffer,
             self.descriptor.get_directory_offset(),
             ReadMode::Blocking,
         )?;
-        Ok(self.decode_directory(&mut buffer)?.0)
+        Ok(buffer)
     }
 
     fn decode_directory(

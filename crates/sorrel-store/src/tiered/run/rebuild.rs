@@ -137,7 +137,7 @@ impl Rebuild {
                 if let Some(found) = found.filter(|_| range.contains(&mailbox_id)) {
                     let page_cache = &mut page_caches[source_index];
                     is_damaged |=
-                        !visit_intact_entries(run, page_cache, found.indexes, |key, entry| {
+                        !visit_intact_entries(run, page_cache, found.indexes, |_, key, entry| {
                             entries.entry(key).or_insert((source_index, entry));
                         })?;
                 }
@@ -223,14 +223,16 @@ pub(super) fn visit_intact_entries(
     run: &Run,
     page_cache: &mut PageCache,
     mut indexes: Range<u32>,
-    mut visit_entry: impl FnMut(u128, Entry),
+    mut visit_entry: impl FnMut(u32, u128, Entry),
 ) -> Result<bool, StoreError> {
     let mut is_intact = true;
     while !indexes.is_empty() {
         match page_cache.read_entries(run, indexes.clone()) {
             Ok(entries) => {
-                for (key, entry) in entries.iter().map(decode_entry) {
-                    visit_entry(key, entry);
+                for (index, (key, entry)) in indexes.clone().zip(entries.iter().map(decode_entry)) {
+                    if !run.unassigned_indexes.contains(&index) {
+                        visit_entry(index, key, entry);
+                    }
                 }
             }
             Err(StoreError::CorruptShard { .. }) => is_intact = false,

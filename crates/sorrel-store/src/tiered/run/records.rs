@@ -2,7 +2,7 @@
 //!
 //! Memory holds one fence per page and a filter, together about 3 bytes per record and 2 per seal.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -215,11 +215,11 @@ impl Run {
         }
     }
 
-    /// Returns the records before the first damaged ciphertext, in ID order, without the fences.
-    pub(super) fn recover_records(
-        &self,
+    /// Sets the fences of the pages before the first damaged ciphertext, and returns their records' IDs.
+    pub(super) fn reconstruct_fences(
+        &mut self,
         digest_key: &DigestKey,
-    ) -> Result<Vec<(MailboxId, Record, Digest)>, StoreError> {
+    ) -> Result<BTreeSet<MailboxId>, StoreError> {
         let mut section = vec![0; self.descriptor.record_bytes as usize];
         self.read_bytes(
             &mut section,
@@ -232,8 +232,9 @@ impl Run {
             plaintexts.insert(offset as u64, plaintext);
             offset += byte_count;
         }
-        let mut records = Vec::new();
-        for mut input in plaintexts.values().map(Vec::as_slice) {
+        let mut mailbox_ids = BTreeSet::new();
+        for (&offset, plaintext) in &plaintexts {
+            let (mut input, mut last_id) = (plaintext.as_slice(), None);
             while let Ok((entry, remainder)) = postcard::take_from_bytes::<PageEntry<&[u8]>>(input)
             {
                 let large_value =
@@ -250,18 +251,22 @@ impl Run {
                 {
                     break;
                 }
-                records.push((entry.mailbox_id, record, entry.digest));
-                input = remainder;
+                mailbox_ids.insert(entry.mailbox_id);
+                (input, last_id) = (remainder, Some(entry.mailbox_id));
             }
+            let byte_count = (plaintext.len() + TAG_BYTES) as u32;
+            let extent = Extent { offset, byte_count };
+            (self.records.fences).extend(last_id.map(|last_id| Fence { last_id, extent }));
         }
-        Ok(records)
+        Ok(mailbox_ids)
     }
 
-    /// Decrypts the ciphertext at `offset` of `section` by trying each length.
+    /// Decrypts the ciphertext at `offset` of `section` by trying each length, up to a zeroed part.
     fn find_plaintext(&self, section: &[u8], offset: usize) -> Option<Vec<u8>> {
         let nonce = create_nonce(Section::Records, offset as u64);
         (TAG_BYTES..=MAX_RECORD_BYTES + TAG_BYTES)
             .map_while(|byte_count| section.get(offset..offset + byte_count))
+            .take_while(|bytes| !bytes.ends_with(&[0; TAG_BYTES]))
             .find_map(|bytes| {
                 Some(
                     self.key

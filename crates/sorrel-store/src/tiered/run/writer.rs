@@ -192,6 +192,7 @@ impl RunWriter {
             file: self.output.file.clone(),
             key: self.key,
             shard_body_key: None,
+            unassigned_indexes: Default::default(),
             faults: Default::default(),
             directory: index_directory(&self.mailboxes),
         };
