@@ -22,6 +22,6 @@ for a member.
 ## Test
 `waits_after_a_wipe_that_precedes_its_first_token_in_an_epoch` and `waits_for_no_dormant_member_after_an_interruption_without_a_wipe` in
 `sorrel-simulator/tests/simulation/wipes.rs`. The oracle no longer exempts devices without a token, and `relay-wipe` now removes, destroys and
-restores devices. `oracle/wipes.rs` has the cases that no device can detect.
+restores devices.
 
 On real processes: `test_device_without_a_token_in_its_epoch_is_not_falsely_synced` in `regressions/tests/test_relay_data_loss.py`.

@@ -1,10 +1,9 @@
-"""Relay data loss that devices miss: of some shards only, or with backups or old members."""
+"""Relay data loss that no missing token shows: of some shards, or with backups or old members."""
 
 import copy
 import time
 from itertools import compress
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import (
     Device,
@@ -30,7 +29,6 @@ def is_falsely_synced(device, timeout_s):
     return is_synced and not has_notes_or_loss_report(inbox)
 
 
-@pytest.mark.known_issue("20.51")
 def test_device_is_not_falsely_synced_after_most_disks_are_erased(root, has_trigger):
     cluster = Cluster(root, zones="aabbcc").start_all()
     groups = create_groups(cluster, 14, size=5)
@@ -51,7 +49,23 @@ def test_device_is_not_falsely_synced_after_most_disks_are_erased(root, has_trig
     assert not any(results), f"{sum(results)} of {len(results)} are synced without sent blobs"
 
 
-@pytest.mark.known_issue("20.52")
+def test_device_is_not_falsely_synced_if_the_surviving_replica_has_missed_the_blobs(
+    root, has_trigger, timeout_s
+):
+    cluster = Cluster(root).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    cluster.stop_processes("node-0")
+    phone.send_blobs(NOTES)
+    if has_trigger:
+        cluster.erase_nodes("node-1", "node-2")
+    cluster.start_processes("node-0")
+    cluster.wait_until_healthy()
+
+    assert not is_falsely_synced(laptop, 10)
+    with Session(phone):
+        assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == NOTES
+
+
 def test_fork_is_reported_on_a_device_whose_mailbox_has_survived(root, has_trigger, timeout_s):
     cluster = Cluster(root, zones="aabbcc").start_all()
 
@@ -92,7 +106,6 @@ def test_fork_is_reported_on_a_device_whose_mailbox_has_survived(root, has_trigg
     assert is_consistent, list_partly_forked_groups()
 
 
-@pytest.mark.known_issue("20.53")
 def test_forced_removal_causes_a_loss_report_beside_a_member_on_the_previous_release(
     root, has_trigger, timeout_s, previous_release
 ):
@@ -115,7 +128,6 @@ def test_forced_removal_causes_a_loss_report_beside_a_member_on_the_previous_rel
     assert has_notes_or_loss_report(laptop.receive_inbox(timeout_s)[1])
 
 
-@pytest.mark.known_issue("20.54")
 def test_backup_of_a_group_of_one_is_not_falsely_synced(root, has_trigger):
     cluster = Cluster(root).start_all()
     (phone,) = create_group(cluster, "phone")
@@ -130,7 +142,6 @@ def test_backup_of_a_group_of_one_is_not_falsely_synced(root, has_trigger):
     assert not is_falsely_synced(backup, 60)
 
 
-@pytest.mark.known_issue("20.55")
 def test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
@@ -145,7 +156,6 @@ def test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost(root, has_tri
         assert wait_until(lambda: has_notes_or_loss_report(list(session.events)), timeout_s)
 
 
-@pytest.mark.known_issue("20.56")
 def test_dormant_device_rejoins_after_its_only_peer_was_replaced(root, has_trigger, timeout_s):
     cluster = Cluster(root).start_all()
     old_phone, laptop = create_group(cluster, "old-phone laptop", release_after="8s")

@@ -81,6 +81,7 @@ pub struct SqliteStorage {
     /// The connection's count of changed rows when other processes were last notified.
     announced_change_count: u64,
     wal_path: PathBuf,
+    instance_id: u128,
 }
 
 impl SqliteStorage {
@@ -221,6 +222,8 @@ impl SqliteStorage {
         let database_path = std::path::absolute(directory.join(files::DATABASE_FILE_NAME))
             .map_err(|error| wrap_io_error(directory, error))?;
         let wal_path = database_path.with_file_name(files::WAL_FILE_NAME);
+        let instance_id = files::read_instance_id(&database_path)
+            .map_err(|error| wrap_io_error(directory, error))?;
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection =
             Connection::open_with_flags(database_path, flags).map_err(convert_error)?;
@@ -243,6 +246,7 @@ impl SqliteStorage {
         let storage = Self {
             connection,
             write_lock,
+            instance_id,
             cipher: None,
             data_version: 0,
             synced_data_version: None,
@@ -332,6 +336,10 @@ impl SqliteStorage {
 }
 
 impl Storage for SqliteStorage {
+    fn get_instance_id(&self) -> Option<u128> {
+        Some(self.instance_id)
+    }
+
     fn begin(&mut self) -> Result<bool, StorageError> {
         // `create`, `begin_read` and `try_begin_write` leave a transaction for the device.
         if self.connection.is_autocommit() {

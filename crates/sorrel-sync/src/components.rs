@@ -174,6 +174,7 @@ impl Components {
         if let Some(call_id) = context.handover.get_failed_id() {
             self.handover.calls.remove_call(call_id);
         }
+        self.check_instance_id(context);
         if self.wallet.apply_answer(context.is_refilling, context) {
             for peer_id in self.liveness.iterate_peer_ids() {
                 self.outbox.retry_refused(peer_id);
@@ -206,6 +207,7 @@ impl Components {
         let is_new_drain = is_drained && !self.was_drained;
         self.was_drained = is_drained;
         if let Some(group) = self.group.clone().filter(|_| self.is_writable(context)) {
+            self.check_own_entry(&group, context)?;
             self.apply_replies(&group, context);
             self.announce_push_state(&group, context);
             if is_drained {
@@ -437,10 +439,8 @@ impl Components {
         }
     }
 
-    /// A device that has lost its mailbox may have lost the seal that ended its epoch. Until every
-    /// member has answered in that epoch, a confirmed copy may be in a mailbox that nobody reads.
     fn advance_blob_states(&mut self, group: &Group) {
-        if !self.changes.has_imported() && !self.repair.is_mailbox_lost() {
+        if !self.changes.has_imported() && self.is_epoch_proven() {
             self.outbox
                 .advance_states(group, &self.history, &mut self.reader);
         }
@@ -455,18 +455,19 @@ impl Components {
     ) -> StorageResult {
         self.links.erase_keys(group, context);
         if is_new_drain {
-            self.request_fork_check();
+            self.rule_out_restore();
+            self.request_fork_check(group);
         }
-        self.replay
-            .drive(&mut self.roster, &self.identities, context)?;
+        self.drive_replay(group, context)?;
         is_new_drain |= self.abandon_confirmation(group, context)?;
         let has_inventory = |id| {
             self.liveness.get_inventory_epoch(id) == Some(group.epoch)
                 || self.repair.is_abandoned(id)
         };
-        if group.iterate_peer_ids().all(has_inventory) {
-            // The gaps that the last inventory has revealed are reported at once.
-            is_new_drain |= self.finish_recovery(group, context)?;
+        let has_all_inventories = group.iterate_peer_ids().all(has_inventory);
+        // The gaps that the last inventory has revealed are reported at once.
+        is_new_drain |= self.finish_recovery(group, has_all_inventories, context)?;
+        if has_all_inventories {
             self.history
                 .discard_unverifiable_orphans(group.own_id, &self.roster, context)?;
         }
@@ -496,8 +497,7 @@ impl Components {
         self.plan_releases(group, context)?;
         self.drive_upgrade(group, is_new_drain, context)?;
         self.probe_peers(group, context)?;
-        self.replay
-            .drive(&mut self.roster, &self.identities, context)?;
+        self.drive_replay(group, context)?;
         self.send_statuses(group, context)?;
         let sources = (&self.roster, &self.holdings);
         let inputs = ReleaseInputs {

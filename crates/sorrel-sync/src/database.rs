@@ -111,6 +111,9 @@ pub(crate) enum Singleton {
     ReplayEpoch = 91,
     HeadsEpoch = 92,
     SentTokenEpoch = 93,
+    RelayLosses = 140,
+    Restores = 141,
+    InheritedTransitions = 142,
 }
 
 impl From<Singleton> for Key {

@@ -147,6 +147,15 @@ impl Exchange {
         self.peers[&peer_id].poll != PendingFlag::Clear
     }
 
+    /// Returns whether a status of `peer_id` that names `seen_counter` follows the last poll.
+    pub fn answers_poll(&self, peer_id: DeviceId, seen_counter: u64) -> bool {
+        self.peers.get(&peer_id).is_some_and(|peer| {
+            let mut poll = peer.poll;
+            poll.clear_if_seen(seen_counter);
+            poll == PendingFlag::Clear
+        })
+    }
+
     /// Returns whether the status `counter`, or a later one, has reached the peer's mailbox.
     pub fn is_confirmed(&self, peer_id: DeviceId, counter: u64) -> bool {
         self.peers[&peer_id].confirmed_counter >= counter

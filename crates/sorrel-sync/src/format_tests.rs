@@ -83,6 +83,9 @@ const ALL_SINGLETONS: &[Singleton] = {
         ReplayEpoch,
         HeadsEpoch,
         SentTokenEpoch,
+        RelayLosses,
+        Restores,
+        InheritedTransitions,
     ]
 };
 
@@ -137,6 +140,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<changes::UnreportedRejections>
         }
         Singleton::Recovery => Fixtures::assert_samples::<recovery::StoredRecovery>,
+        Singleton::RelayLosses => Fixtures::assert_samples::<recovery::RelayLosses>,
+        Singleton::Restores => Fixtures::assert_samples::<recovery::Restores>,
+        Singleton::InheritedTransitions => Fixtures::assert_samples::<Vec<roster::Transition>>,
         Singleton::ReplayEpoch | Singleton::HeadsEpoch | Singleton::SentTokenEpoch => {
             Fixtures::assert_samples::<Option<u64>>
         }
@@ -235,6 +241,8 @@ fn decodes_version_2_messages_and_slot_values() {
     fixtures.assert_samples::<history::Trailer>("trailer.txt");
     fixtures.assert_samples::<message::Status>("status.txt");
     fixtures.assert_samples::<message::Report>("report.txt");
+    fixtures.assert_samples::<message::RecoveryTrailer>("recovery-trailer.txt");
+    fixtures.assert_samples::<Vec<roster::Transition>>("transitions.txt");
     fixtures.assert_samples::<Entry>("entry.txt");
     fixtures.assert_samples::<(import::FirstEntry, Signature)>("first-entry.txt");
     fixtures.assert_samples::<GroupId>("reservation.txt");

@@ -140,6 +140,12 @@ impl History {
         (self.stored.inbox).append(database, StoredContent::LostHistory)
     }
 
+    /// Reports a loss of unknown size, also if `epoch` has had one before.
+    pub fn report_unsized_loss(&mut self, epoch: u64, database: &mut Database) -> StorageResult {
+        self.stored.lost_history_epoch = None;
+        self.accept_heads(Some(epoch), database)
+    }
+
     /// For a copy, whose original has taken cells from their mailbox.
     pub fn forget_heads(&mut self) {
         self.stored.has_heads = false;

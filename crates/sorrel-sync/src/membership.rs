@@ -15,8 +15,8 @@ use crate::identities::Identities;
 use crate::identity::{PublicIdentity, Secret};
 use crate::request::Requests;
 use crate::roster::{
-    Change, ChangeId, Entry, Epoch, LogPosition, Roster, SealedWelcome, Slot,
-    derive_welcome_signal_key,
+    Change, ChangeId, Entry, Epoch, LogPosition, Roster, Slot, derive_welcome_signal_key,
+    open_welcome, store_inherited,
 };
 use crate::storage::StorageResult;
 use crate::time::Backoff;
@@ -210,10 +210,9 @@ impl Membership {
         let database = &mut context.database;
         match (step, value) {
             (Step::ReadWelcome, value) => {
-                let identity = identities.get_first();
-                let slot = Slot::for_welcome(&identity.public_identity);
-                let sealed = value.and_then(|value| slot.open::<SealedWelcome>(&value));
-                if let Some(welcome) = sealed.and_then(|sealed| sealed.open(identity)) {
+                let opened = value.and_then(|value| open_welcome(&value, identities.get_first()));
+                if let Some((welcome, transitions)) = opened {
+                    store_inherited(&transitions, database)?;
                     roster.start(welcome, database)?;
                 } else {
                     self.is_slot_empty = true;
@@ -230,7 +229,7 @@ impl Membership {
             (Step::ClaimEntry, None) => {}
             (Step::SealMailboxes, _) => {
                 let epoch = roster.get_epoch().expect("the device is in a group");
-                let welcome = roster.build_welcome(&Epoch::load(epoch, database)?);
+                let welcome = roster.build_welcome(&Epoch::load(epoch, database)?, database)?;
                 match welcome.filter(|_| !roster.has_removed(identities)) {
                     Some(welcome) => {
                         let mut requests = Requests::default();
@@ -257,11 +256,7 @@ pub(crate) fn is_epoch_usable(roster: &Roster, identities: &Identities, context:
 }
 
 /// Returns the seals of every mailbox of `epoch`.
-pub(crate) fn build_seals(
-    epoch: u64,
-    roster: &Roster,
-    context: &mut Context,
-) -> StorageResult<Requests> {
+fn build_seals(epoch: u64, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
     let (epoch, mut requests) = (
         Epoch::load(epoch, &mut context.database)?,
         Requests::default(),

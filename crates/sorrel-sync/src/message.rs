@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use sorrel_wire::codec;
+use sorrel_wire::loss::LossGeneration;
 use sorrel_wire::notifier::WakeTicket;
 
 use crate::identity::{DeviceId, PublicIdentity, Secret};
@@ -134,7 +136,7 @@ pub(crate) struct Inventory {
     pub lost_history_epoch: Option<u64>,
     /// For a recipient that needs the heads: the devices that have had a copy, also without a stream.
     pub copied_ids: Vec<DeviceId>,
-    /// The ends of its gaps, and of the runs of records behind them.
+    /// The ends of its gaps, and of the runs of records behind them. A [`RecoveryTrailer`] follows.
     pub unapplied: Vec<RecordId>,
     /// The public identities of authors that were removed before the recipient joined.
     pub former_public_identities: Vec<PublicIdentity>,
@@ -143,6 +145,18 @@ pub(crate) struct Inventory {
 }
 
 const UNCONFIRMED_HEADS_VALUE: u64 = 1 << 63;
+
+/// What a full status says about relay data loss. It takes the place of the hash in a last entry of
+/// [`Inventory::unapplied`] with sequence number 0, which a device of 0.2.0 ignores and never sends.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RecoveryTrailer {
+    /// The relay's latest loss that the sender has acted on.
+    pub generation: Option<LossGeneration>,
+    /// Names the sender's last restore that no token could rule out.
+    pub restore_id: Option<u64>,
+    /// The sender knows that the log has forked.
+    pub is_forked: bool,
+}
 
 /// What [`Inventory::has_heads`] and [`Inventory::lost_history_epoch`] say.
 #[derive(Clone, Copy)]
@@ -194,6 +208,19 @@ impl HeadsState {
 }
 
 impl Inventory {
+    /// Call it after [`Status::truncate`].
+    pub fn push_trailer(&mut self, trailer: RecoveryTrailer) {
+        let (author, mut position) = (DeviceId([0; 16]), Position::default());
+        codec::encode_to_slice(&trailer, &mut position.hash.0);
+        self.unapplied.push(RecordId { author, position });
+    }
+
+    /// Removes the trailer from `unapplied`. Returns `None` for a device of 0.2.0.
+    pub fn take_trailer(&mut self) -> Option<RecoveryTrailer> {
+        let id = self.unapplied.pop_if(|id| id.position.seq == 0)?;
+        codec::decode_next(&mut &id.position.hash.0[..]).ok()
+    }
+
     pub fn decode_heads_state(&self) -> HeadsState {
         match (self.has_heads, self.lost_history_epoch) {
             (true, lost_history_epoch) => HeadsState::Complete { lost_history_epoch },
@@ -290,8 +317,6 @@ fn truncate_fairly<T>(
 
 #[cfg(test)]
 mod tests {
-    use sorrel_wire::codec;
-
     use super::*;
     use crate::envelope::{FRAGMENT_BYTES, MAX_STATUS_FRAGMENT_COUNT};
     use crate::identity::tests::create_identity;

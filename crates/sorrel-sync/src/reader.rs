@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::ReadAuthorization;
+use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
 
 use self::markers::Markers;
@@ -94,7 +95,7 @@ pub(crate) enum Checkpoint {
 }
 
 impl Checkpoint {
-    fn get_epoch(self) -> u64 {
+    pub fn get_epoch(self) -> u64 {
         let (Self::Token(epoch) | Self::Heads(epoch)) = self;
         epoch
     }
@@ -160,6 +161,15 @@ impl Reader {
     /// Returns whether this device would notice the loss of its mailbox of `epoch`.
     pub fn has_confirmed_token(&self, epoch: u64) -> bool {
         self.stored.token_epoch == Some(epoch)
+    }
+
+    pub fn has_any_token(&self) -> bool {
+        self.stored.token_epoch.is_some()
+    }
+
+    /// Returns the loss notice of the open subscription.
+    pub fn get_loss_notice(&self) -> Option<LossNotice> {
+        self.open.as_ref()?.1.get_loss_notice()
     }
 
     /// Records that the mailbox of `epoch` has brought the heads, or that a group has begun in it.
@@ -359,7 +369,7 @@ impl Reader {
         markers.issue_marker(peer_id, head_seq, &mut self.tokens, context)
     }
 
-    fn get_checkpoint(&self) -> Option<Checkpoint> {
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
         let token = self.stored.token_epoch.map(Checkpoint::Token);
         token.or(self.heads_epoch.map(Checkpoint::Heads))
     }

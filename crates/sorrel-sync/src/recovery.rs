@@ -3,19 +3,48 @@
 //! Only a sender can say what it had sent. A member that is removed before it has said so causes a
 //! loss report without a size, unless a peer has all that this member had sent.
 
+mod restores;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use sorrel_wire::loss::LossGeneration;
+use sorrel_wire::mailbox::WriteResponse;
+use sorrel_wire::slot::SlotValue;
 
+pub(crate) use self::restores::Restores;
+use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::identity::DeviceId;
 use crate::message::HeadsState;
+use crate::request::Requests;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
     stored: Cached<StoredRecovery>,
+    losses: Cached<RelayLosses>,
+    pub restores: Cached<Restores>,
+    /// The read for [`RelayLosses::should_check_entry`], and the value that it expects.
+    entry_read: Option<(Requests, SlotValue)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RelayLosses {
+    /// The latest loss notice that this device has acted on.
+    generation: Option<LossGeneration>,
+    /// A notice or a missing token has ever shown it a loss.
+    has_noticed_loss: bool,
+    /// A peer that knows of every blob has answered in this epoch, after the loss.
+    has_complete_answer: bool,
+    /// A member, or this device, may be a backup whose original has sent further blobs.
+    has_untraceable_blobs: bool,
+    /// It has noticed a loss while it had no heads, or has discarded them since.
+    is_epoch_unproven: bool,
+    /// This copy has had no checkpoint since it claimed its entry. The entry's slot, read after its
+    /// first token, shows whether the relay has lost data in between.
+    should_check_entry: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,6 +60,10 @@ pub(crate) struct StoredRecovery {
 
 impl Recovery {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.losses
+            .transfer(database, Singleton::RelayLosses, direction)?;
+        self.restores
+            .transfer(database, Singleton::Restores, direction)?;
         self.stored
             .transfer(database, Singleton::Recovery, direction)
     }
@@ -38,24 +71,110 @@ impl Recovery {
     /// Records the loss of the mailbox of `epoch`. With `is_repeated`, an earlier recovery is unfinished.
     pub fn record_loss(&mut self, epoch: u64, is_repeated: bool) {
         self.stored.answered_ids.clear();
+        self.losses.has_complete_answer = false;
         if !is_repeated {
             self.stored.complete_epoch = epoch;
         }
     }
 
+    pub fn get_generation(&self) -> Option<LossGeneration> {
+        self.losses.generation
+    }
+
+    pub fn record_generation(&mut self, generation: LossGeneration) {
+        self.losses.generation = Some(generation);
+    }
+
+    pub fn has_noticed_loss(&self) -> bool {
+        self.losses.has_noticed_loss
+    }
+
+    pub fn record_noticed_loss(&mut self) {
+        self.losses.has_noticed_loss = true;
+    }
+
+    pub fn is_epoch_unproven(&self) -> bool {
+        self.losses.is_epoch_unproven
+    }
+
+    pub fn set_epoch_unproven(&mut self, is_unproven: bool) {
+        self.losses.is_epoch_unproven = is_unproven;
+    }
+
+    pub fn should_check_entry(&self) -> bool {
+        self.losses.should_check_entry
+    }
+
+    pub fn request_entry_check(&mut self) {
+        (self.losses.should_check_entry, self.entry_read) = (true, None);
+    }
+
+    /// Reads the entry that began `epoch`. Returns whether the relay has it, once that is known.
+    pub fn check_entry(
+        &mut self,
+        epoch: u64,
+        roster: &Roster,
+        context: &mut Context,
+    ) -> StorageResult<Option<bool>> {
+        if self.entry_read.is_none() {
+            let transition = roster.load_transition(epoch, &mut context.database)?;
+            self.entry_read = transition.map(|transition| transition.build_read());
+        }
+        let is_present = match &mut self.entry_read {
+            Some((requests, expected)) => (requests.poll(context))
+                .map(|responses| responses == [WriteResponse::Slot(Some(expected.clone()))]),
+            None => Some(true),
+        };
+        if is_present.is_some() {
+            (self.losses.should_check_entry, self.entry_read) = (false, None);
+        }
+        Ok(is_present)
+    }
+
+    pub fn has_complete_answer(&self) -> bool {
+        self.losses.has_complete_answer
+    }
+
+    pub fn has_untraceable_blobs(&self) -> bool {
+        self.losses.has_untraceable_blobs
+    }
+
+    pub fn record_untraceable_blobs(&mut self) {
+        self.losses.has_untraceable_blobs = true;
+    }
+
+    /// Records that the device knows of every blob, or has reported a loss.
+    pub fn finish_recovery(&mut self) {
+        self.losses.has_untraceable_blobs = false;
+        self.losses.is_epoch_unproven = false;
+    }
+
     pub fn enter_epoch(&mut self) {
+        if self.losses.has_complete_answer {
+            self.losses.has_complete_answer = false;
+        }
         if !self.stored.recovering_ids.is_empty() {
             self.stored.recovering_ids.clear();
         }
     }
 
     /// Records a full status that `peer_id` has sent in the current `epoch`, after the loss.
-    pub fn record_answer(&mut self, peer_id: DeviceId, epoch: u64, state: HeadsState) {
+    pub fn record_answer(
+        &mut self,
+        peer_id: DeviceId,
+        epoch: u64,
+        state: HeadsState,
+        has_trailer: bool,
+    ) {
         let stored = &mut *self.stored;
         stored.answered_ids.insert(peer_id);
         let covers_former_members = match state {
+            // A device of 0.2.0 says so while it recovers too.
+            HeadsState::Complete { .. } if !has_trailer => false,
             HeadsState::Complete { lost_history_epoch } => {
-                lost_history_epoch <= Some(stored.complete_epoch)
+                let is_complete = lost_history_epoch < Some(stored.complete_epoch);
+                self.losses.has_complete_answer |= is_complete;
+                is_complete
             }
             HeadsState::Recovering {
                 covers_former_members,
@@ -84,11 +203,13 @@ impl Recovery {
         &self.stored.recovering_ids
     }
 
-    /// Returns whether this device knows of all that the former members had sent.
+    /// Returns whether this device knows of all that the former members, and the originals of restored
+    /// ones, had sent.
     pub fn covers_former_members(&self, roster: &Roster) -> bool {
-        roster.iterate_listings().all(|(device_id, listing)| {
-            listing.end_epoch <= Some(self.stored.complete_epoch)
-                || self.stored.answered_ids.contains(&device_id)
-        })
+        !self.losses.has_untraceable_blobs
+            && roster.iterate_listings().all(|(device_id, listing)| {
+                listing.end_epoch <= Some(self.stored.complete_epoch)
+                    || self.stored.answered_ids.contains(&device_id)
+            })
     }
 }

@@ -16,7 +16,7 @@ use crate::identities::Identities;
 use crate::identity::DeviceId;
 use crate::membership::get_slot_value;
 use crate::request::Requests;
-use crate::roster::{Epoch, Roster, derive_fork_signal};
+use crate::roster::{Epoch, Roster, Transition, derive_fork_signal};
 use crate::storage::StorageResult;
 
 /// A replay for a peer ends with its process. The peer's next probe starts it again.
@@ -39,7 +39,7 @@ enum Step {
     /// A probe for the seal with which this epoch began.
     Check(u64),
     /// The claims of an entry, and of the invalid ones before it.
-    Claim(Box<Epoch>, SlotValue),
+    Claim(u64, Box<Transition>, SlotValue),
     /// Its seals and its welcome.
     Finish(u64),
     /// A probe for the seal of the fork signal.
@@ -55,8 +55,8 @@ impl Replay {
     }
 
     /// Repeats the whole log, in this process or in later ones.
-    pub fn start_recovery(&mut self, roster: &Roster) {
-        *self.recovery_epoch = Some(roster.get_first_epoch() + 1);
+    pub fn start_recovery(&mut self) {
+        *self.recovery_epoch = Some(0);
         self.step = None;
     }
 
@@ -111,6 +111,9 @@ impl Replay {
                 self.finish_step(step, responses, roster, identities, context)?;
                 continue;
             }
+            if *self.recovery_epoch == Some(0) {
+                *self.recovery_epoch = Some(roster.find_first_transition(&mut context.database)?);
+            }
             match *self.recovery_epoch {
                 Some(number) if Some(number) <= roster.get_epoch() => {
                     (self.next_epoch, self.has_loss) = (Some(number), true);
@@ -132,9 +135,9 @@ impl Replay {
                 continue;
             };
             self.next_epoch = Some(number + 1);
-            let previous = Epoch::load(number - 1, &mut context.database)?;
-            let epoch = Epoch::load(number, &mut context.database)?;
-            if !self.has_loss {
+            if !self.has_loss && number > roster.get_first_epoch() {
+                let previous = Epoch::load(number - 1, &mut context.database)?;
+                let epoch = Epoch::load(number, &mut context.database)?;
                 // A reader may have sealed some of the mailboxes again, so the choice is random.
                 let members = roster.iterate_members_of(previous.number);
                 let (device_id, _) = members.choose(&mut context.rng).expect("it has a member");
@@ -144,7 +147,7 @@ impl Replay {
                 };
                 let mut requests = Requests::new(&address, probe.clone());
                 if self.welcome_epochs.remove(&number)
-                    && let Some(welcome) = roster.build_welcome(&epoch)
+                    && let Some(welcome) = roster.build_welcome(&epoch, &mut context.database)?
                 {
                     requests.push(&welcome.slot, WriteOperation::ReadSlot);
                     requests.push(&welcome.signal, probe);
@@ -152,22 +155,15 @@ impl Replay {
                 self.step = Some((Step::Check(number), requests));
                 continue;
             }
-            let Some((attempt, entry)) = &epoch.entry else {
+            let Some(transition) = roster.load_transition(number, &mut context.database)? else {
                 self.record_repeated_epoch(number);
                 continue;
             };
-            let (mut requests, expected) =
-                (Requests::default(), previous.get_slot(*attempt).seal(entry));
-            for earlier_attempt in 0..*attempt {
-                let slot = previous.get_slot(earlier_attempt);
-                requests.push(
-                    &slot.get_address(),
-                    WriteOperation::ClaimSlot(slot.seal(&())),
-                );
-            }
-            let address = previous.get_slot(*attempt).get_address();
-            requests.push(&address, WriteOperation::ClaimSlot(expected.clone()));
-            self.step = Some((Step::Claim(Box::new(epoch), expected), requests));
+            let (requests, expected) = transition.build_claims();
+            self.step = Some((
+                Step::Claim(number, Box::new(transition), expected),
+                requests,
+            ));
         }
     }
 
@@ -192,13 +188,14 @@ impl Replay {
                 self.has_loss = true;
                 self.next_epoch = self.next_epoch.min(Some(number));
             }
-            Step::Claim(epoch, expected) => {
+            Step::Claim(number, transition, expected) => {
                 let values = Vec::from_iter(responses.into_iter().filter_map(get_slot_value));
-                if has_other_entry(&epoch, &values, &expected, roster, identities, context)? {
+                if has_other_entry(number, &values, &expected, roster, identities, context)? {
                     self.start_fork_step(Step::SignalFork, WriteOperation::Seal, roster);
                 } else {
-                    let requests = build_finish(&epoch, roster, context)?;
-                    self.step = Some((Step::Finish(epoch.number), requests));
+                    let requests =
+                        build_finish(number, *transition, roster, &mut context.database)?;
+                    self.step = Some((Step::Finish(number), requests));
                 }
             }
             Step::Finish(number) => self.record_repeated_epoch(number),
@@ -233,17 +230,21 @@ impl Replay {
 
 /// `values` are those of each attempt's slot.
 fn has_other_entry(
-    epoch: &Epoch,
+    number: u64,
     values: &[SlotValue],
     expected: &SlotValue,
     roster: &Roster,
     identities: &Identities,
     context: &mut Context,
 ) -> StorageResult<bool> {
-    let previous = Epoch::load(epoch.number - 1, &mut context.database)?;
     let Some((value, earlier_values)) = values.split_last() else {
         return Ok(false);
     };
+    // Only a member of the previous epoch can verify the other attempts.
+    if number <= roster.get_first_epoch() {
+        return Ok(value != expected);
+    }
+    let previous = Epoch::load(number - 1, &mut context.database)?;
     let is_valid = |(attempt, value): (u32, &SlotValue)| {
         let slot = previous.get_slot(attempt);
         roster
@@ -253,9 +254,16 @@ fn has_other_entry(
     Ok(value != expected || (0..).zip(earlier_values).any(is_valid))
 }
 
-fn build_finish(epoch: &Epoch, roster: &Roster, context: &mut Context) -> StorageResult<Requests> {
-    let mut requests = crate::membership::build_seals(epoch.number - 1, roster, context)?;
-    if let Some(welcome) = roster.build_welcome(epoch) {
+fn build_finish(
+    number: u64,
+    transition: Transition,
+    roster: &Roster,
+    database: &mut Database,
+) -> StorageResult<Requests> {
+    let mut requests = transition.build_seals();
+    if number >= roster.get_first_epoch()
+        && let Some(welcome) = roster.build_welcome(&Epoch::load(number, database)?, database)?
+    {
         welcome.push_to(&mut requests);
     }
     Ok(requests)

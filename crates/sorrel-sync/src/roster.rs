@@ -2,6 +2,7 @@
 
 mod entry;
 mod slot;
+mod transition;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,10 @@ pub use self::entry::ChangeId;
 pub(crate) use self::entry::{
     Change, Entry, GroupId, Member, Members, SealedSecret, SealedWelcome, Welcome,
 };
-pub(crate) use self::slot::{Slot, WelcomeWrites, derive_fork_signal, derive_welcome_signal_key};
+pub(crate) use self::slot::{
+    Slot, WelcomeWrites, derive_fork_signal, derive_welcome_signal_key, open_welcome,
+};
+pub(crate) use self::transition::{Transition, store_inherited};
 use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
 use crate::identities::Identities;
 use crate::identity::{DeviceId, Identity, MAX_NAME_BYTES, PublicIdentity, Secret};
@@ -272,15 +276,25 @@ impl Roster {
     }
 
     /// Returns the slot and the value of the welcome that finishes `epoch`, if it has added a device.
-    pub fn build_welcome(&self, epoch: &Epoch) -> Option<WelcomeWrites> {
-        let Change::Add {
+    pub fn build_welcome(
+        &self,
+        epoch: &Epoch,
+        database: &mut Database,
+    ) -> StorageResult<Option<WelcomeWrites>> {
+        let Some(Change::Add {
             public_identity, ..
-        } = &epoch.entry.as_ref()?.1.body.change
+        }) = epoch.entry.as_ref().map(|(_, entry)| &entry.body.change)
         else {
-            return None;
+            return Ok(None);
         };
         let welcome = self.create_welcome(epoch);
-        Some(WelcomeWrites::new(&welcome, public_identity))
+        let max_bytes = WelcomeWrites::count_spare_bytes(&welcome);
+        let transitions = self.list_transitions(epoch.number, max_bytes, database)?;
+        Ok(Some(WelcomeWrites::new(
+            &welcome,
+            &transitions,
+            public_identity,
+        )))
     }
 
     pub fn create_welcome(&self, epoch: &Epoch) -> Welcome {

@@ -11,6 +11,12 @@ pub use memory::MemoryStorage;
 /// Keys have at most 64 bytes and contain no secrets; values have up to 16 MiB. Reads and writes
 /// happen only between [`begin`](Self::begin) and the end of that transaction.
 pub trait Storage: 'static {
+    /// Returns a value that is the same for every handle on this storage, and differs in a copy of it.
+    /// Without one, a restore goes unnoticed if the relay has lost the device's tokens.
+    fn get_instance_id(&self) -> Option<u128> {
+        None
+    }
+
     /// Starts an exclusive transaction. Returns whether another process has committed since this
     /// handle's previous transaction.
     fn begin(&mut self) -> Result<bool, StorageError>;

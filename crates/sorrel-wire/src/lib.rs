@@ -14,6 +14,7 @@ pub mod discovery;
 pub mod frame;
 mod hpke_receiver;
 pub mod keys;
+pub mod loss;
 pub mod mailbox;
 pub mod notifier;
 pub mod relay_key;

@@ -179,7 +179,8 @@ pub struct Push {
     /// Tokens of the mailbox that this subscription has neither reported nor added by an ack. The
     /// first push has those of the majority read, even if that leaves it empty. If the subscription
     /// omits a cell because an ack removed it, it reports that ack's token, or one that has replaced
-    /// it, no later than `is_caught_up`, and at once after that.
+    /// it, no later than `is_caught_up`, and at once after that. The first push that is not empty may
+    /// end them with a [`LossNotice`](crate::loss::LossNotice).
     pub tokens: Vec<ReaderToken>,
     /// The serving replica has a seal. One that was confirmed before the subscription opened is in
     /// the first push, and a later one causes a push.

@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
 pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
@@ -47,6 +48,15 @@ pub(super) fn create_database_file(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the inode number of the file, with its birth time if the file system records that. An inode
+/// number alone is reused at once.
+pub(super) fn read_instance_id(path: &Path) -> io::Result<u128> {
+    let metadata = fs::metadata(path)?;
+    let birth_time = metadata.created().ok();
+    let since_epoch = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(since_epoch.unwrap_or_default().as_nanos() << 64 | u128::from(metadata.ino()))
 }
 
 /// Returns the size of the file, or `None` if it does not exist.

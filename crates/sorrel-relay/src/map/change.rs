@@ -75,6 +75,9 @@ pub enum MapChange {
     },
     /// Announces the nodes of the control group.
     SetVoters(BTreeSet<NodeId>),
+    /// Gives the next loss number, and with it a new epoch, to each shard that has fewer sources than a
+    /// majority. A replica proposes it before it joins such a shard.
+    RecordLosses,
 }
 
 /// Why a [`MapChange`] was rejected. The map is unchanged.
@@ -176,6 +179,7 @@ impl ClusterMap {
                 node.changed_in = version;
             }
             MapChange::SetVoters(ref voters) => self.set_voters(voters)?,
+            MapChange::RecordLosses => self.record_losses(version)?,
         }
         self.version = version;
         Ok(())

@@ -7,6 +7,7 @@ mod change;
 mod delta;
 mod group;
 mod history;
+mod losses;
 mod placement;
 mod pods;
 mod topology;

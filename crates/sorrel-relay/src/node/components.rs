@@ -488,6 +488,7 @@ impl Components {
         self.coordinator.handle_map_change(context);
         self.forwarder.handle_map_change(context);
         self.subscriptions.check_leases(context);
+        self.subscriptions.update_loss_generation(context);
         self.anti_entropy.handle_map_change(context);
         self.transfers.handle_map_change(context)
     }

@@ -100,6 +100,7 @@ impl<S: Store + 'static> Node<S> {
             now,
             is_source: vec![false; map.get_layout().get_shard_count()],
             map: Arc::clone(&map),
+            loss_generation: map.find_loss_generation(),
             topology: Topology::new(&map),
             held_shards: Vec::new(),
             offered_shards: Default::default(),

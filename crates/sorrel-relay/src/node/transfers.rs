@@ -283,6 +283,9 @@ impl Transfer {
         if self.purpose == Purpose::Copy && context.space.get_level() > SpaceLevel::Normal {
             return Some(MapChange::CancelMove { shard, to: node_id });
         }
+        if self.purpose == Purpose::Join && context.map.get_shard(shard).has_unrecorded_loss() {
+            return Some(MapChange::RecordLosses);
+        }
         if self.end_position.is_none() && self.is_complete(context, context.map.get_shard(shard)) {
             let position = context.store.get_applied_position();
             self.end_position = Some(position);

@@ -5,6 +5,7 @@ use sorrel_relay::map::{Incarnation, MapChange, MovePhase, NodeState};
 use sorrel_relay::message::PeerMessage;
 use sorrel_store_fakes::MemoryStore;
 use sorrel_wire::frame::{Failure, NodeId};
+use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::Push;
 
 use crate::cluster::*;
@@ -236,6 +237,30 @@ fn shard_recovers_the_survivors_after_losing_most_or_all_disks() {
         cluster.store_cells(0, MAILBOX, 10..11);
         let first_index = if wiped_count < replica_count { 0 } else { 10 };
         assert_eq!(cluster.read_mailbox(0), build_ids(first_index..11));
+    }
+}
+
+#[test]
+fn subscriptions_report_each_loss_of_a_majority_and_no_loss_of_a_minority() {
+    let mut cluster = Cluster::start_three();
+    for (wiped_count, expected_number) in [(1, None), (2, Some(1)), (1, Some(1)), (2, Some(2))] {
+        cluster.run_for(SECOND);
+        (0..wiped_count).for_each(|index| drop(cluster.kill_node(index)));
+        (0..wiped_count).for_each(|index| cluster.start_empty_node(index));
+        cluster.wait_until_healthy();
+        let tag = cluster.subscribe(2, MAILBOX, 1);
+        cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+
+        let notice = cluster
+            .list_events(tag)
+            .iter()
+            .find_map(|event| match event {
+                GatewayEvent::Push(_, push) => LossNotice::take_from(&mut push.clone()),
+                _ => None,
+            });
+        let numbers =
+            notice.map(|notice| [notice.generation.loss_number, notice.shard_loss_number]);
+        assert_eq!(numbers, expected_number.map(|number| [number; 2]));
     }
 }
 

@@ -60,7 +60,9 @@ impl Simulation {
                 self.enforce(result);
             }
             Event::Forked => {
-                let result = self.oracle.check_fork(device);
+                let model = self.relay.find_model();
+                let has_conflict = model.is_some_and(|model| model.slots.has_conflict());
+                let result = self.oracle.check_fork(device, has_conflict);
                 self.enforce(result);
             }
             _ => {}

@@ -15,15 +15,22 @@ struct DiskState {
     storage: MemoryStorage,
     /// Counts the commits that wrote.
     version: u64,
+    /// Differs from that of the disk from which this one was restored.
+    instance_id: u128,
     is_full: bool,
     /// Storage calls that succeed before one fails.
     calls_until_error: Option<u32>,
 }
 
 impl Disk {
-    pub fn from_backup(storage: MemoryStorage) -> Self {
+    pub fn get_instance_id(&self) -> u128 {
+        self.0.borrow().instance_id
+    }
+
+    pub fn from_backup(storage: MemoryStorage, instance_id: u128) -> Self {
         Self(Rc::new(RefCell::new(DiskState {
             storage,
+            instance_id,
             ..DiskState::default()
         })))
     }
@@ -93,6 +100,10 @@ pub(super) struct ProcessStorage {
 }
 
 impl Storage for ProcessStorage {
+    fn get_instance_id(&self) -> Option<u128> {
+        Some(self.disk.0.borrow().instance_id)
+    }
+
     fn begin(&mut self) -> Result<bool, StorageError> {
         self.disk.call_with_faults(MemoryStorage::begin)?;
         self.has_written = false;

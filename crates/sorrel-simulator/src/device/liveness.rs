@@ -39,40 +39,48 @@ impl Simulation {
     /// and stops no fault.
     #[track_caller]
     pub fn run_until_converged(&mut self) {
-        self.converge_with(false, |_| true);
+        self.converge_with(|_| true);
     }
 
     /// Like [`Self::run_until_converged`], with a user who removes by force each device that a
     /// `waiting` state or a refusal names and that no longer runs as a member.
     ///
-    /// Returns false if the group cannot go on: it has forked or split after a loss of the relay's slots.
+    /// Returns false if the group cannot go on: it has forked after a loss of the relay's slots.
     #[track_caller]
     pub fn run_until_converged_with_removals(&mut self) -> bool {
-        self.converge_with(true, |simulation| {
+        let has_converged = self.converge_with(|simulation| {
             if simulation.oracle.is_forked() {
                 return false;
             }
             simulation.remove_awaited_devices();
             true
-        })
+        });
+        if self.oracle.is_forked() {
+            self.wait_for_fork_reports();
+        }
+        has_converged
     }
 
-    /// `intervene` runs between the checks, and ends the wait by returning false. With `may_block`, so
-    /// does the timeout if a wipe has stranded a device.
     #[track_caller]
-    fn converge_with(
-        &mut self,
-        may_block: bool,
-        mut intervene: impl FnMut(&mut Self) -> bool,
-    ) -> bool {
+    fn wait_for_fork_reports(&mut self) {
+        let start_time = self.get_now();
+        while let Err(violation) = self.oracle.check_fork_reports(&self.list_sync_states()) {
+            let elapsed = self.get_now() - start_time;
+            if elapsed > WAIT_TIMEOUT {
+                self.fail(format_args!("unreported fork, {violation}"));
+            }
+            self.run_for((elapsed / 2).clamp(SECOND, HOUR));
+        }
+    }
+
+    /// `intervene` runs between the checks, and ends the wait by returning false.
+    #[track_caller]
+    fn converge_with(&mut self, mut intervene: impl FnMut(&mut Self) -> bool) -> bool {
         let start_time = self.get_now();
         self.run_for(SECOND);
         while let Err(violation) = self.oracle.check_convergence(&self.list_sync_states()) {
             let elapsed = self.get_now() - start_time;
             if elapsed > WAIT_TIMEOUT {
-                if may_block && self.oracle.has_stranded_device() {
-                    return false;
-                }
                 self.fail(format_args!("no convergence, {violation}"));
             }
             if !intervene(self) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, ChannelHeader, Context, PushChain};
 use sorrel_wire::frame::{DownstreamBody, Failure, Tag, UpstreamBody};
+use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::{
     Ack, MAX_CREDIT_CELLS, Push, SubscribeRequest, WriteRequest, WriteResponse,
 };
@@ -180,10 +181,12 @@ impl<K: Copy + Ord> Decoder<K> {
                     return Ok(None);
                 };
                 let push = exchange.push_chain.open_push(&exchange.channel, sealed);
-                let push = push.or(Err(violation))?;
+                let mut push = push.or(Err(violation))?;
                 exchange.progress.push_count += 1;
                 let cell_count = push.cells.len() as u32;
                 exchange.credit_cells = exchange.credit_cells.saturating_sub(cell_count);
+                // A notice is no token.
+                LossNotice::take_from(&mut push);
                 Ok(Some(Observation::Push(push)))
             }
         }

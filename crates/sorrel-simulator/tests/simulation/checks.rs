@@ -41,7 +41,7 @@ fn detects_a_restored_device_that_does_not_notice_its_restore() {
     simulation.run_until_converged();
     simulation.destroy(original);
     simulation.set_relay_defect(Some(RelayDefect::HidesTokens));
-    simulation.restore_backup(&backup);
+    simulation.restore_snapshot(&backup);
     simulation.run_for(MINUTE);
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_simulator::device::{
-    DAY, DeviceHandle, LinkProperties, MINUTE, Presence, SECOND, Simulation,
+    DAY, DeviceHandle, LinkProperties, MINUTE, Presence, RelayDefect, SECOND, ShardLoss, Simulation,
 };
 use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
 
@@ -235,9 +235,7 @@ fn reports_a_fork_on_every_device_of_both_branches() {
     }
 }
 
-/// A known issue: such a device cannot tell a wipe from a new mailbox. The oracle reports it.
 #[test]
-#[should_panic(expected = "sent after removal")]
 fn device_that_was_removed_before_its_first_token_gets_no_sent() {
     for length in iterate_session_lengths() {
         let (mut simulation, [phone, laptop]) = create_interrupted_laptop(length, true);
@@ -254,4 +252,212 @@ fn device_that_was_removed_before_its_first_token_gets_no_sent() {
         simulation.run_for(MINUTE);
         assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Queued);
     }
+}
+
+/// The laptop sleeps through the addition of a tablet and two blobs. Every device is asleep.
+fn create_group_with_missed_epoch() -> (Simulation, [DeviceHandle; 3]) {
+    let mut simulation = Simulation::from_seed(7);
+    let [phone, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let tablet = simulation.add_device(phone);
+    send_until_sent(&mut simulation, phone, 2);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[phone, tablet], Presence::Asleep);
+    (simulation, [phone, laptop, tablet])
+}
+
+/// Each loss in turn takes the laptop's old mailbox, its new one, or the slot between them.
+fn run_partial_losses(defect: Option<RelayDefect>) {
+    for loss in [ShardLoss::Everything, ShardLoss::AllButTokens] {
+        for shard in 0..8 {
+            let (mut simulation, devices @ [_, laptop, _]) = create_group_with_missed_epoch();
+            simulation.set_relay_defect(defect);
+            simulation.lose_relay_shards(1 << shard, loss);
+            simulation.set_presence(laptop, Presence::Online);
+            simulation.run_for(MINUTE);
+
+            simulation.stop_faults();
+            if simulation.run_until_converged_with_removals() {
+                assert_eq!(simulation.list_inbox(laptop).len(), 2);
+            } else {
+                let states = devices.map(|device| simulation.get_sync_state(device));
+                assert!(
+                    states.iter().all(|state| *state == SyncState::Forked),
+                    "{states:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn gets_every_blob_or_reports_a_fork_after_the_loss_of_any_shard() {
+    run_partial_losses(None);
+}
+
+#[test]
+#[should_panic(expected = "premature synced")]
+fn oracle_detects_a_relay_that_hides_the_loss_of_a_shard() {
+    run_partial_losses(Some(RelayDefect::HidesLosses));
+}
+
+#[test]
+fn waits_for_no_dormant_member_if_any_running_member_has_an_intact_mailbox() {
+    let mut sent_count = 0;
+    for shard in 0..8 {
+        let mut simulation = Simulation::from_seed(8);
+        let [phone, laptop, tablet] = simulation.create_group();
+        simulation.set_presence(tablet, Presence::Asleep);
+        simulation.lose_relay_shards(1 << shard, ShardLoss::Everything);
+        let blobs = simulation.send_blobs(phone, 1, SMALL_BLOB_BYTES);
+        simulation.run_for(MINUTE);
+        let is_sent = simulation.get_blob_state(blobs[0]) == BlobState::Sent;
+        assert_eq!(is_synced(&simulation, laptop), is_sent, "shard={shard}");
+        sent_count += usize::from(is_sent);
+    }
+    // One shard may have both mailboxes.
+    assert!(sent_count >= 7, "sent_count={sent_count}");
+}
+
+#[test]
+fn device_that_joins_after_the_loss_of_shards_waits_for_no_dormant_member() {
+    let mut simulation = Simulation::from_seed(9);
+    let [phone, laptop] = simulation.create_group();
+    simulation.lose_relay_shards(u8::MAX, ShardLoss::Everything);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let tablet = simulation.add_dormant_device(phone);
+    simulation.run_for(SECOND);
+    simulation.set_presence(phone, Presence::Asleep);
+
+    simulation.set_presence(tablet, Presence::Online);
+    wait_until_synced(&mut simulation, tablet);
+    send_until_sent(&mut simulation, tablet, 1);
+}
+
+#[test]
+fn restored_sender_causes_a_loss_report_only_if_the_relay_has_lost_its_tokens() {
+    for has_later_blobs in [false, true] {
+        let mut simulation = Simulation::from_seed(10);
+        let [phone, laptop] = simulation.create_group();
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, Presence::Asleep);
+        let backup = simulation.take_closed_backup(phone);
+        if has_later_blobs {
+            send_until_sent(&mut simulation, phone, 2);
+        }
+        simulation.destroy(phone);
+        if has_later_blobs {
+            simulation.wipe_relay();
+        }
+        simulation.restore_backup(&backup);
+        simulation.run_for(MINUTE);
+
+        // The second wipe repeats no report.
+        for _ in 0..2 {
+            simulation.wipe_relay();
+            wake_and_converge(&mut simulation);
+            let loss_count = count_unsized_losses(&mut simulation, laptop);
+            assert_eq!(loss_count, usize::from(has_later_blobs));
+        }
+    }
+}
+
+#[test]
+fn backup_of_a_group_of_one_reports_a_loss_and_later_gets_the_blobs() {
+    let mut simulation = Simulation::from_seed(11);
+    let [phone] = simulation.create_group();
+    let backup = simulation.take_closed_backup(phone);
+    let laptop = simulation.add_device(phone);
+    let blobs = send_until_sent(&mut simulation, laptop, 2);
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.destroy(phone);
+    simulation.wipe_relay();
+
+    let restored = simulation.restore_backup(&backup);
+    wait_until_synced(&mut simulation, restored);
+    assert_eq!(count_unsized_losses(&mut simulation, restored), 1);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(restored), blobs);
+}
+
+#[test]
+fn dormant_device_rejoins_after_its_only_peer_was_replaced_twice() {
+    let mut simulation = Simulation::from_seed(12);
+    let [mut phone, laptop] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    for _ in 0..2 {
+        let new_phone = simulation.add_device(phone);
+        wait_until_synced(&mut simulation, new_phone);
+        simulation.remove_device(new_phone, phone).unwrap();
+        simulation.destroy(std::mem::replace(&mut phone, new_phone));
+    }
+    let blobs = send_until_sent(&mut simulation, phone, 2);
+    simulation.wipe_relay();
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}
+
+#[test]
+fn copy_gets_no_sent_after_a_wipe_that_precedes_its_first_token() {
+    for length in iterate_session_lengths() {
+        let mut simulation = Simulation::from_seed(13);
+        let [phone, laptop] = simulation.create_group();
+        let backup = simulation.take_closed_backup(phone);
+        send_until_sent(&mut simulation, phone, 1);
+        simulation.set_presence(laptop, Presence::Asleep);
+        simulation.destroy(phone);
+        let restored = simulation.restore_backup(&backup);
+        run_session(&mut simulation, restored, length);
+        if simulation.get_epoch(restored) == simulation.get_epoch(laptop) {
+            continue;
+        }
+        simulation.wipe_relay();
+
+        simulation.set_presence(restored, Presence::Online);
+        let blobs = simulation.send_blobs(restored, 1, SMALL_BLOB_BYTES);
+        simulation.run_for(MINUTE);
+        assert_eq!(
+            simulation.get_blob_state(blobs[0]),
+            BlobState::Queued,
+            "length={length:?}"
+        );
+    }
+}
+
+/// The known issue 20.72: neither the storage nor the relay has a trace of the later blobs.
+#[test]
+#[should_panic(expected = "premature synced")]
+fn sender_that_is_restored_from_a_snapshot_after_a_wipe_causes_a_loss_report() {
+    let mut simulation = Simulation::from_seed(10);
+    let [phone, laptop] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let backup = simulation.take_closed_backup(phone);
+    send_until_sent(&mut simulation, phone, 2);
+    simulation.destroy(phone);
+    simulation.wipe_relay();
+    simulation.restore_snapshot(&backup);
+    wake_and_converge(&mut simulation);
+}
+
+/// The known issue 20.73: the backup has no member to wait for, and no trace of its removal.
+#[test]
+#[should_panic(expected = "synced after removal")]
+fn removed_backup_of_a_group_of_one_is_not_synced() {
+    let mut simulation = Simulation::from_seed(11);
+    let [phone] = simulation.create_group();
+    let backup = simulation.take_closed_backup(phone);
+    let laptop = simulation.add_device(phone);
+    wait_until_synced(&mut simulation, laptop);
+    simulation.remove_device(laptop, phone).unwrap();
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.destroy(phone);
+    simulation.run_for(MINUTE);
+    simulation.wipe_relay();
+
+    simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
 }

@@ -49,7 +49,11 @@ impl Components {
         self.history.forget_heads();
         self.import.await_confirmation(Default::default());
         // A member's heads cover a lost mailbox too. The original's tokens say nothing about this copy.
+        self.recovery
+            .set_epoch_unproven(self.repair.is_mailbox_lost());
         self.repair.set_mailbox_lost(false);
+        self.rule_out_restore();
+        self.recovery.request_entry_check();
         self.reader.clear_checkpoint();
         self.changes.mark_inherited_stale();
         self.links.restart_links(context);

@@ -43,13 +43,20 @@ impl Components {
             if result.needs_poll || self.awaits_status(peer_id, group) && !result.has_unread_status
             {
                 self.exchange.poll(peer_id, &mut context.timers);
+                // Its last full status may have preceded the loss.
+                if self.repair.awaits_inventory(peer_id, group, &self.liveness) {
+                    self.exchange.announce(peer_id, &mut context.timers);
+                }
             }
             if result.has_lost_cells {
                 self.outbox.rewind_once(peer_id, &self.history);
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
             self.replay_log(peer_id, result.has_unknown_cell);
-            self.request_fork_check();
+            self.request_fork_check(group);
+            if self.is_unanswered_copy() {
+                self.replay.request_fork_check();
+            }
         }
         Ok(())
     }

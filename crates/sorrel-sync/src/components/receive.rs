@@ -37,9 +37,7 @@ impl Components {
         match self.reader.receive(&self.identities, context)? {
             Some((_, Delivery::ForeignToken)) => return self.continue_as_copy(context),
             Some((mailbox, Delivery::Cells(cells))) => {
-                if let Some(checkpoint) = self.reader.take_failed_checkpoint() {
-                    self.handle_missing_token(checkpoint, context);
-                }
+                self.check_relay_loss(mailbox, context);
                 self.open_cells(&cells, mailbox, &mut arrivals, context);
                 source = Some(mailbox);
             }

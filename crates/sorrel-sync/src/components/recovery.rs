@@ -1,16 +1,104 @@
-//! What the components do after the relay has lost this device's mailbox.
+//! What the components do after the relay has lost confirmed writes.
+
+use rand::RngExt;
 
 use super::Components;
 use crate::context::Context;
 use crate::group::Group;
 use crate::identity::DeviceId;
-use crate::message::HeadsState;
-use crate::reader::Checkpoint;
+use crate::message::{HeadsState, RecoveryTrailer, Status};
+use crate::reader::{Checkpoint, Source};
 use crate::storage::StorageResult;
 
 impl Components {
-    /// Acts on a subscription that has reported no token, although it is to the mailbox of `checkpoint`.
-    pub(super) fn handle_missing_token(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+    /// Notices a storage that has been copied since its last commit.
+    pub(super) fn check_instance_id(&mut self, context: &mut Context) {
+        let instance_id = context.database.storage.get_instance_id();
+        if let Some(instance_id) = instance_id
+            && self.recovery.restores.get_instance_id() != Some(instance_id)
+        {
+            self.recovery.restores.record_instance_id(instance_id);
+            // No token of the original is sure to be on the relay.
+            if !self.reader.has_any_token() || self.repair.is_mailbox_lost() {
+                self.assume_restore(context);
+            }
+        }
+    }
+
+    /// The mailboxes are drained, so their tokens would have revealed a restore.
+    pub(super) fn rule_out_restore(&mut self) {
+        if self.recovery.restores.is_unchecked() {
+            self.recovery.restores.finish_check(None);
+        }
+    }
+
+    /// Acts on the tokens and the loss notice with which the subscription to `source` has begun.
+    pub(super) fn check_relay_loss(&mut self, source: Source, context: &mut Context) {
+        let failed_checkpoint = self.reader.take_failed_checkpoint();
+        let known_generation = self.recovery.get_generation();
+        let notice = self.reader.get_loss_notice();
+        let Some(notice) = notice.filter(|notice| !notice.is_covered_by(known_generation)) else {
+            if let Some(checkpoint) = failed_checkpoint {
+                self.handle_lost_checkpoint(checkpoint, context);
+            }
+            return;
+        };
+        self.recovery.record_generation(notice.generation);
+        let checkpoint = self.reader.get_checkpoint();
+        // Every mailbox of an epoch is sealed before the next is used. So one that is intact and has no
+        // seal holds all that was sent to this device.
+        let is_complete = failed_checkpoint.is_none()
+            && notice.is_shard_covered_by(known_generation)
+            && checkpoint.map(Checkpoint::get_epoch) == self.roster.get_epoch()
+            && Some(source.epoch) == self.roster.get_epoch()
+            && !context.session.has_seen_seal(source.epoch)
+            && !self.recovery.restores.is_unchecked()
+            && !self.repair.is_mailbox_lost();
+        match checkpoint {
+            _ if is_complete => {}
+            Some(checkpoint) => self.handle_lost_checkpoint(checkpoint, context),
+            None if self.history.has_heads() => {
+                self.handle_lost_checkpoint(Checkpoint::Token(source.epoch), context);
+            }
+            None => {
+                self.recovery.set_epoch_unproven(true);
+                self.repeat_uploads(context);
+            }
+        }
+        self.start_replay();
+    }
+
+    /// Lets a copy check its own entry, once it has a checkpoint.
+    pub(super) fn check_own_entry(
+        &mut self,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult {
+        if self.recovery.should_check_entry() && self.reader.has_any_token() {
+            let listing = self.roster.get_listing(group.own_id);
+            let epoch = listing.map_or(group.epoch, |listing| listing.first_epoch);
+            if self.recovery.check_entry(epoch, &self.roster, context)? == Some(false) {
+                self.handle_lost_checkpoint(Checkpoint::Token(epoch), context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Advances the replay, and tells the peers of a fork. One that joined after the loss has no other
+    /// reason to look for it.
+    pub(super) fn drive_replay(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        let was_forked = self.roster.is_forked();
+        self.replay
+            .drive(&mut self.roster, &self.identities, context)?;
+        for peer_id in group.iterate_peer_ids() {
+            if self.roster.is_forked() && !was_forked {
+                self.exchange.announce(peer_id, &mut context.timers);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_lost_checkpoint(&mut self, checkpoint: Checkpoint, context: &mut Context) {
         match checkpoint {
             Checkpoint::Token(epoch) => {
                 // The relay has probably lost the mailboxes of the peers too, and the log.
@@ -18,53 +106,146 @@ impl Components {
                     .record_loss(epoch, self.repair.is_mailbox_lost());
                 self.repair.set_mailbox_lost(true);
                 self.liveness.forget_inventories();
-                self.replay.start_recovery(&self.roster);
+                self.start_replay();
                 self.reader.request_token();
-                for peer_id in self.liveness.iterate_peer_ids() {
-                    self.outbox.rewind(peer_id);
-                }
             }
             // Nobody else has had a key to write with.
-            Checkpoint::Heads(_) if self.roster.iterate_listings().count() == 1 => return,
+            Checkpoint::Heads(_) if self.roster.iterate_listings().count() == 1 => {
+                if self.recovery.has_untraceable_blobs() {
+                    self.handle_lost_checkpoint(Checkpoint::Token(0), context);
+                }
+                return;
+            }
             // No ack has removed the status with the heads, so it arrives again unless it is lost.
             Checkpoint::Heads(_) => {
                 self.history.forget_heads();
                 self.reader.clear_checkpoint();
+                self.recovery.set_epoch_unproven(true);
             }
         }
+        self.assume_restore(context);
+        self.repeat_uploads(context);
+    }
+
+    fn start_replay(&mut self) {
+        self.replay.start_recovery();
+        self.recovery.record_noticed_loss();
+    }
+
+    fn repeat_uploads(&mut self, context: &mut Context) {
         // They may name older heads than the relay had.
         self.exchange.discard_uploads();
         context.session.discard_replies();
         for peer_id in self.liveness.iterate_peer_ids() {
+            self.outbox.rewind(peer_id);
             self.exchange.poll_fully(peer_id, &mut context.timers);
         }
     }
 
-    /// Ends the recovery if the log is on the relay again. Every peer has sent a full status in this
-    /// epoch, or is abandoned. Returns whether it has ended.
+    /// Tells the members of an unchecked restore, for which the relay may have lost the evidence.
+    fn assume_restore(&mut self, context: &mut Context) {
+        if self.recovery.restores.is_unchecked() {
+            let restore_id = context.rng.random();
+            self.recovery.restores.finish_check(Some(restore_id));
+            self.history.record_copy(self.identities.get_current_id());
+            self.recovery.record_untraceable_blobs();
+        }
+    }
+
+    /// Returns whether `sender` had built the full `status` after the relay's latest loss. A mailbox that
+    /// has survived a loss, wholly or in part, can hold older ones.
+    pub(super) fn follows_relay_loss(
+        &self,
+        sender: DeviceId,
+        status: &Status,
+        trailer: Option<RecoveryTrailer>,
+    ) -> bool {
+        let Some(notice) = self.reader.get_loss_notice() else {
+            return true;
+        };
+        match trailer {
+            Some(trailer) => notice.is_covered_by(trailer.generation),
+            None => self
+                .exchange
+                .answers_poll(sender, status.report.seen_counter),
+        }
+    }
+
+    /// Notes a fork, and a restore that `sender` could not rule out: its original may have sent further blobs.
+    pub(super) fn apply_recovery_trailer(
+        &mut self,
+        sender: DeviceId,
+        trailer: Option<RecoveryTrailer>,
+    ) {
+        let Some(trailer) = trailer else {
+            return;
+        };
+        if trailer.is_forked && self.roster.is_member(sender) {
+            self.replay.request_fork_check();
+        }
+        if (trailer.restore_id).is_some_and(|id| self.recovery.restores.record_peer_id(sender, id))
+        {
+            // Its stream may fork, so a lost branch can repeat the numbers of received blobs.
+            self.history.record_copy(sender);
+            if self.repair.is_mailbox_lost() {
+                self.recovery.record_untraceable_blobs();
+            }
+        }
+    }
+
+    /// Ends the recovery if the log is on the relay again, and the answers suffice: a full status of
+    /// this epoch from every peer that is not abandoned, or from one that knows of every blob.
+    /// Returns whether it has ended.
     pub(super) fn finish_recovery(
         &mut self,
         group: &Group,
+        has_all_answers: bool,
         context: &mut Context,
     ) -> StorageResult<bool> {
-        if !self.repair.is_mailbox_lost() || self.replay.is_recovering() || self.roster.is_forked()
+        let has_complete_answer = self.recovery.has_complete_answer();
+        if !self.repair.is_mailbox_lost()
+            || !(has_all_answers || has_complete_answer)
+            || self.replay.is_recovering()
+            || self.roster.is_forked()
         {
             return Ok(false);
         }
         self.repair.set_mailbox_lost(false);
-        self.advance_blob_states(group);
         let has_answered = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
-        let is_complete = group.iterate_peer_ids().all(has_answered)
-            && self.recovery.covers_former_members(&self.roster);
+        let is_complete = has_complete_answer
+            || group.iterate_peer_ids().all(has_answered)
+                && self.recovery.covers_former_members(&self.roster);
         // A device without heads gets such a report with them.
         if self.history.has_heads() && !is_complete {
             self.history
-                .accept_heads(Some(group.epoch), &mut context.database)?;
+                .report_unsized_loss(group.epoch, &mut context.database)?;
         }
+        self.recovery.finish_recovery();
+        self.advance_blob_states(group);
         for peer_id in group.iterate_peer_ids() {
             self.exchange.announce(peer_id, &mut context.timers);
         }
         Ok(true)
+    }
+
+    /// Returns whether a confirmed copy is in a mailbox that its owner reads. Otherwise the relay may have
+    /// lost the seal that ended this epoch, which a new device cannot notice before it has the heads.
+    pub(super) fn is_epoch_proven(&self) -> bool {
+        // An imported member of epoch 0 has read that epoch's slot itself.
+        let has_checked_entry = (self.is_copy() || self.roster.get_first_epoch() == 0)
+            && !self.recovery.should_check_entry()
+            && !self.recovery.is_epoch_unproven();
+        !self.repair.is_mailbox_lost() && (self.history.has_heads() || has_checked_entry)
+    }
+
+    /// Returns whether this device is a copy that no member has answered. It may have claimed a lost slot.
+    pub(super) fn is_unanswered_copy(&self) -> bool {
+        self.is_copy() && !self.history.has_heads()
+    }
+
+    fn is_copy(&self) -> bool {
+        let listing = self.roster.get_listing(self.identities.get_current_id());
+        listing.is_some_and(|listing| listing.member.previous_id.is_some())
     }
 
     /// Returns what a full status says about the completeness of its heads.
@@ -87,15 +268,29 @@ impl Components {
         }
     }
 
+    pub(super) fn build_recovery_trailer(&self) -> RecoveryTrailer {
+        RecoveryTrailer {
+            generation: self.recovery.get_generation(),
+            restore_id: self.recovery.restores.get_own_id(),
+            is_forked: self.roster.is_forked(),
+        }
+    }
+
     /// Iterates over the recovering peers from which this device expects its first heads.
     pub(super) fn iterate_awaited_recoveries(&self) -> impl Iterator<Item = DeviceId> {
         let peer_ids = self.recovery.get_recovering_ids().iter().copied();
         peer_ids.filter(|_| !self.history.has_heads())
     }
 
-    /// While a recovery holds this device up, the silent members may be on another branch of the log.
-    pub(super) fn request_fork_check(&mut self) {
-        if self.repair.is_mailbox_lost() || self.iterate_awaited_recoveries().next().is_some() {
+    /// After a loss, a member may be on another branch of the log if it holds a recovery up, or has not
+    /// written in this epoch.
+    pub(super) fn request_fork_check(&mut self, group: &Group) {
+        let may_have_forked =
+            |peer_id| self.recovery.has_noticed_loss() && self.liveness.is_behind(peer_id, group);
+        if self.repair.is_mailbox_lost()
+            || self.iterate_awaited_recoveries().next().is_some()
+            || group.iterate_peer_ids().any(may_have_forked)
+        {
             self.replay.request_fork_check();
         }
     }

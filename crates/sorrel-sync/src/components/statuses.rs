@@ -153,13 +153,19 @@ impl Components {
     pub(super) fn apply_status(
         &mut self,
         sender: DeviceId,
-        status: Status,
+        mut status: Status,
         source: Source,
         context: &mut Context,
     ) -> StorageResult {
+        let trailer = status.inventory.as_mut().and_then(Inventory::take_trailer);
+        let follows_loss = self.follows_relay_loss(sender, &status, trailer);
         if let Some(inventory) = &status.inventory {
-            self.apply_confirmation(sender, inventory.decode_heads_state(), source, context)?;
-            self.apply_inventory(sender, inventory, source, context)?;
+            self.apply_inventory(sender, inventory, context)?;
+            self.apply_recovery_trailer(sender, trailer);
+            if follows_loss {
+                self.apply_confirmation(sender, inventory.decode_heads_state(), source, context)?;
+                self.apply_heads(inventory, source, context)?;
+            }
         }
         self.apply_report(sender, &status.report, source, context)?;
         if self.is_peer(sender, source) {
@@ -180,9 +186,12 @@ impl Components {
         }
         let heads_state = status.inventory.as_ref().map(Inventory::decode_heads_state);
         if let Some(state) = heads_state {
-            self.liveness.record_inventory(sender, source.epoch);
-            if self.repair.is_mailbox_lost() {
-                self.recovery.record_answer(sender, source.epoch, state);
+            if follows_loss || !self.repair.is_mailbox_lost() {
+                self.liveness.record_inventory(sender, source.epoch);
+            }
+            if follows_loss && self.repair.is_mailbox_lost() {
+                self.recovery
+                    .record_answer(sender, source.epoch, state, trailer.is_some());
             }
             let echoes = self.list_echoes(&status.report, &mut context.database)?;
             self.exchange.set_echoes(sender, echoes, context);
@@ -224,7 +233,6 @@ impl Components {
         &mut self,
         sender: DeviceId,
         inventory: &Inventory,
-        source: Source,
         context: &mut Context,
     ) -> StorageResult {
         for public_identity in &inventory.former_public_identities {
@@ -251,6 +259,16 @@ impl Components {
                 self.repair.record_new_gaps(context);
             }
         }
+        Ok(())
+    }
+
+    /// Makes the heads of `inventory` the first ones of this device, if it lacks them.
+    fn apply_heads(
+        &mut self,
+        inventory: &Inventory,
+        source: Source,
+        context: &mut Context,
+    ) -> StorageResult {
         if !inventory.has_heads || source.owner_id != self.identities.get_current_id() {
             return Ok(());
         }
@@ -260,6 +278,9 @@ impl Components {
         if !self.history.has_heads() {
             self.history
                 .accept_heads(inventory.lost_history_epoch, &mut context.database)?;
+            if !self.repair.is_mailbox_lost() {
+                self.recovery.finish_recovery();
+            }
             // The gaps that these heads reveal are reported, and requested, at once.
             self.was_drained = false;
             for peer_id in self.group.iter().flat_map(|group| group.iterate_peer_ids()) {
@@ -348,6 +369,9 @@ impl Components {
                 .transpose()?,
         };
         status.truncate(|id| self.roster.get_listing(id).is_some());
+        if let Some(inventory) = &mut status.inventory {
+            inventory.push_trailer(self.build_recovery_trailer());
+        }
         Ok(status)
     }
 

@@ -120,7 +120,7 @@ impl SkippedLog {
         }
         if !self.excluded_ids.contains(&entry.body.author) {
             let epoch = Epoch::load(number, &mut self.database)?;
-            if let Some(welcome) = self.roster.build_welcome(&epoch) {
+            if let Some(welcome) = self.roster.build_welcome(&epoch, &mut self.database)? {
                 welcome.push_to(&mut requests);
             }
             return Ok(requests);

@@ -78,7 +78,7 @@ impl WelcomeClaims {
             let signature = signer.signing_key.sign(&slot.derive_digest(&sealed));
             let encoded = codec::encode(&sealed);
             let value: SignedWelcome = (sealed, Some((signer.device_id, signature)));
-            let writes = WelcomeWrites::new(welcome, public_identity);
+            let writes = WelcomeWrites::new(welcome, &[], public_identity);
             requests.push(&writes.slot, WriteOperation::ClaimSlot(slot.seal(&value)));
             requests.push(&writes.signal, WriteOperation::Seal);
             expected.push((owner_id, slot, encoded));

@@ -5,6 +5,7 @@
 //! live cells wait briefly to share one (`journal/gateway-threads-and-batching.md`).
 
 use sorrel_wire::frame::Tag;
+use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::{Ack, MAX_BATCH_IDS, SubscribeRequest, TokenUpdate};
 use sorrel_wire::{Cell, CellId, ReadAuthorization, WriteKey};
 
@@ -22,6 +23,9 @@ pub(crate) struct Subscription {
     ordering_key: Option<WriteKey>,
     /// Whether the first push had tokens, once it has arrived.
     had_tokens: Option<bool>,
+    /// A push that is not empty has arrived. The first such push has the loss notice, if there is one.
+    is_checked: bool,
+    loss_notice: Option<LossNotice>,
     is_caught_up: bool,
     cell_count: usize,
     unacked_ids: Vec<CellId>,
@@ -61,6 +65,8 @@ impl Subscription {
             token_set: TokenSet::new(owner, &mailbox_id),
             ordering_key,
             had_tokens: None,
+            is_checked: false,
+            loss_notice: None,
             is_caught_up: false,
             cell_count: 0,
             unacked_ids: Vec::new(),
@@ -78,7 +84,11 @@ impl Subscription {
     }
 
     pub fn is_checked(&self) -> bool {
-        self.had_tokens.is_some()
+        self.is_checked
+    }
+
+    pub fn get_loss_notice(&self) -> Option<LossNotice> {
+        self.loss_notice
     }
 
     pub fn had_tokens(&self) -> bool {
@@ -101,7 +111,12 @@ impl Subscription {
         context: &mut Context,
     ) -> StorageResult<Delivery> {
         let (mut cells, is_backlog) = (Vec::new(), !self.is_caught_up);
-        for push in context.session.take_pushes(self.tag) {
+        for mut push in context.session.take_pushes(self.tag) {
+            if !self.is_checked {
+                self.is_checked =
+                    push.is_caught_up || !push.tokens.is_empty() || !push.cells.is_empty();
+                self.loss_notice = LossNotice::take_from(&mut push);
+            }
             let (database, has_tokens) = (&mut context.database, !push.tokens.is_empty());
             if tokens.is_some() && self.token_set.find_foreign(push.tokens, database)? {
                 return Ok(Delivery::ForeignToken);

@@ -1,24 +1,33 @@
 //! Encrypted values in the relay's write-once slots.
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::mailbox::WriteOperation;
+use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::{SLOT_BYTES, SlotValue};
 use sorrel_wire::{ReadKey, WriteKey, codec};
 
-use super::{GroupId, Welcome};
-use crate::identity::{PublicIdentity, Secret};
+use super::{GroupId, SealedWelcome, Transition, Welcome};
+use crate::identity::{DeviceId, Identity, PublicIdentity, Secret};
 use crate::request::Requests;
 use crate::session::Address;
 
 /// The first byte of every value's plaintext.
 const FORMAT_VERSION: u8 = 1;
 
+/// Covers the nonces, tags, ephemeral key and length prefixes in the value of a welcome slot.
+const WELCOME_OVERHEAD_BYTES: usize = 128;
+
 /// The secret from which a slot's address and cipher key derive.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Slot(Secret);
+
+/// The value of a welcome slot: the welcome, the signature of one to an imported epoch 0, and the
+/// encrypted transitions. Padding decodes as no signature and no transitions.
+type WelcomeContent = (SealedWelcome, Option<(DeviceId, Signature)>, Vec<u8>);
 
 /// What tells a new member its first epoch.
 pub(crate) struct WelcomeWrites {
@@ -29,11 +38,23 @@ pub(crate) struct WelcomeWrites {
 }
 
 impl WelcomeWrites {
-    pub fn new(welcome: &Welcome, public_identity: &PublicIdentity) -> Self {
+    /// Returns the bytes that the slot of `welcome` has for transitions.
+    pub fn count_spare_bytes(welcome: &Welcome) -> usize {
+        SLOT_BYTES.saturating_sub(codec::get_encoded_size(welcome) + WELCOME_OVERHEAD_BYTES)
+    }
+
+    /// `transitions` follow the welcome, where a device of 0.2.0 expects padding.
+    pub fn new(
+        welcome: &Welcome,
+        transitions: &[Transition],
+        public_identity: &PublicIdentity,
+    ) -> Self {
         let slot = Slot::for_welcome(public_identity);
+        let trailer = Slot::for_transitions(welcome).encrypt(&transitions, 0);
+        let content: WelcomeContent = (welcome.seal(public_identity), None, trailer);
         Self {
             slot: slot.get_address(),
-            value: slot.seal(&welcome.seal(public_identity)),
+            value: slot.seal(&content),
             signal: Address::new(
                 derive_welcome_signal_key(public_identity).derive_write_key(),
                 None,
@@ -45,6 +66,18 @@ impl WelcomeWrites {
         requests.push(&self.slot, WriteOperation::ClaimSlot(self.value));
         requests.push(&self.signal, WriteOperation::Seal);
     }
+}
+
+/// Opens the value of the welcome slot of `identity`. One from a device of 0.2.0 has no transitions.
+pub(crate) fn open_welcome(
+    value: &SlotValue,
+    identity: &Identity,
+) -> Option<(Welcome, Vec<Transition>)> {
+    let slot = Slot::for_welcome(&identity.public_identity);
+    let (sealed, _, trailer): WelcomeContent = slot.open(value)?;
+    let welcome = sealed.open(identity)?;
+    let transitions = Slot::for_transitions(&welcome).decrypt(&trailer);
+    Some((welcome, transitions.unwrap_or_default()))
 }
 
 /// Returns the key of the mailbox whose seal tells the owner of `public_identity` to read its welcome.
@@ -84,6 +117,11 @@ impl Slot {
         Self(public_identity.bootstrap_secret.derive("welcome slot", &[]))
     }
 
+    /// Returns the key of the transitions in a welcome slot, which the link code alone must not open.
+    fn for_transitions(welcome: &Welcome) -> Self {
+        Self(welcome.secret.derive("welcome transitions", &[]))
+    }
+
     pub fn get_address(&self) -> Address {
         Address::new(WriteKey(self.0.derive("slot write key", &[]).0), None)
     }
@@ -95,21 +133,27 @@ impl Slot {
 
     /// Equal contents give equal values, so every member repeats a claim byte for byte.
     pub fn seal(&self, content: &impl Serialize) -> SlotValue {
-        let plaintext = zeroize::Zeroizing::new(codec::encode(&(FORMAT_VERSION, content)));
-        let nonce: Nonce = derive_bytes("slot nonce", &[&self.0.0, &plaintext]);
-        let mut buffer = [&nonce[..], &plaintext].concat();
-        assert!(
-            buffer.len() + TAG_BYTES <= SLOT_BYTES,
-            "the limits on names and members keep a roster within a slot"
-        );
-        buffer.resize(SLOT_BYTES, 0);
-        self.derive_key()
-            .seal(nonce, &[], &mut buffer[NONCE_BYTES..]);
-        SlotValue::try_from(Bytes::from(buffer)).expect("the buffer has SLOT_BYTES")
+        SlotValue::try_from(Bytes::from(self.encrypt(content, SLOT_BYTES)))
+            .expect("the limits on names and members keep a roster within a slot")
     }
 
     pub fn open<T: DeserializeOwned>(&self, value: &SlotValue) -> Option<T> {
-        let (nonce, ciphertext) = value.as_ref().split_first_chunk()?;
+        self.decrypt(value.as_ref())
+    }
+
+    /// Pads the result to `min_bytes`.
+    fn encrypt(&self, content: &impl Serialize, min_bytes: usize) -> Vec<u8> {
+        let plaintext = zeroize::Zeroizing::new(codec::encode(&(FORMAT_VERSION, content)));
+        let nonce: Nonce = derive_bytes("slot nonce", &[&self.0.0, &plaintext]);
+        let mut buffer = [&nonce[..], &plaintext].concat();
+        buffer.resize(min_bytes.max(buffer.len() + TAG_BYTES), 0);
+        self.derive_key()
+            .seal(nonce, &[], &mut buffer[NONCE_BYTES..]);
+        buffer
+    }
+
+    fn decrypt<T: DeserializeOwned>(&self, value: &[u8]) -> Option<T> {
+        let (nonce, ciphertext) = value.split_first_chunk()?;
         let mut buffer = zeroize::Zeroizing::new(ciphertext.to_vec());
         match &*self.derive_key().open(*nonce, &[], &mut buffer).ok()? {
             [FORMAT_VERSION, content @ ..] => codec::decode_next(&mut &*content).ok(),

@@ -28,6 +28,7 @@ use sorrel_store::{
     Applied, ImportState, LogPosition, ShardId, Store, StoreError, Summary, Update,
 };
 use sorrel_wire::frame::NodeId;
+use sorrel_wire::loss::LossGeneration;
 use sorrel_wire::{MailboxId, codec};
 
 use self::cold_reads::ColdReads;
@@ -56,6 +57,8 @@ pub struct State<S: ?Sized> {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     pub map: Arc<ClusterMap>,
+    /// [`ClusterMap::find_loss_generation`] of `map`.
+    pub loss_generation: Option<LossGeneration>,
     pub topology: Topology,
     /// The shards of which `map` makes this node a holder, so that no tick scans all shards.
     pub held_shards: Vec<ShardId>,

@@ -120,6 +120,16 @@ impl Subscriptions {
         }
     }
 
+    /// Ends every subscription if the map has a new loss, which only a first push reports.
+    pub fn update_loss_generation(&mut self, context: &mut Context) {
+        let generation = context.map.find_loss_generation();
+        if std::mem::replace(&mut context.loss_generation, generation) != generation {
+            for id in self.select_ids(Subscription::has_pushed) {
+                self.fail_subscription(context, id, Failure::Unavailable);
+            }
+        }
+    }
+
     /// Ends some subscriptions while this node lags, so that other replicas take them.
     pub fn shed_subscriptions(&mut self, context: &mut Context) {
         let surplus_count = context.lag.count_surplus(self.subscriptions.len());

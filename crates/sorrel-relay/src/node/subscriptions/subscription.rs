@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 use sorrel_store::{ShardId, StoreError};
+use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::{MAX_CREDIT_CELLS, MAX_READER_TOKENS, Push};
 use sorrel_wire::{Cell, CellId, MailboxId, ReadPosition, ReaderToken};
 
@@ -333,15 +334,24 @@ impl Subscription {
             Some(position) => position.after = cells.last().map(|cell| cell.id).or(position.after),
             None => cells.iter().for_each(|cell| self.unacked.insert(cell.id)),
         }
-        self.has_pushed = true;
+        let is_first = !std::mem::replace(&mut self.has_pushed, true);
         self.request.credit_cells -= cells.len() as u32;
         context.counters.pushed_cells += cells.len() as u64;
-        let push = Push {
+        let mut push = Push {
             cells,
             is_caught_up,
             tokens,
             is_sealed: self.is_sealed,
         };
+        if let Some(generation) = context.loss_generation.filter(|_| is_first) {
+            let notice = LossNotice {
+                generation,
+                shard_loss_number: context.map.get_shard(self.shard).get_loss_number(),
+            };
+            if let Some(empty_push) = notice.attach_to(&mut push) {
+                context.send_event(self.id.0, GatewayEvent::Push(self.id.1, empty_push));
+            }
+        }
         context.send_event(self.id.0, GatewayEvent::Push(self.id.1, push));
     }
 }

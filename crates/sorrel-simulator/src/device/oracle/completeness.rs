@@ -63,7 +63,7 @@ impl Oracle {
             self.check_outbox(device, &running_ids, is_complete)?;
         }
         self.has_recent_relay_loss = false;
-        self.has_partial_relay_loss = false;
+        self.has_unreported_relay_loss = false;
         Ok(())
     }
 

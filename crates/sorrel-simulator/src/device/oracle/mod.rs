@@ -106,8 +106,6 @@ struct Installation {
     epoch: Option<u64>,
     /// The last epoch in which it has reported `synced`.
     synced_epoch: Option<u64>,
-    /// See [`Oracle::is_in_undetectably_old_epoch`].
-    has_reported_in_old_epoch: bool,
     is_destroyed: bool,
     departure: Option<Departure>,
 }
@@ -143,8 +141,8 @@ pub(super) struct Oracle {
     /// that it does not, so until then only the checks of inboxes and deletions apply, and that of
     /// `synced` after a wipe.
     has_recent_relay_loss: bool,
-    /// One of those losses has spared the tokens, so that no device could notice it.
-    has_partial_relay_loss: bool,
+    /// One of those losses has spared the tokens and caused no notice. Only scripts do that.
+    has_unreported_relay_loss: bool,
     has_had_wipe: bool,
     /// The members whose loss the user of a restricted device has accepted.
     waived_ids: BTreeSet<DeviceId>,
@@ -167,7 +165,7 @@ impl Oracle {
             blobs_by_seq: BTreeMap::new(),
             blobs_by_record: HashMap::new(),
             has_recent_relay_loss: false,
-            has_partial_relay_loss: false,
+            has_unreported_relay_loss: false,
             has_had_wipe: false,
             waived_ids: BTreeSet::new(),
             first_intact_blob: 0,
@@ -188,7 +186,6 @@ impl Oracle {
             inspector: None,
             epoch: None,
             synced_epoch: None,
-            has_reported_in_old_epoch: false,
             is_destroyed: false,
             departure: None,
         });
@@ -213,10 +210,11 @@ impl Oracle {
         self.installations[device.0].is_destroyed = true;
     }
 
-    /// Records that the relay has lost or damaged confirmed writes: all of them if `is_wipe`.
-    pub fn record_relay_loss(&mut self, is_wipe: bool) {
-        self.has_partial_relay_loss |= !is_wipe;
-        self.has_had_wipe |= is_wipe;
+    /// Records that the relay has lost or damaged confirmed writes. With `is_detectable`, a missing token
+    /// or a loss notice shows that.
+    pub fn record_relay_loss(&mut self, is_detectable: bool) {
+        self.has_unreported_relay_loss |= !is_detectable;
+        self.has_had_wipe |= is_detectable;
         self.first_intact_blob = self.blobs.len();
         self.has_recent_relay_loss = true;
     }

@@ -21,13 +21,12 @@ impl Oracle {
         let outbox = &self.get_app(device).outbox;
         let blobs = std::iter::successors(Some(last_blob), |blob| self.blobs[blob.0].predecessor);
         let blobs: Vec<BlobId> = blobs.take_while(|blob| outbox[blob] < state).collect();
-        let is_checked = !self.is_in_undetectably_old_epoch(device);
         for blob in blobs.into_iter().rev() {
             let outbox = &mut self.installations[device.0].app.outbox;
-            if outbox.insert(blob, state) == Some(BlobState::Queued) && is_checked {
+            if outbox.insert(blob, state) == Some(BlobState::Queued) {
                 self.check_sent(device, blob)?;
             }
-            if state == BlobState::Delivered && is_checked {
+            if state == BlobState::Delivered {
                 self.check_delivered(device, blob)?;
             }
         }
@@ -42,7 +41,7 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let installation = &mut self.installations[device.0];
         installation.synced_epoch = installation.epoch;
-        if self.is_exempt_from_epoch_checks(device) {
+        if self.has_unreported_relay_loss {
             return Ok(());
         }
         if let Some(removal) = self.log.get_removal(self.get_device_id(device)) {
@@ -69,14 +68,7 @@ impl Oracle {
             let sent = self.blobs[blob.0].sent;
             sent.is_some_and(|sent| sent.time < time && sent.uploader_id != device_id)
                 && !self.is_seen_or_lost(device, blob)
-                && !self.is_untraceable(blob)
         })
-    }
-
-    fn is_exempt_from_epoch_checks(&mut self, device: DeviceHandle) -> bool {
-        self.has_partial_relay_loss
-            || self.log.is_forked
-            || self.is_in_undetectably_old_epoch(device)
     }
 
     /// Returns the other devices that were members when the upload of `blob` began, and still are.
@@ -90,7 +82,7 @@ impl Oracle {
 
     fn check_sent(&mut self, device: DeviceHandle, blob_id: BlobId) -> Result<(), Violation> {
         let uploader_id = self.get_device_id(device);
-        let is_exempt = self.is_exempt_from_epoch_checks(device);
+        let is_exempt = self.has_unreported_relay_loss || self.log.is_forked;
         let blob = &mut self.blobs[blob_id.0];
         let time = self.now;
         blob.sent.get_or_insert(SentReport { time, uploader_id });

@@ -114,11 +114,15 @@ impl Oracle {
         self.log.is_forked
     }
 
-    /// Only a relay that has lost its slots can fork the log.
-    pub fn check_fork(&mut self, device: DeviceHandle) -> Result<(), Violation> {
-        self.log.is_forked = true;
-        let has_lost_slots = self.has_recent_relay_loss || self.has_had_wipe;
-        (has_lost_slots.then_some(())).ok_or(Violation::FalseFork { device })
+    /// A fork needs two rosters for one epoch, or with `has_slot_conflict` a slot that has had two values:
+    /// the author of one may be gone before it has shown its roster.
+    pub fn check_fork(
+        &mut self,
+        device: DeviceHandle,
+        has_slot_conflict: bool,
+    ) -> Result<(), Violation> {
+        self.log.is_forked |= has_slot_conflict;
+        (self.log.is_forked.then_some(())).ok_or(Violation::FalseFork { device })
     }
 
     /// Returns the members of the epoch of `device`.
@@ -365,7 +369,7 @@ impl Oracle {
         {
             if kind == (RosterRequest::Remove { is_forced: true })
                 || author_id == target_id
-                || self.has_partial_relay_loss
+                || self.has_unreported_relay_loss
             {
                 return Ok(());
             }

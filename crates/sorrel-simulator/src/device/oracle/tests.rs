@@ -347,7 +347,7 @@ fn rejects_the_deletion_of_a_blob_that_a_member_lacks() {
     simulation.oracle.check_pruning(author).unwrap();
 
     let installation = &mut simulation.oracle.installations[author.0];
-    installation.disk = super::Disk::from_backup(empty_storage);
+    installation.disk = super::Disk::from_backup(empty_storage, 1);
     installation.inspector = None;
     assert_violation!(simulation.oracle.check_pruning(author), EarlyPrune);
 }
@@ -362,7 +362,7 @@ fn rejects_a_status_that_hides_the_blobs_of_the_only_holder() {
     simulation.oracle.check_status(author).unwrap();
 
     let installation = &mut simulation.oracle.installations[author.0];
-    installation.disk = super::Disk::from_backup(empty_storage);
+    installation.disk = super::Disk::from_backup(empty_storage, 1);
     installation.inspector = None;
     assert_violation!(simulation.oracle.check_status(author), PrematureDelivered);
 }
@@ -464,5 +464,5 @@ fn rejects_a_new_id_without_a_copy_and_a_fork_on_an_intact_relay() {
         epoch: simulation.get_epoch(peer),
     };
     assert_violation!(simulation.oracle.check_epoch(device, view, None), FalseCopy);
-    assert_violation!(simulation.oracle.check_fork(device), FalseFork);
+    assert_violation!(simulation.oracle.check_fork(device, false), FalseFork);
 }

@@ -210,6 +210,22 @@ impl Mailboxes {
         }
     }
 
+    /// Loses each cell, seal, tombstone and token set for which `is_lost(mailbox_id, is_token_set)` is true.
+    pub fn lose_writes(&mut self, mut is_lost: impl FnMut(MailboxId, bool) -> bool) {
+        for (&mailbox_id, cells) in &mut self.cells {
+            cells.retain(|_, _| !is_lost(mailbox_id, false));
+        }
+        self.cells.retain(|_, cells| !cells.is_empty());
+        self.cell_count = self.cells.values().map(BTreeMap::len).sum();
+        self.seals
+            .retain(|&mailbox_id, _| !is_lost(mailbox_id, false));
+        self.tombstone_queue.retain(|&(_, mailbox_id, cell_id)| {
+            !(is_lost(mailbox_id, false) && self.tombstones.remove(&(mailbox_id, cell_id)))
+        });
+        self.tokens
+            .retain(|&mailbox_id, _| !is_lost(mailbox_id, true));
+    }
+
     /// Loses every cell, tombstone, seal and token.
     pub fn clear(&mut self) {
         *self = Self {

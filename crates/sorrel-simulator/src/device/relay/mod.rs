@@ -4,6 +4,7 @@
 //! contract permits. Like the devices it does no I/O: inputs produce [`RelayAction`]s.
 
 mod changes;
+mod losses;
 mod mailboxes;
 mod notifier;
 mod slots;
@@ -30,6 +31,8 @@ use sorrel_wire::signature::{SigningKey, VerifyingKey};
 use sorrel_wire::{Cell, CellId, MailboxId, ReadAuthorization};
 
 use self::changes::Change;
+use self::losses::Losses;
+pub use self::losses::ShardLoss;
 use self::mailboxes::Mailboxes;
 pub use self::mailboxes::RelayLimits;
 pub(super) use self::mailboxes::Replication;
@@ -83,6 +86,8 @@ pub enum RelayDefect {
     HidesBacklog,
     /// It reports no reader token.
     HidesTokens,
+    /// It sends no loss notice.
+    HidesLosses,
     /// It treats every mailbox as unsealed.
     IgnoresSeals,
     /// It answers each claim with the claimed value.
@@ -144,6 +149,7 @@ pub(super) struct PendingWrite {
 pub(super) struct ModelRelay {
     pub mailboxes: Mailboxes,
     pub slots: Slots,
+    losses: Losses,
     pub notifier: ModelNotifier,
     pub faults: FaultRates,
     pub defect: Option<RelayDefect>,
@@ -182,6 +188,7 @@ impl ModelRelay {
         Self {
             mailboxes: Mailboxes::default(),
             slots: Slots::default(),
+            losses: Losses::default(),
             notifier: ModelNotifier::new(&signing_key),
             faults: FaultRates::default(),
             defect: None,
@@ -294,7 +301,8 @@ impl ModelRelay {
     /// Loses every cell, tombstone, seal, token and slot.
     pub fn wipe_storage(&mut self) {
         self.mailboxes.clear();
-        self.slots = Slots::default();
+        self.slots.lose_slots(|_| true);
+        self.losses.start_history();
     }
 
     fn advance_time(&mut self, now: Duration) {

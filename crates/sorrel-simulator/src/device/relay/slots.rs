@@ -8,7 +8,11 @@ use sorrel_wire::MailboxId;
 use sorrel_wire::slot::SlotValue;
 
 #[derive(Default)]
-pub struct Slots(BTreeMap<MailboxId, Slot>);
+pub struct Slots {
+    slots: BTreeMap<MailboxId, Slot>,
+    /// The values that lost slots have had.
+    lost_values: Vec<(MailboxId, SlotValue)>,
+}
 
 #[derive(Default)]
 struct Slot {
@@ -20,7 +24,7 @@ struct Slot {
 impl Slots {
     /// Records a claim that has reached only a minority of the replicas.
     pub fn propose_value(&mut self, slot_id: MailboxId, value: SlotValue) {
-        self.0.entry(slot_id).or_default().proposals.push(value);
+        self.slots.entry(slot_id).or_default().proposals.push(value);
     }
 
     /// Returns the value that the slot has from now on.
@@ -31,12 +35,28 @@ impl Slots {
         rng: &mut impl Rng,
     ) -> Option<SlotValue> {
         self.propose_value(slot_id, value);
-        self.0.get_mut(&slot_id)?.choose_value(rng)
+        self.slots.get_mut(&slot_id)?.choose_value(rng)
+    }
+
+    pub fn lose_slots(&mut self, mut is_lost: impl FnMut(MailboxId) -> bool) {
+        let lost_slots = self.slots.extract_if(.., |&slot_id, _| is_lost(slot_id));
+        (self.lost_values)
+            .extend(lost_slots.filter_map(|(id, slot)| Some((id, slot.chosen_value?))));
+    }
+
+    /// Returns whether a slot has had two values.
+    pub fn has_conflict(&self) -> bool {
+        let current = self.slots.iter();
+        let current = current.filter_map(|(id, slot)| Some((id, slot.chosen_value.as_ref()?)));
+        let lost = self.lost_values.iter().map(|(id, value)| (id, value));
+        let mut values = BTreeMap::new();
+        (current.chain(lost))
+            .any(|(id, value)| values.insert(id, value).is_some_and(|other| other != value))
     }
 
     /// A read may miss the proposals, or complete the round of one.
     pub fn read_slot(&mut self, slot_id: MailboxId, rng: &mut impl Rng) -> Option<SlotValue> {
-        let slot = self.0.get_mut(&slot_id)?;
+        let slot = self.slots.get_mut(&slot_id)?;
         match slot.chosen_value.is_some() || rng.random() {
             true => slot.choose_value(rng),
             false => None,

@@ -194,7 +194,7 @@ impl ModelRelay {
                 break;
             }
             is_push_due = false;
-            subscription.has_pushed = true;
+            let is_first = !std::mem::replace(&mut subscription.has_pushed, true);
             let is_sealed = subscription.is_sealed;
             self.log_request(
                 key.0,
@@ -205,15 +205,21 @@ impl ModelRelay {
                     tokens.len()
                 ),
             );
-            let push = Push {
+            let mut push = Push {
                 cells,
                 is_caught_up,
                 tokens,
                 is_sealed,
             };
-            let sealed = (subscription.push_chain)
-                .seal_push(|context| subscription.channel.seal(context, &push, &mut self.rng));
-            self.transmit(key, DownstreamBody::Push(sealed));
+            let notice = self
+                .find_loss_notice(subscription.mailbox_id)
+                .filter(|_| is_first);
+            let empty_push = notice.and_then(|notice| notice.attach_to(&mut push));
+            for push in empty_push.into_iter().chain([push]) {
+                let sealed = (subscription.push_chain)
+                    .seal_push(|context| subscription.channel.seal(context, &push, &mut self.rng));
+                self.transmit(key, DownstreamBody::Push(sealed));
+            }
         }
         self.subscriptions.insert(key, subscription);
     }

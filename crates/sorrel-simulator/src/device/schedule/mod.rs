@@ -38,7 +38,7 @@ pub enum Profile {
     Delivery,
     /// The same, and roster changes, backups, restores, clones and a second process per device.
     Lifecycle,
-    /// The relay loses everything, amid additions, removals, destruction and restores.
+    /// The relay loses everything or some shards, amid additions, removals, destruction and restores.
     RelayWipe,
     /// `Lifecycle`, with push endpoints and outages of the notifier.
     WakeUps,

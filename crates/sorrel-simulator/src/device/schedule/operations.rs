@@ -10,7 +10,7 @@ use sorrel_workload::{SeededRng, generate_payload};
 use super::{Profile, Schedule, choose, sample_release_after};
 use crate::device::network::LinkProperties;
 use crate::device::oracle::DeviceHandle;
-use crate::device::relay::{Availability, RelayLimits};
+use crate::device::relay::{Availability, RelayLimits, ShardLoss};
 use crate::device::simulation::Presence;
 use crate::engine::time::{HOUR, MINUTE, SECOND};
 
@@ -42,6 +42,7 @@ pub enum Operation {
     SetRelayLimits,
     InjectPoison,
     WipeRelay,
+    LoseShards,
     Destroy,
     /// Destroys, restores or removes by force every member but one.
     LoseHolders,
@@ -107,6 +108,7 @@ const LIFECYCLE_WEIGHTS: &[(Operation, u32)] = &[
 
 const RELAY_WIPE_WEIGHTS: &[(Operation, u32)] = &[
     (Operation::WipeRelay, 4),
+    (Operation::LoseShards, 4),
     (Operation::Add, 3),
     (Operation::Remove, 2),
     (Operation::ForceRemoval, 1),
@@ -213,6 +215,14 @@ impl Schedule {
             Operation::SendLargeBlob => self.send_large_blob(device)?,
             Operation::SetProcessKinds => self.restart_random_processes(device),
             Operation::WipeRelay => simulation.wipe_relay(),
+            Operation::LoseShards => {
+                let losses = [
+                    ShardLoss::Everything,
+                    ShardLoss::AllButTokens,
+                    ShardLoss::RandomHalf,
+                ];
+                simulation.lose_relay_shards(rng.random_range(1..=u8::MAX), choose(rng, &losses));
+            }
             Operation::SetProcessCount => {
                 simulation.set_process_count(device, rng.random_range(1..=2));
             }

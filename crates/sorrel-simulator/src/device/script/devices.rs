@@ -156,7 +156,17 @@ impl Simulation {
     /// Starts a new, online installation from `backup`. It is a restore if the original is
     /// destroyed, and a clone if the original keeps running.
     pub fn restore_backup(&mut self, backup: &Backup) -> DeviceHandle {
-        let disk = Disk::from_backup(backup.storage.clone());
+        self.restore_with_instance_id(backup, self.hosts.len() as u128)
+    }
+
+    /// Like [`Self::restore_backup`], but the storage keeps its instance ID, as in a disk snapshot.
+    pub fn restore_snapshot(&mut self, backup: &Backup) -> DeviceHandle {
+        let instance_id = self.hosts[backup.original.0].disk.get_instance_id();
+        self.restore_with_instance_id(backup, instance_id)
+    }
+
+    fn restore_with_instance_id(&mut self, backup: &Backup, instance_id: u128) -> DeviceHandle {
+        let disk = Disk::from_backup(backup.storage.clone(), instance_id);
         let opened_device = self.open_device(&disk, 0, ProcessKind::App);
         let device = self.add_host(disk, opened_device, backup.app.clone());
         let original = backup.original;

@@ -10,7 +10,9 @@ use sorrel_workload::generate_payload;
 
 use crate::device::faults::FaultRates;
 use crate::device::oracle::{BlobId, DeviceHandle};
-use crate::device::relay::{Availability, RelayDefect, RelayLimits, Replication, UpdateFault};
+use crate::device::relay::{
+    Availability, RelayDefect, RelayLimits, Replication, ShardLoss, UpdateFault,
+};
 use crate::device::relay_tier::RelayTier;
 use crate::device::simulation::{ScheduledEvent, Simulation};
 
@@ -43,6 +45,20 @@ impl Simulation {
     pub fn wipe_relay(&mut self) {
         self.log("fault", format_args!("relay loses everything"));
         self.relay.get_model_mut().wipe_storage();
+        self.finish_relay_loss();
+    }
+
+    /// Applies `loss` to each of 8 shards whose bit is set in `shard_mask`. Subscriptions report that.
+    pub fn lose_relay_shards(&mut self, shard_mask: u8, loss: ShardLoss) {
+        self.log(
+            "fault",
+            format_args!("relay loses {loss:?} in shard_mask={shard_mask:08b}"),
+        );
+        self.relay.get_model_mut().lose_shards(shard_mask, loss);
+        self.finish_relay_loss();
+    }
+
+    fn finish_relay_loss(&mut self) {
         // What the nodes had queued, or stored on a minority, is gone too.
         self.events
             .retain(|event| !matches!(event, ScheduledEvent::Relay(_)));
@@ -50,7 +66,8 @@ impl Simulation {
         self.reset_all_connections();
     }
 
-    /// Like [`Self::wipe_relay`], but no device misses its token, as when its own mailbox survives.
+    /// Like [`Self::wipe_relay`], but no device misses its token or gets a notice, as after an
+    /// unnoticed rollback.
     pub fn wipe_relay_unnoticed(&mut self) {
         for device in self.list_live_devices() {
             let result = self.hosts[device.0].processes[0].device.forget_relay();

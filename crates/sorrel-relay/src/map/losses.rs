@@ -1,0 +1,59 @@
+//! The possible losses of confirmed writes that the map records, so that devices can be told.
+//!
+//! The upper bits of a shard's [`Epoch`] are the number of its latest loss. A release that does not
+//! know this sees only a higher epoch, and the map's encoding is the same.
+
+use std::cmp::Reverse;
+
+use sorrel_wire::loss::{LossGeneration, MAX_LOSS_NUMBER};
+
+use super::{ChangeError, ClusterMap, Epoch, History, MapVersion, ShardEntry};
+
+/// The number of lower bits of an [`Epoch`], which count the changes since the shard's latest loss.
+const LOSS_NUMBER_SHIFT: u32 = 40;
+
+impl ShardEntry {
+    /// Returns the number of the shard's latest loss, or 0.
+    pub fn get_loss_number(&self) -> u32 {
+        (self.epoch.0 >> LOSS_NUMBER_SHIFT) as u32
+    }
+
+    /// Returns whether the sources may lack a confirmed write, and the current epoch did not begin with
+    /// [`MapChange::RecordLosses`](super::MapChange::RecordLosses).
+    pub fn has_unrecorded_loss(&self) -> bool {
+        !self.has_source_quorum() && self.epoch != build_first_epoch(self.get_loss_number())
+    }
+}
+
+impl ClusterMap {
+    /// Returns the latest loss in any shard. It takes time in proportion to the number of shards.
+    pub fn find_loss_generation(&self) -> Option<LossGeneration> {
+        let loss_number = self.shards.iter().map(ShardEntry::get_loss_number).max()?;
+        let history_id = match self.find_history() {
+            Some(History::Automatic(Reverse(time_s)) | History::Declared(time_s)) => time_s,
+            Some(History::Untagged) | None => 0,
+        };
+        (loss_number > 0).then_some(LossGeneration {
+            history_id,
+            loss_number,
+        })
+    }
+
+    pub(super) fn record_losses(&mut self, version: MapVersion) -> Result<(), ChangeError> {
+        let generation = self.find_loss_generation();
+        let loss_number = generation.map_or(0, |generation| generation.loss_number) + 1;
+        if loss_number > MAX_LOSS_NUMBER || !self.shards.iter().any(ShardEntry::has_unrecorded_loss)
+        {
+            return Err(ChangeError::Obsolete);
+        }
+        for entry in (self.shards.iter_mut()).filter(|entry| entry.has_unrecorded_loss()) {
+            entry.epoch = build_first_epoch(loss_number);
+            entry.changed_in = version;
+        }
+        Ok(())
+    }
+}
+
+fn build_first_epoch(loss_number: u32) -> Epoch {
+    Epoch(u64::from(loss_number) << LOSS_NUMBER_SHIFT)
+}
