@@ -38,7 +38,8 @@ pub(crate) enum Observation {
         response: WriteResponse,
     },
     Subscribe(SubscribeRequest),
-    Push(Push),
+    /// The notice has been taken from the tokens.
+    Push(Push, Option<LossNotice>),
     Ack(Ack),
     /// A failure, a redirect, an `Unsubscribe` or the loss of the connection has ended the exchange.
     End(Failure),
@@ -185,9 +186,8 @@ impl<K: Copy + Ord> Decoder<K> {
                 exchange.progress.push_count += 1;
                 let cell_count = push.cells.len() as u32;
                 exchange.credit_cells = exchange.credit_cells.saturating_sub(cell_count);
-                // A notice is no token.
-                LossNotice::take_from(&mut push);
-                Ok(Some(Observation::Push(push)))
+                let notice = LossNotice::take_from(&mut push);
+                Ok(Some(Observation::Push(push, notice)))
             }
         }
     }

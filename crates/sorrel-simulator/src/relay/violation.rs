@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sorrel_wire::frame::{NodeId, Tag};
+use sorrel_wire::loss::LossNotice;
 
 use super::oracle::{CellIndex, MailboxIndex};
 
@@ -74,6 +75,10 @@ pub enum Violation {
     /// A subscription reported a token that no client has issued, or its own latest one.
     #[error("subscription {0:?} reported an unexpected token")]
     UnexpectedToken(Tag),
+
+    /// A subscription omitted a loss of its shard, or reported one that the map lacks or in the wrong push.
+    #[error("subscription {0:?} has the wrong loss notice {1:?}")]
+    WrongLossNotice(Tag, Option<LossNotice>),
 
     /// A pushed or stored cell differs from every cell that was written to its mailbox.
     #[error("a cell differs from the one that was written")]

@@ -3,6 +3,7 @@
 //! It sees only the frames on the links between gateways and nodes, so it holds every answer of a
 //! node to the contract, also one that a gateway discards.
 
+mod notices;
 mod subscriptions;
 mod tokens;
 mod writes;
@@ -16,6 +17,7 @@ use sorrel_wire::frame::{NodeId, Tag};
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, CellId, MailboxId, ReaderToken, WriteKey};
 
+use self::notices::ExpectedNotice;
 use self::subscriptions::SubscriptionRecord;
 use self::tokens::Tokens;
 pub(super) use self::writes::DurabilityClaim;
@@ -38,6 +40,7 @@ pub(super) struct Oracle {
     mailbox_indexes: BTreeMap<WriteKey, MailboxIndex>,
     cell_indexes: BTreeMap<(MailboxIndex, CellId), CellIndex>,
     subscriptions: BTreeMap<Tag, SubscriptionRecord>,
+    expected_notices: BTreeMap<Tag, ExpectedNotice>,
 }
 
 pub(super) struct MailboxRecord {
@@ -128,15 +131,20 @@ impl Oracle {
                     "{tag:?} subscribes {mailbox:?} at {node_id:?} should_seal={should_seal}"
                 ));
                 self.open_subscription(now, tag, mailbox, should_seal);
+                self.expect_notice(&world.committed_map, tag, mailbox);
                 if let Some(position) = request.authorization.get_position() {
                     self.resume_subscription(tag, position);
                 }
             }
-            Observation::Push(push) => self.check_push(world, tag, &push)?,
+            Observation::Push(push, notice) => {
+                self.check_notice(&world.committed_map, tag, &push, notice)?;
+                self.check_push(world, tag, &push)?;
+            }
             Observation::Ack(ack) => self.record_ack(tag, &ack),
             Observation::End(failure) => {
                 world.print_line(format_args!("{tag:?} at {node_id:?} ends as {failure:?}"));
                 self.subscriptions.remove(&tag);
+                self.expected_notices.remove(&tag);
             }
         }
         Ok(Vec::new())

@@ -1,0 +1,118 @@
+//! Checks the loss notices of subscriptions against the committed map.
+
+use sorrel_relay::map::{ClusterMap, ShardEntry};
+use sorrel_wire::frame::Tag;
+use sorrel_wire::loss::LossNotice;
+use sorrel_wire::mailbox::Push;
+
+use super::{MailboxIndex, Oracle};
+use crate::relay::violation::Violation;
+
+/// A subscription whose pushes so far have been empty, so that its notice may still follow.
+pub(super) struct ExpectedNotice {
+    mailbox: MailboxIndex,
+    /// The latest loss after which the shard had a majority of sources again when the subscription opened.
+    min_loss_number: u32,
+    has_pushed: bool,
+}
+
+impl Oracle {
+    pub fn expect_notice(&mut self, map: &ClusterMap, tag: Tag, mailbox: MailboxIndex) {
+        let entry = self.get_shard_entry(map, mailbox);
+        let expected = ExpectedNotice {
+            mailbox,
+            min_loss_number: entry.get_loss_number() * u32::from(entry.has_source_quorum()),
+            has_pushed: false,
+        };
+        self.expected_notices.insert(tag, expected);
+    }
+
+    /// Requires that the first push that is not empty, and no other, reports each loss of its shard, and
+    /// only losses that `map` has. `notice` has been taken from `push`.
+    pub fn check_notice(
+        &mut self,
+        map: &ClusterMap,
+        tag: Tag,
+        push: &Push,
+        notice: Option<LossNotice>,
+    ) -> Result<(), Violation> {
+        let is_empty = !push.is_caught_up && push.tokens.is_empty() && push.cells.is_empty();
+        let is_valid = match (self.expected_notices.remove(&tag), notice) {
+            (None, _) => notice.is_none(),
+            (Some(mut expected), None) if is_empty => {
+                expected.has_pushed = true;
+                self.expected_notices.insert(tag, expected);
+                true
+            }
+            (Some(expected), None) => expected.min_loss_number == 0,
+            (Some(expected), Some(notice)) => {
+                let entry = self.get_shard_entry(map, expected.mailbox);
+                let max_loss_number = entry.get_loss_number().min(notice.generation.loss_number);
+                // A device of 0.2.0 takes any token in the first push for its own.
+                (expected.has_pushed || !push.tokens.is_empty())
+                    && !notice.is_covered_by(None)
+                    && notice.is_covered_by(map.find_loss_generation())
+                    && (expected.min_loss_number..=max_loss_number)
+                        .contains(&notice.shard_loss_number)
+            }
+        };
+        (is_valid.then_some(())).ok_or(Violation::WrongLossNotice(tag, notice))
+    }
+
+    fn get_shard_entry<'a>(&self, map: &'a ClusterMap, mailbox: MailboxIndex) -> &'a ShardEntry {
+        map.get_shard((map.get_layout()).get_shard(&self.mailboxes[mailbox.0].stored_id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sorrel_wire::frame::NodeId;
+    use sorrel_wire::loss::LossGeneration;
+
+    use super::*;
+    use crate::relay::{Cluster, ClusterOptions};
+
+    #[test]
+    fn accepts_only_the_committed_loss_in_the_first_push_that_is_not_empty() {
+        let mut cluster = Cluster::start(ClusterOptions::default()).unwrap();
+        for node_id in [NodeId(0), NodeId(1)] {
+            cluster.wipe_disk(node_id);
+        }
+        cluster.stop_faults();
+        cluster.wait_until_healthy().unwrap();
+        let map = cluster.get_map().clone();
+        let generation = map.find_loss_generation().unwrap();
+        let build_notice = |loss_number, shard_loss_number| {
+            let generation = LossGeneration {
+                loss_number,
+                ..generation
+            };
+            Some(LossNotice {
+                generation,
+                shard_loss_number,
+            })
+        };
+        let (empty, correct) = ((false, None), (true, build_notice(1, 1)));
+        let cases: [(&[_], bool); 7] = [
+            (&[empty, correct, (true, None)], true),
+            (&[correct], false),
+            (&[empty, correct, correct], false),
+            (&[empty, (true, None)], false),
+            (&[empty, (true, build_notice(1, 0))], false),
+            (&[empty, (true, build_notice(2, 1))], false),
+            (&[empty, (true, build_notice(1, 2))], false),
+        ];
+        for (pushes, is_valid) in cases {
+            let (tag, oracle) = (Tag(u64::MAX), &mut cluster.oracle);
+            oracle.expect_notice(&map, tag, MailboxIndex(0));
+            let result = pushes.iter().try_for_each(|&(is_caught_up, notice)| {
+                let push = Push {
+                    is_caught_up,
+                    ..Push::default()
+                };
+                oracle.check_notice(&map, tag, &push, notice)
+            });
+            assert_eq!(result.is_ok(), is_valid, "pushes={pushes:?}");
+        }
+    }
+}
