@@ -3,7 +3,7 @@
 import time
 
 from harness.cluster import Cluster
-from harness.devices import create_group
+from harness.devices import Session, create_group
 from harness.faults import stall_fsync
 from harness.processes import require_condition, wait_until
 
@@ -11,7 +11,7 @@ from harness.processes import require_condition, wait_until
 def start_cluster_with_replaced_disk(root, zones, has_trigger):
     """Replaces the disk of node-2. Without `has_trigger`, node-2 restarts once more afterwards."""
     cluster = Cluster(root, zones).start_all()
-    phone, _ = create_group(cluster, "phone laptop")
+    phone, laptop = create_group(cluster, "phone laptop")
     old_incarnation = cluster.list_node_values("incarnation")["node-2"]
     cluster.erase_nodes("node-2")
     require_condition(
@@ -25,7 +25,7 @@ def start_cluster_with_replaced_disk(root, zones, has_trigger):
     if not has_trigger:
         cluster.restart_nodes("node-2")
         cluster.wait_until_healthy()
-    return cluster, phone
+    return cluster, phone, laptop
 
 
 def declare_stalled_node_lost(cluster):
@@ -36,17 +36,19 @@ def declare_stalled_node_lost(cluster):
 
 
 def test_erased_node_joins_once_a_stalled_replica_is_declared_lost(root, has_trigger, timeout_s):
-    cluster, phone = start_cluster_with_replaced_disk(root, "abc", has_trigger)
+    cluster, phone, laptop = start_cluster_with_replaced_disk(root, "abc", has_trigger)
     tracer = stall_fsync(cluster.processes["node-2"].pid)
     cluster.erase_nodes("node-1")
     declare_stalled_node_lost(cluster)
 
-    assert phone.try_send(b"note", timeout_s)
+    # Two of three replicas are lost, so `sent` also needs the laptop's answer.
+    with Session(laptop):
+        assert phone.try_send(b"note", timeout_s)
     tracer.terminate()
 
 
 def test_shards_leave_a_stalled_node_that_is_declared_lost(root, has_trigger, timeout_s):
-    cluster, phone = start_cluster_with_replaced_disk(root, "abcd", has_trigger)
+    cluster, phone, _ = start_cluster_with_replaced_disk(root, "abcd", has_trigger)
     tracer = stall_fsync(cluster.processes["node-2"].pid)
     phone.send_blobs([b"note"])
     declare_stalled_node_lost(cluster)
