@@ -1,5 +1,6 @@
 """The network and the disks of a test. `regressions/run` gives each test its own namespaces."""
 
+import errno
 import os
 import shutil
 import socket
@@ -44,9 +45,13 @@ def mount_volume(directory: Path, size: str) -> None:
 def fill_volume(directory: Path, free_bytes: int = 0) -> None:
     """Grows a file of another program in `directory` until its volume has `free_bytes`."""
     with open(directory / "other-file", "ab") as file:
-        added_bytes = shutil.disk_usage(directory).free - free_bytes
-        if added_bytes > 0:
-            os.posix_fallocate(file.fileno(), file.tell(), added_bytes)
+        while (added_bytes := shutil.disk_usage(directory).free - free_bytes) > 0:
+            try:
+                os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), added_bytes)
+            except OSError as error:
+                # Another process has written since the measurement.
+                if error.errno != errno.ENOSPC:
+                    raise
 
 
 class Network:

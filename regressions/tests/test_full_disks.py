@@ -2,11 +2,12 @@
 
 import os
 import signal
+import threading
 import time
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group, create_groups
+from harness.devices import Session, create_group, create_groups, decode_blobs
 from harness.isolation import fill_volume, mount_volume
 from harness.processes import MIB, require_condition, wait_until
 
@@ -62,7 +63,6 @@ def fill_disks(cluster, used_percent):
     require_condition(fill_next_disk, f"the nodes do not reach used_percent={used_percent}")
 
 
-@pytest.mark.known_issue("15.1")
 def test_full_relay_delivers_after_a_rolling_restart(root, has_trigger, timeout_s):
     cluster = start_cluster_on_volumes(root, "128m")
     (filler, _), (phone, laptop) = create_groups(cluster, 2)
@@ -82,7 +82,6 @@ def test_full_relay_delivers_after_a_rolling_restart(root, has_trigger, timeout_
     assert wait_until(lambda: len(session.list_blobs()) == 3, timeout_s)
 
 
-@pytest.mark.known_issue("15.2")
 def test_restarted_node_catches_up_above_90_percent(root, has_trigger, timeout_s):
     cluster, (phone, _) = start_full_cluster(root, 92 if has_trigger else 85)
 
@@ -91,7 +90,18 @@ def test_restarted_node_catches_up_above_90_percent(root, has_trigger, timeout_s
     assert wait_until(lambda: cluster.get_status()["is_replicated"], timeout_s, 1)
 
 
-@pytest.mark.known_issue("15.3", is_intermittent=True)
+def test_erased_node_rejoins_above_90_percent(root, has_trigger, timeout_s):
+    cluster, _ = start_full_cluster(root, 100 if has_trigger else 85)
+    # It limits the size of a page, so that the large mailbox takes many.
+    cluster.set_option(["node-2"], "repair_rate", MIB)
+
+    cluster.erase_nodes("node-2")
+
+    assert wait_until(
+        lambda: cluster.is_healthy("node-2") and cluster.get_status()["is_replicated"], timeout_s, 1
+    )
+
+
 def test_send_is_answered_when_another_program_has_filled_the_disks(root, has_trigger, timeout_s):
     cluster = start_cluster_on_volumes(root, "256m")
     phone, _ = create_group(cluster, "phone laptop")
@@ -106,4 +116,61 @@ def test_send_is_answered_when_another_program_has_filled_the_disks(root, has_tr
 
     assert wait_until(
         lambda: session.list_events("sent") + session.list_events("refused"), timeout_s
+    )
+
+
+def keep_disks_full(cluster):
+    """Stands for a program that takes all space as soon as it is free."""
+
+    def fill_volumes():
+        for name in cluster.nodes:
+            fill_volume(cluster.get_data_directory(name))
+
+    def fill_forever():
+        while True:
+            time.sleep(0.05)
+            fill_volumes()
+
+    fill_volumes()
+    threading.Thread(target=fill_forever, daemon=True).start()
+    require_condition(
+        lambda: all(cluster.get_metric(name, "used_percent") == 100 for name in cluster.nodes),
+        "the nodes do not reach used_percent=100",
+    )
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_relay_refuses_and_delivers_when_another_program_has_filled_the_disks(
+    root, has_restart, has_trigger, timeout_s
+):
+    cluster = start_cluster_on_volumes(root, "256m")
+    phone, laptop = create_group(cluster, "phone laptop")
+    blob = os.urandom(MIB)
+    phone.send_blobs([blob])
+    log_files = [
+        path for name in cluster.nodes for path in cluster.get_data_directory(name).glob("log-?")
+    ]
+    # A log that an idle checkpoint has emptied cannot commit without new blocks.
+    require_condition(
+        lambda: not any(path.stat().st_size for path in log_files), "a log is not empty"
+    )
+    if has_trigger:
+        keep_disks_full(cluster)
+    if has_restart:
+        cluster.stop_processes(*cluster.nodes)
+        cluster.start_processes(*cluster.nodes)
+
+    session = Session(phone)
+    session.send_blob(os.urandom(50_000))
+
+    assert session.wait_for_event("refused" if has_trigger else "sent", timeout_s)
+    is_synced, inbox = laptop.receive_inbox(timeout_s)
+    assert is_synced
+    assert blob in decode_blobs(inbox)
+    assert wait_until(
+        lambda: all(cluster.get_metric(name, "cells") < 100 for name in cluster.nodes), timeout_s
+    )
+    assert not has_trigger or wait_until(
+        lambda: all(cluster.get_metric(name, "disk_bytes") < MIB / 2 for name in cluster.nodes),
+        timeout_s,
     )

@@ -18,6 +18,9 @@ use super::position_file::{self, PositionNote};
 use sorrel_relay::map::ClusterMap;
 use sorrel_relay::{Node, NodeConfig, NodeOptions};
 
+/// Holds the tombstones of several hundred thousand cells.
+const RESERVE_FILE_BYTES: u64 = 16 << 20;
+
 /// Checks everything that needs neither a socket nor the store, and returns the credentials.
 pub fn check_node_config(config: &NodeConfig) -> Result<NodeCredentials, NodeError> {
     let credentials = NodeCredentials::load(&config.credentials_directory)?;
@@ -55,6 +58,7 @@ pub fn open_node(
     };
     let mut store_options = StoreOptions::from_memory_bytes(config.store_memory.as_u64());
     store_options.is_only_replica = map.get_replication_factor() == 1;
+    store_options.reserve_file_bytes = RESERVE_FILE_BYTES;
     if let Some(interval_us) = config.commit_interval_us {
         store_options.commit_interval = Duration::from_micros(interval_us.into());
     }

@@ -28,4 +28,4 @@ pub use store::{
 };
 pub use tiered::{Environment, MAX_LAYER_COUNT, StorageKey, StoreOptions, TieredStore, inspect};
 pub use transfer::{ExportId, ImportState, MailboxContents, ShardPage};
-pub use update::{Applied, Update, UpdatePlan};
+pub use update::{Applied, SpaceClass, Update, UpdatePlan};

@@ -20,6 +20,22 @@ pub struct Update<'a> {
     pub max_cell_count: u64,
     /// Replaces the mailbox's record, except that a seal stays.
     pub record: Option<&'a Record>,
+    /// Which disk space `append` may use.
+    pub space_class: SpaceClass,
+}
+
+/// The priority of new cells on a disk that is nearly full. Each class is refused before the next.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum SpaceClass {
+    /// Limited to [`crate::Usage::available_bytes`].
+    #[default]
+    Normal,
+    /// Copies of another replica's cells, which may have been confirmed.
+    Repair,
+    /// A reserved write, which devices need to release other cells.
+    Reserved,
+    /// Copies that a subscriber is about to ack. They may use the space for merges and the reserve file.
+    Delivery,
 }
 
 /// The result of a successful [`Update`].
@@ -58,6 +74,7 @@ impl<'a> Update<'a> {
             remove: &[],
             max_cell_count: u64::MAX,
             record: None,
+            space_class: SpaceClass::Normal,
         }
     }
 

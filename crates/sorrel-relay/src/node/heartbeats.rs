@@ -74,6 +74,7 @@ pub fn handle_heartbeat(
     }
     peer.map_version = Some(heartbeat.map_version);
     peer.space_level = heartbeat.space_level;
+    peer.shared_cell_count = heartbeat.shared_summary.cell_count;
     if needs_answer {
         context.send_heartbeat(node_id);
     }

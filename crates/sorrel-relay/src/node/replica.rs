@@ -1,6 +1,6 @@
 //! A replica's answer to a coordinator.
 
-use sorrel_store::{MailboxRange, Record, StoreError, Update};
+use sorrel_store::{MailboxRange, Record, SpaceClass, StoreError, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::RefusalReason;
 
@@ -186,7 +186,7 @@ fn apply_update(
     let level = context.get_shard_space_level(context.get_shard(&write.mailbox_id));
     let quota_cells = context.options.mailbox_quota_cells;
     let (append, remove) = write.operation.get_changes();
-    let max_cell_count = match write.operation {
+    let (max_cell_count, space_class) = match write.operation {
         Operation::ReservedUpdate { .. }
         | Operation::MarkedAppend {
             is_reserved: true, ..
@@ -195,14 +195,20 @@ fn apply_update(
                 .store
                 .summarize_mailbox(&write.mailbox_id)
                 .cell_count;
-            (context.reserved_limits).compute_limit(write.mailbox_id, cell_count, quota_cells)
+            let limits = &mut context.reserved_limits;
+            let limit = limits.compute_limit(write.mailbox_id, cell_count, quota_cells);
+            (limit, SpaceClass::Reserved)
         }
-        _ => space::get_mailbox_limit(level, quota_cells),
+        _ => (
+            space::get_mailbox_limit(level, quota_cells),
+            SpaceClass::Normal,
+        ),
     };
     let update = Update {
         remove,
         max_cell_count,
         record,
+        space_class,
         ..Update::from_appends(write.mailbox_id, append)
     };
     match subscriptions.apply_update(context, update) {

@@ -130,6 +130,46 @@ fn replica_without_space_for_a_backlog_redirects_and_keeps_its_reserve() {
     assert_eq!(cluster.get_status(2).space_level, SpaceLevel::Critical);
 }
 
+#[test]
+fn replica_beyond_the_limit_of_repair_stores_only_for_its_subscribers() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, build_mailbox_id(1), 0..110);
+    let store = cluster.kill_node(2);
+    cluster.store_cells(0, MAILBOX, 0..1);
+    cluster.options.capacity_cells = Some(100);
+    cluster.start_node(2, store);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.count_cells(2), 110);
+    let tag = cluster.subscribe(2, MAILBOX, 10);
+    cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+    assert_eq!(cluster.list_pushed_ids(tag), build_ids(0..1));
+}
+
+#[test]
+fn restarted_node_catches_up_however_full_all_replicas_are() {
+    for cell_count in [92, 100, 150] {
+        let mut cluster = start_with_capacity(100);
+        append_reserved(&mut cluster, 0..cell_count).unwrap();
+        let store = cluster.kill_node(2);
+        append_reserved(&mut cluster, cell_count..cell_count + 1).unwrap();
+        cluster.start_node(2, store);
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.count_cells(2), u64::from(cell_count) + 1);
+    }
+}
+
+#[test]
+fn only_critical_replica_catches_up_if_the_missing_cells_fit() {
+    let mut cluster = Cluster::start_three();
+    cluster.store_cells(0, MAILBOX, 0..920);
+    let store = cluster.kill_node(2);
+    cluster.store_cells(0, MAILBOX, 920..1050);
+    cluster.options.capacity_cells = Some(1000);
+    cluster.start_node(2, store);
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.count_cells(2), 1050);
+}
+
 /// Appends `cells` to [`MAILBOX`] by reserved writes, and returns the last result.
 fn append_reserved(cluster: &mut Cluster, cells: Range<u32>) -> WriteResult {
     let results = cells.map(|index| {

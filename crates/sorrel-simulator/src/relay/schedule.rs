@@ -209,6 +209,9 @@ impl Schedule {
             cluster_options.shard_count = 4 << pod_rng.random_range(0..3);
         }
         draw_gateway_options(&mut cluster_options);
+        if derive_rng(options.seed, "relay reserve file", 0).random() {
+            cluster_options.store_options.reserve_file_bytes = 512 << 10;
+        }
         let mut fault_kinds = options.fault_kinds.clone();
         while fault_kinds.is_empty() {
             let kinds = FaultKind::value_variants().iter();

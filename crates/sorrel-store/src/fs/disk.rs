@@ -46,6 +46,12 @@ impl DiskFileSystem {
         })
     }
 
+    /// Returns the size of the volume.
+    pub fn get_total_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_blocks.saturating_mul(statistics.f_frsize))
+    }
+
     fn open_at(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
         let mode = Mode::RUSR | Mode::WUSR;
         Ok(openat(&self.directory, name, flags | OFlags::CLOEXEC, mode)?.into())
@@ -174,6 +180,16 @@ impl File for fs::File {
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         FileExt::write_all_at(self, buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn allocate_range(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let (flags, length) = (FallocateFlags::empty(), range.end - range.start);
+        match rustix::io::retry_on_intr(|| fallocate(self, flags, range.start, length)) {
+            Err(rustix::io::Errno::OPNOTSUPP) => self.set_len(range.end),
+            result => Ok(result?),
+        }
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -56,6 +56,14 @@ pub trait File: Send + Sync {
     fn start_readahead(&self, _range: Range<u64>) {}
     /// Writes all of `buffer` at `offset`.
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    /// Like [`Self::write_all_at`], for bytes that must not use reserved space.
+    fn write_padding_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(buffer, offset)
+    }
+    /// Extends the file by `range`, and allocates its blocks if the file system supports that.
+    fn allocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.set_length(range.end)
+    }
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
     /// Truncates or extends the file.

@@ -17,7 +17,6 @@ use super::memtable::{Body, Memtable};
 use super::merges::MergedSlice;
 use super::repairs::RepairStep;
 use super::run::Run;
-use super::space::DiskSpace;
 use super::summaries::SummaryTable;
 use crate::executor::TaskQueue;
 use crate::fs::is_disk_full;
@@ -42,6 +41,7 @@ pub(super) enum Event {
         obsolete_runs: Vec<Arc<Run>>,
     },
     Trimmed(Result<(), StoreError>),
+    ReserveGrown(io::Result<()>),
     Prefetched(PrefetchId),
     Merged(Box<MergedSlice>),
     Exported(Box<ExportedPage>),
@@ -58,6 +58,15 @@ pub(super) enum Event {
     },
 }
 
+impl Event {
+    fn may_free_space(&self) -> bool {
+        matches!(
+            self,
+            Self::Flushed(_) | Self::ManifestWritten { .. } | Self::Trimmed(_) | Self::Merged(_)
+        )
+    }
+}
+
 impl TieredStore {
     pub(super) fn spawn_job(
         &self,
@@ -67,8 +76,13 @@ impl TieredStore {
         let mut job = Some((run_job, self.context.clone(), self.event_sender.clone()));
         let task = move || {
             if let Some((run_job, context, event_sender)) = job.take() {
+                let event = run_job(&context);
+                if event.may_free_space() {
+                    // A removed file frees its blocks once it is closed. `ReserveGrown` reports errors.
+                    context.reserve_file.open_and_grow().ok();
+                }
                 // The send fails only if the store is gone.
-                event_sender.send(run_job(&context)).ok();
+                event_sender.send(event).ok();
             }
             false
         };
@@ -107,13 +121,14 @@ impl TieredStore {
         self.commit_manifest();
         self.start_merge_jobs();
         self.start_filter_job();
+        self.start_reserve_job();
         self.log.request_sync(&*self.executor);
         Ok(())
     }
 
     pub(super) fn measure_space(&mut self) -> Result<(), StoreError> {
         let memory_bytes = self.state.active_bytes + self.frozen_bytes;
-        self.space = DiskSpace::measure_disk(
+        self.space = self.space.measure_disk(
             &self.context,
             &self.state,
             &self.log,
@@ -184,6 +199,10 @@ impl TieredStore {
                 self.phase = Phase::Idle;
                 result?;
             }
+            Event::ReserveGrown(result) => {
+                self.is_growing_reserve = false;
+                result?;
+            }
             Event::Prefetched(id) => self.finished_prefetches.push_back(id),
             Event::Merged(slice) => self.finish_slice(*slice)?,
             Event::Exported(page) => self.exports.add_page(*page),
@@ -222,6 +241,20 @@ impl TieredStore {
                 Ok(None)
             }
             result => result.map(Some),
+        }
+    }
+
+    /// Grows the reserve file into space that another program has freed.
+    fn start_reserve_job(&mut self) {
+        let reserve_file = &self.context.reserve_file;
+        if !self.is_growing_reserve
+            && self.space.free_bytes > 0
+            && reserve_file.get_length() < reserve_file.get_max_length()
+        {
+            self.is_growing_reserve = true;
+            self.spawn_job(TaskQueue::Checkpoint, |context| {
+                Event::ReserveGrown(context.reserve_file.open_and_grow())
+            });
         }
     }
 

@@ -22,6 +22,7 @@ use super::policy::SpacePressure;
 use super::run::Run;
 use super::run::flush::Flush;
 use super::shard::{Frozen, Shard};
+use super::space::count_live_bytes;
 use super::state::State;
 use super::summaries::list_changed_rows;
 use crate::executor::{TaskQueue, lock_mutex};
@@ -109,7 +110,7 @@ impl TieredStore {
     pub(super) fn advance_checkpoint(&mut self) {
         let file_index = self.checkpoint.epochs[0].file_index;
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Frozen(checkpoint) if self.retry_time.is_none() => {
+            Phase::Frozen(checkpoint) if self.can_start_flush() => {
                 self.spawn_flush();
                 Phase::Flushing(checkpoint)
             }
@@ -124,7 +125,19 @@ impl TieredStore {
         };
     }
 
+    /// A flush that must fail again would take the reserve file from deliveries and merges meanwhile.
+    fn can_start_flush(&self) -> bool {
+        let count_min_bytes = || {
+            let frozen_shards = self.state.shards.iter().flat_map(|shard| &shard.frozen);
+            let counts = frozen_shards.map(|frozen| frozen.memtable.count_bodies() as u64);
+            count_live_bytes(counts.sum(), [0; 2])
+        };
+        self.retry_time.is_none()
+            && (!self.has_flush_failed || count_min_bytes() <= self.space.get_flushable_bytes())
+    }
+
     fn spawn_flush(&mut self) {
+        self.has_flush_failed = false;
         let frozen_shards: Vec<_> = self
             .state
             .shards
@@ -152,6 +165,7 @@ impl TieredStore {
         else {
             unreachable!("a flush runs only in Phase::Flushing");
         };
+        self.has_flush_failed = result.is_err();
         let mut runs = match result {
             Ok(runs) => runs.into_iter().peekable(),
             Err(error) => {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use super::StorageKey;
 use super::key_hasher::KeyHasher;
+use super::reserve_file::ReserveFile;
 use super::run::filter::FilterBudget;
 use crate::StoreConfig;
 use crate::executor::lock_mutex;
@@ -13,6 +14,8 @@ use crate::fs::FileSystem;
 
 pub(super) struct Context {
     pub file_system: Arc<dyn FileSystem>,
+    /// Frees space for the writes to `file_system`.
+    pub reserve_file: Arc<ReserveFile>,
     pub config: StoreConfig,
     pub storage_key: StorageKey,
     pub hasher: KeyHasher,

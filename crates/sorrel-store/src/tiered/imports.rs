@@ -17,7 +17,7 @@ use super::layer::{Layer, LayerHeader};
 use super::run::import::{ImportWriter, ImportedRun, ShardContents};
 use super::summaries::SummaryTable;
 use crate::executor::TaskQueue;
-use crate::{CellKey, ImportState, ShardId, ShardPage, StoreError};
+use crate::{CellKey, ImportState, ShardId, ShardPage, SpaceClass, StoreError};
 
 /// An import has no capacity while this much waits for its next job.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -146,7 +146,12 @@ impl TieredStore {
             return Err(StoreError::Busy);
         }
         let byte_count = page.count_bytes();
-        if byte_count > 0 && !(self.space).allocate_cells(byte_count.div_ceil(CELL_BYTES) as u64, 0)
+        if byte_count > 0
+            && !(self.space).allocate_cells(
+                byte_count.div_ceil(CELL_BYTES) as u64,
+                0,
+                SpaceClass::Repair,
+            )
         {
             return Err(StoreError::DiskFull);
         }

@@ -87,6 +87,10 @@ pub(super) fn to_cell_id(sort_key: u128) -> CellId {
 }
 
 impl Memtable {
+    pub fn count_bodies(&self) -> usize {
+        self.body_count
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.get_entry_count() == 0 && self.records.is_empty()
     }

@@ -145,7 +145,7 @@ impl TieredStore {
 
     fn has_space_for_slice(&self, cold: &ColdTier, inputs: &[Layer]) -> bool {
         let output_bytes = count_disk_bytes(inputs).min(cold.count_live_bytes());
-        output_bytes.min(self.options.slice_bytes) <= self.space.free_bytes
+        output_bytes.min(self.options.slice_bytes) <= self.space.get_mergeable_bytes()
     }
 
     /// Returns the shard and the output layer of the merge that a queue should advance.

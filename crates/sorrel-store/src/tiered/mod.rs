@@ -26,6 +26,7 @@ mod policy;
 mod records;
 mod recovery;
 mod repairs;
+mod reserve_file;
 mod run;
 mod salvage;
 mod scrub;
@@ -71,7 +72,7 @@ use crate::update::UpdatePlan;
 use crate::{
     Applied, CellKey, CellPage, Digest, EntryState, ExportId, ImportState, LogPosition,
     MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport, ShardId,
-    ShardPage, Store, StoreError, Summary, Update, Usage,
+    ShardPage, SpaceClass, Store, StoreError, Summary, Update, Usage,
 };
 
 /// Removals may exceed each buffer limit by this fraction. A sender repeats a refused append, but
@@ -122,6 +123,9 @@ pub struct TieredStore {
     imports: Imports,
     repairs: Repairs,
     is_building_filter: bool,
+    is_growing_reserve: bool,
+    /// The last flush found the disk full.
+    has_flush_failed: bool,
     /// Set while jobs pause because one found the disk full.
     retry_time: Option<Duration>,
     failure: Option<String>,
@@ -164,19 +168,24 @@ impl TieredStore {
         position
     }
 
-    /// Checks that the planned update fits the disk and the buffers. Removals need no disk space,
-    /// because they are what frees it. A record may use their reserves, and needs space for each
+    /// Checks that the planned update fits the disk and the buffers. Removals may use the reserve
+    /// file, because they free space. A record may use their reserves, and needs space for each
     /// whole cell's worth of its value.
     fn admit_update(
         &mut self,
         mailbox_id: &MailboxId,
         record_bytes: usize,
+        space_class: SpaceClass,
     ) -> Result<(), StoreError> {
         self.check_writable(mailbox_id)?;
         let append_count = u64::from(self.plan.inserted_mask.count_ones());
         let record_cells = (record_bytes / CELL_BYTES) as u64;
         let needs_space = append_count + record_cells > 0;
-        if needs_space && (self.retry_time.is_some() || self.log_progress.is_disk_full) {
+        let has_job_failed = self.retry_time.is_some() || self.has_flush_failed;
+        let is_blocked = self.log_progress.is_disk_full
+            || (has_job_failed && space_class != SpaceClass::Delivery);
+        let is_deferrable = !self.plan.is_empty() && space_class != SpaceClass::Delivery;
+        if (needs_space && is_blocked) || !self.space.can_log_update(is_deferrable) {
             return Err(StoreError::DiskFull);
         }
         let is_full = |used_bytes: u64, limit_bytes: u64| {
@@ -197,10 +206,12 @@ impl TieredStore {
             && !self.space.allocate_cells(
                 append_count + record_cells,
                 self.plan.removed_count + record_cells,
+                space_class,
             )
         {
             return Err(StoreError::DiskFull);
         }
+        self.space.record_removals(self.plan.removed_count);
         Ok(())
     }
 
@@ -232,7 +243,8 @@ impl TieredStore {
             if matches!(self.phase, Phase::Idle) {
                 return self.measure_space();
             }
-            if self.retry_time.is_some() || self.log_progress.is_disk_full {
+            if self.retry_time.is_some() || self.has_flush_failed || self.log_progress.is_disk_full
+            {
                 return Err(StoreError::DiskFull);
             }
             self.executor.wait_for_tasks();
@@ -257,7 +269,7 @@ impl Store for TieredStore {
             let record_bytes = record_change
                 .as_ref()
                 .map(|change| change.record.value.len());
-            self.admit_update(mailbox_id, record_bytes.unwrap_or(0))?;
+            self.admit_update(mailbox_id, record_bytes.unwrap_or(0), update.space_class)?;
             let plan = &self.plan;
             self.log.append_record(|output| {
                 encode_update(

@@ -20,6 +20,7 @@ use super::manifest::Manifest;
 use super::merges::Merges;
 use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch, rewrite_last_frame};
 use super::repairs::Repairs;
+use super::reserve_file::{ReserveFile, VOLUME_DIVISOR};
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
 use super::salvage::salvage_store;
@@ -51,11 +52,14 @@ impl TieredStore {
         directory: &Path,
         config: StoreConfig,
         storage_key: StorageKey,
-        options: StoreOptions,
+        mut options: StoreOptions,
         notifier: Notifier,
     ) -> Result<Self, StoreError> {
+        let file_system = DiskFileSystem::open_exclusive(directory)?;
+        let max_reserve_bytes = file_system.get_total_bytes()? / VOLUME_DIVISOR;
+        options.reserve_file_bytes = options.reserve_file_bytes.min(max_reserve_bytes);
         let environment = Environment {
-            file_system: Arc::new(DiskFileSystem::open_exclusive(directory)?),
+            file_system: Arc::new(file_system),
             executor: Box::new(ThreadExecutor::start(&notifier, options.commit_interval)?),
             seed: rand::random(),
             start_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
@@ -77,8 +81,10 @@ impl TieredStore {
             start_time,
         } = environment;
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let reserve_file = ReserveFile::new(file_system, options.reserve_file_bytes);
         let context = Arc::new(Context {
-            file_system,
+            file_system: reserve_file.wrap_file_system(),
+            reserve_file,
             config,
             storage_key: storage_key.clone(),
             hasher: KeyHasher::generate(config.digest_key, &mut rng),
@@ -88,6 +94,7 @@ impl TieredStore {
             flush_lock: Mutex::default(),
         });
         let mut manifest = load_manifest(&context, &mut rng)?;
+        context.reserve_file.open_and_grow()?;
         let mut repairs = Repairs::default();
         repairs.fault_count += u64::from(Manifest::restore_copy(&*context.file_system)?);
         let (mut state, files, tail) = match load_contents(&context, &manifest, &options) {
@@ -147,6 +154,8 @@ impl TieredStore {
             imports: Imports::default(),
             repairs,
             is_building_filter: false,
+            is_growing_reserve: false,
+            has_flush_failed: false,
             retry_time: None,
             failure: None,
         };

@@ -33,6 +33,9 @@ pub struct StoreOptions {
     /// No replica can replace lost data, so a repair that would lose any fails with
     /// [`crate::StoreError::Corrupt`] and deletes nothing.
     pub is_only_replica: bool,
+    /// Most disk space that is allocated in advance, so that removals and deliveries continue after
+    /// another program has filled the disk. It is zero by default, and at most 1/64 of the volume.
+    pub reserve_file_bytes: u64,
 }
 
 impl StoreOptions {
@@ -62,6 +65,7 @@ impl Default for StoreOptions {
             slice_bytes: 1 << 30,
             commit_interval: Duration::ZERO,
             is_only_replica: false,
+            reserve_file_bytes: 0,
         }
     }
 }

@@ -8,13 +8,29 @@ use std::sync::atomic::Ordering;
 use super::context::Context;
 use super::log::Log;
 use super::policy::SpacePressure;
+use super::reserve_file::LOG_SHARE_DIVISOR;
 use super::run::format::{BODY_BYTES, ENTRY_BYTES};
 use super::shard::Shard;
 use super::state::State;
+use crate::SpaceClass;
 
 /// The margin for removals and manifests is this fraction of the disk, up to the maximum.
 const MARGIN_DIVISOR: u64 = 16;
 const MAX_MARGIN_BYTES: u64 = 64 << 20;
+
+/// The reserve file counts toward the margin up to this fraction, so that creating it on a full disk
+/// takes nothing from repair and reserved writes.
+const RESERVE_MARGIN_DIVISOR: u64 = 4;
+
+/// Sixteenths of the reserve file's size that must be left for any update or merge. Below that are the
+/// log's share, and space for the checkpoints that empty the log.
+const MIN_UPDATE_SIXTEENTHS: u64 = 5;
+
+/// The same for a removal, whose tombstones must leave space for deliveries and merges.
+const MIN_REMOVAL_SIXTEENTHS: u64 = 11;
+
+/// Sixteenths of the reserve file's size that deliveries may use on a full disk, until cells are removed.
+const MAX_DELIVERY_SIXTEENTHS: u64 = 4;
 
 /// A cell is written to the log and then to a run.
 const APPEND_BYTES: u64 = 2 * (BODY_BYTES + ENTRY_BYTES) as u64;
@@ -25,6 +41,13 @@ pub(super) struct DiskSpace {
     pub used_bytes: u64,
     pub log_bytes: u64,
     pub free_bytes: u64,
+    /// `free_bytes` and the length of the reserve file.
+    usable_bytes: u64,
+    max_reserve_bytes: u64,
+    /// The part of `margin_bytes` that is in the reserve file.
+    allocated_margin_bytes: u64,
+    /// Cells that only [`SpaceClass::Delivery`] has admitted, less the cells removed since.
+    delivery_bytes: u64,
     /// Size of the files that hold several runs, including their runs that are already merged.
     pub shared_file_bytes: u64,
     /// Space to flush the memory tier and to merge the layers of any shard.
@@ -36,6 +59,7 @@ impl DiskSpace {
     /// `memory_bytes` is the size of the memory tier, which bounds what a flush writes.
     /// `import_bytes` is what imports have accepted, and no layer holds yet.
     pub fn measure_disk(
+        &self,
         context: &Context,
         state: &State,
         log: &Log,
@@ -87,21 +111,62 @@ impl DiskSpace {
             .run_file_bytes
             .load(Ordering::Relaxed)
             .saturating_sub(run_bytes);
+        let reserve_file = &context.reserve_file;
+        let usable_bytes = free_bytes.saturating_add(reserve_file.get_length());
+        let margin_bytes =
+            (used_bytes.saturating_add(usable_bytes) / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES);
         Ok(Self {
             used_bytes,
             log_bytes,
             free_bytes,
+            usable_bytes,
+            max_reserve_bytes: reserve_file.get_max_length(),
+            allocated_margin_bytes: (usable_bytes - free_bytes)
+                .min(margin_bytes / RESERVE_MARGIN_DIVISOR),
+            delivery_bytes: self.delivery_bytes,
             shared_file_bytes,
             working_bytes: reserved_bytes.saturating_sub(transient_bytes),
-            margin_bytes: (used_bytes.saturating_add(free_bytes) / MARGIN_DIVISOR)
-                .min(MAX_MARGIN_BYTES),
+            margin_bytes,
         })
     }
 
     /// Returns the bytes that appends may still use.
     pub fn get_available_bytes(&self) -> u64 {
-        self.free_bytes
-            .saturating_sub(self.working_bytes + self.margin_bytes)
+        self.count_bytes_above(self.margin_bytes)
+    }
+
+    /// `margin_bytes` is at least half of the margin.
+    fn count_bytes_above(&self, margin_bytes: u64) -> u64 {
+        (self.free_bytes)
+            .saturating_sub(self.working_bytes + margin_bytes - self.allocated_margin_bytes)
+    }
+
+    fn count_reserve_bytes(&self, sixteenths: u64) -> u64 {
+        self.max_reserve_bytes / 16 * sixteenths
+    }
+
+    /// Returns the bytes that a flush may write.
+    pub fn get_flushable_bytes(&self) -> u64 {
+        (self.usable_bytes).saturating_sub(self.max_reserve_bytes / LOG_SHARE_DIVISOR)
+    }
+
+    /// Returns the bytes that a merge may write.
+    pub fn get_mergeable_bytes(&self) -> u64 {
+        (self.usable_bytes).saturating_sub(self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS))
+    }
+
+    /// Returns whether the reserve file admits an update. One that the log cannot commit would delay
+    /// every later vote. `is_deferrable` means that no delivery depends on it.
+    pub fn can_log_update(&self, is_deferrable: bool) -> bool {
+        self.usable_bytes
+            >= match is_deferrable {
+                true => self.count_reserve_bytes(MIN_REMOVAL_SIXTEENTHS) - self.delivery_bytes,
+                false => self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS),
+            }
+    }
+
+    pub fn record_removals(&mut self, removed_count: u64) {
+        self.delivery_bytes = (self.delivery_bytes).saturating_sub(removed_count * APPEND_BYTES);
     }
 
     /// Returns whether the store should free space as soon as it can.
@@ -121,18 +186,32 @@ impl DiskSpace {
 
     /// Accounts for an update that appends `append_count` cells, unless they do not fit. An update
     /// that removes as many may use half of the margin, because release depends on such updates.
-    pub fn allocate_cells(&mut self, append_count: u64, removed_count: u64) -> bool {
-        let margin_bytes = if append_count > removed_count {
-            self.margin_bytes
-        } else {
-            self.margin_bytes / 2
+    pub fn allocate_cells(
+        &mut self,
+        append_count: u64,
+        removed_count: u64,
+        class: SpaceClass,
+    ) -> bool {
+        let margin_bytes = match class {
+            _ if append_count <= removed_count => self.margin_bytes / 2,
+            SpaceClass::Normal => self.margin_bytes,
+            SpaceClass::Repair => self.margin_bytes / 4 * 3,
+            SpaceClass::Reserved | SpaceClass::Delivery => self.margin_bytes / 8 * 5,
         };
         let byte_count = append_count * APPEND_BYTES;
-        let has_room = self.free_bytes >= self.working_bytes + margin_bytes + byte_count;
-        if has_room {
-            self.free_bytes -= byte_count;
+        if byte_count > self.count_bytes_above(margin_bytes) {
+            let max_delivery_bytes = self.count_reserve_bytes(MAX_DELIVERY_SIXTEENTHS);
+            if class != SpaceClass::Delivery
+                || byte_count > self.get_mergeable_bytes()
+                || self.delivery_bytes + byte_count > max_delivery_bytes
+            {
+                return false;
+            }
+            self.delivery_bytes += byte_count;
         }
-        has_room
+        self.free_bytes = self.free_bytes.saturating_sub(byte_count);
+        self.usable_bytes -= byte_count;
+        true
     }
 }
 

@@ -140,6 +140,7 @@ impl Operation {
                     append,
                     remove,
                     max_cell_count: *max_cell_count,
+                    space_class: Default::default(),
                     record: record.as_ref(),
                 };
                 return match store.apply_update(update) {

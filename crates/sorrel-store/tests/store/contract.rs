@@ -174,6 +174,7 @@ fn limit_applies_to_net_growth(mut fixture: impl Fixture) {
         append: &cells[3..],
         remove: &[cells[0].id],
         max_cell_count: 2,
+        space_class: Default::default(),
         record: None,
     };
     let error = store.apply_update(growth).unwrap_err();

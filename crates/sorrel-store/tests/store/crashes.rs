@@ -13,9 +13,10 @@ use crate::simulation::Simulation;
 #[test]
 fn keeps_a_prefix_with_every_confirmed_mutation_under_random_faults() {
     let seed_count = std::env::var("SORREL_STORE_SEEDS").map_or(24, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        println!("seed={seed}");
-        let mut simulation = Simulation::from_seed(seed);
+    let reserve_runs = (0..seed_count / 2).map(|seed| (seed, 256 << 10));
+    for (seed, reserve_file_bytes) in (0..seed_count).map(|seed| (seed, 0)).chain(reserve_runs) {
+        println!("seed={seed} reserve_file_bytes={reserve_file_bytes}");
+        let mut simulation = Simulation::with_reserve_file(seed, reserve_file_bytes);
         for _ in 0..12 {
             let (rng, disk) = (&mut simulation.rng, simulation.node.disk.clone());
             let capacity_bytes = disk.get_used_bytes() + rng.random_range(0..1 << 20);

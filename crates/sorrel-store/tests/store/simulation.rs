@@ -24,10 +24,15 @@ pub struct Simulation {
 
 impl Simulation {
     pub fn from_seed(seed: u64) -> Self {
+        Self::with_reserve_file(seed, 0)
+    }
+
+    pub fn with_reserve_file(seed: u64, reserve_file_bytes: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let filter_bytes = [0, 1 << 10, 1 << 20][rng.random_range(0..3)];
         let options = StoreOptions {
             filter_bytes,
+            reserve_file_bytes,
             slice_bytes: [4 << 10, 64 << 10, 1 << 20][rng.random_range(0..3)],
             ..create_small_options()
         };

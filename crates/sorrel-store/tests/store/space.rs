@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sorrel_store::executor::TaskQueue;
-use sorrel_store::{ShardId, Store, StoreError, StoreOptions, Update};
+use sorrel_store::{ShardId, SpaceClass, Store, StoreError, StoreOptions, Update};
 
 use crate::common::{create_cell, create_mailbox_id};
 use crate::node::{Node, create_small_options};
@@ -103,6 +103,162 @@ fn disk_filled_by_another_program_delays_confirmation_and_loses_nothing() {
     )
     .unwrap();
     assert_eq!(node.append_cells(0, 0..11).unwrap().inserted_mask, 1 << 10);
+}
+
+const RESERVE_FILE_BYTES: u64 = 1 << 20;
+
+fn create_reserve_options() -> StoreOptions {
+    StoreOptions {
+        reserve_file_bytes: RESERVE_FILE_BYTES,
+        ..StoreOptions::default()
+    }
+}
+
+fn get_reserve_length(node: &Node) -> u64 {
+    node.disk.read_files()["reserve"].len() as u64
+}
+
+fn assert_log_commits(node: &mut Node) {
+    let value = node.now.as_secs().to_le_bytes();
+    let position = node.store.set_metadata(b"key", Some(&value)).unwrap();
+    node.run_seconds(1);
+    assert_eq!(node.store.poll_durable_position().unwrap(), position);
+}
+
+/// Returns a node with 16 cells in each of 32 mailboxes, and an empty log on a disk without space.
+fn create_node_on_filled_disk(options: StoreOptions) -> Node {
+    let mut node = Node::create(options);
+    for index in 0..32 {
+        node.append_cells(index, 0..16).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    // The first shortage starts merges, which free some space.
+    for _ in 0..3 {
+        node.disk.set_capacity(Some(node.disk.get_used_bytes()));
+        node.run_seconds(2);
+    }
+    node
+}
+
+/// Appends cells of `space_class` until one is refused, and returns the number of the others.
+fn append_until_refused(node: &mut Node, space_class: SpaceClass) -> usize {
+    let mailbox_id = create_mailbox_id(100 + space_class as u32);
+    let is_admitted = |index: &u32| {
+        let result = node.store.apply_update(Update {
+            space_class,
+            ..Update::from_appends(mailbox_id, &[create_cell(*index)])
+        });
+        result.is_ok()
+    };
+    (0..).take_while(is_admitted).count()
+}
+
+#[test]
+fn each_space_class_is_admitted_after_the_previous_one_is_refused() {
+    use SpaceClass::{Delivery, Normal, Repair, Reserved};
+    let mut node = Node::create(create_reserve_options());
+    node.disk.set_capacity(Some(4 << 20));
+    node.run_seconds(1);
+    for space_class in [Normal, Repair, Reserved, Delivery] {
+        assert!(
+            append_until_refused(&mut node, space_class) > 0,
+            "{space_class:?}"
+        );
+    }
+}
+
+#[test]
+fn reserve_file_admits_deliveries_and_frees_space_on_a_filled_disk() {
+    let mut node = create_node_on_filled_disk(create_reserve_options());
+    assert_eq!(append_until_refused(&mut node, SpaceClass::Reserved), 0);
+    assert!(append_until_refused(&mut node, SpaceClass::Delivery) >= 64);
+    for index in 0..32 {
+        node.remove_cells(index, 0..16).unwrap();
+    }
+    node.run_seconds(10);
+    let expected_position = node.store.get_applied_position();
+    assert_eq!(
+        node.store.poll_durable_position().unwrap(),
+        expected_position
+    );
+    assert_eq!(get_reserve_length(&node), RESERVE_FILE_BYTES);
+    assert!(append_until_refused(&mut node, SpaceClass::Normal) > 0);
+}
+
+/// Stores tombstones that free nothing until the store refuses them.
+fn remove_until_refused(node: &mut Node) {
+    let error = (1000..2000).find_map(|index| {
+        node.run_seconds(1);
+        node.remove_cells(index, 0..500).err()
+    });
+    assert!(matches!(error, Some(StoreError::DiskFull)), "{error:?}");
+}
+
+#[test]
+fn removals_leave_part_of_the_reserve_file_for_deliveries_and_the_log() {
+    let mut node = create_node_on_filled_disk(create_reserve_options());
+    remove_until_refused(&mut node);
+    assert!(append_until_refused(&mut node, SpaceClass::Delivery) >= 64);
+    // Their frames exceed the reserve file, so checkpoints must continue.
+    (0..200).for_each(|_| assert_log_commits(&mut node));
+}
+
+#[test]
+fn restart_keeps_the_shares_of_the_reserve_file() {
+    let mut node = create_node_on_filled_disk(create_reserve_options());
+    for seed in 1..5 {
+        remove_until_refused(&mut node);
+        assert!(get_reserve_length(&node) > RESERVE_FILE_BYTES / 2);
+        node = Node::open(node.disk.clone(), create_reserve_options(), seed).unwrap();
+    }
+}
+
+#[test]
+fn reserve_file_grows_when_another_program_frees_space() {
+    let disk = create_node_on_filled_disk(StoreOptions::default()).disk;
+    let mut node = Node::open(disk, create_reserve_options(), 1).unwrap();
+    node.run_seconds(30);
+    let error = node.remove_cells(0, 0..1).unwrap_err();
+    assert!(matches!(error, StoreError::DiskFull), "{error:?}");
+
+    node.disk.set_capacity(Some(64 << 20));
+    node.run_seconds(2);
+    assert_eq!(get_reserve_length(&node), RESERVE_FILE_BYTES);
+    node.remove_cells(0, 0..1).unwrap();
+}
+
+#[test]
+fn full_store_gets_a_whole_reserve_file_and_still_admits_repair() {
+    let mut node = Node::create(StoreOptions::default());
+    node.disk.set_capacity(Some(4 << 20));
+    for index in 0..200 {
+        node.run_seconds(1);
+        node.append_cells(index, 0..32).ok();
+    }
+    node.run_seconds(30);
+    assert!(node.append_cells(200, 0..32).is_err());
+
+    let options = StoreOptions {
+        reserve_file_bytes: 64 << 10,
+        ..StoreOptions::default()
+    };
+    let mut node = Node::open(node.disk.clone(), options, 1).unwrap();
+    assert_eq!(get_reserve_length(&node), options.reserve_file_bytes);
+    assert!(append_until_refused(&mut node, SpaceClass::Repair) >= 16);
+}
+
+#[test]
+fn deliveries_continue_while_a_flush_exceeds_the_reserve_file() {
+    let mut node = Node::create(create_reserve_options());
+    for index in 0..32 {
+        node.append_cells(index, 0..64).unwrap();
+    }
+    node.run_seconds(1);
+    node.disk.set_capacity(Some(node.disk.get_used_bytes()));
+    node.run_seconds(15);
+    assert!(append_until_refused(&mut node, SpaceClass::Delivery) >= 64);
+    node.remove_cells(0, 0..64).unwrap();
+    assert_log_commits(&mut node);
 }
 
 #[test]

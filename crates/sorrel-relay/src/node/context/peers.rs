@@ -46,6 +46,8 @@ pub struct Peer {
     /// The current link has shown that no map makes the peer delete the last copy of a cell.
     pub is_map_safe: bool,
     pub space_level: SpaceLevel,
+    /// Its cells in the shards of which both nodes are replicas, at its last heartbeat.
+    pub shared_cell_count: u64,
     pub contact: Contact,
     pub probes: LinkProbes,
     link: Link,
@@ -115,6 +117,10 @@ impl Peers {
     pub fn find_space_level(&self, node_id: NodeId) -> Option<SpaceLevel> {
         let peer = self.peers.get(&node_id)?;
         peer.live_since.map(|_| peer.space_level)
+    }
+
+    pub fn get_shared_cell_count(&self, node_id: NodeId) -> u64 {
+        (self.peers.get(&node_id)).map_or(0, |peer| peer.shared_cell_count)
     }
 
     pub fn count_open_links(&self) -> usize {

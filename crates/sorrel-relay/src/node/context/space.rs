@@ -5,6 +5,7 @@
 //! mailboxes, which are those whose owners are online.
 
 use sorrel_store::{ShardId, Usage};
+use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 
 use super::Context;
@@ -12,6 +13,13 @@ use crate::message::SpaceLevel;
 
 const WATERMARK_PERCENT: u8 = 80;
 const CRITICAL_PERCENT: u8 = 90;
+
+/// Repair may exceed `capacity_cells`, because reserved writes do, and because the other replicas
+/// accept appends while a full one restarts.
+const MAX_REPAIR_PERCENT: u128 = 110;
+
+/// A node at the critical level has space to catch up if it lacks at most this fraction of its cells.
+const MISSING_CELLS_DIVISOR: u64 = 5;
 
 /// Cells up to which a mailbox grows above the watermark: any one request fits an empty mailbox.
 const RESERVE_MAILBOX_CELLS: u64 = MAX_BATCH_CELLS as u64;
@@ -51,6 +59,13 @@ impl Space {
         self.used_percent
     }
 
+    /// Returns whether `capacity_cells` admits repair. The store enforces the limit of the disk.
+    fn has_repair_capacity(&self) -> bool {
+        self.capacity_cells.is_none_or(|capacity| {
+            u128::from(self.cell_count) * 100 < u128::from(capacity) * MAX_REPAIR_PERCENT
+        })
+    }
+
     pub fn record_usage(&mut self, usage: Usage) {
         let total_bytes = usage.disk_bytes.saturating_add(usage.available_bytes);
         self.disk_percent = compute_percent(usage.disk_bytes, total_bytes);
@@ -67,6 +82,23 @@ impl Space {
 }
 
 impl Context {
+    /// Returns whether to store more cells from `source_id`. A node that is too small to catch up keeps
+    /// its reserve, or it would make shards refuse appends that their other replicas have space for.
+    pub fn has_repair_space(&self, source_id: NodeId) -> bool {
+        let can_catch_up = || {
+            let own_count = self.summarize_shared_shards(source_id).cell_count;
+            (self.peers.get_shared_cell_count(source_id)).saturating_sub(own_count)
+                <= self.space.cell_count / MISSING_CELLS_DIVISOR
+        };
+        match self.peers.find_space_level(source_id) {
+            _ if self.space.get_level() < SpaceLevel::Critical => true,
+            // It has stored these cells beyond its own capacity.
+            Some(SpaceLevel::Full) => true,
+            Some(SpaceLevel::Critical) => self.space.has_repair_capacity(),
+            _ => self.space.has_repair_capacity() && can_catch_up(),
+        }
+    }
+
     /// Returns the level of the fullest live replica. If the others kept accepting cells that one
     /// refuses, repair would fill its disk.
     pub fn get_shard_space_level(&self, shard: ShardId) -> SpaceLevel {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use sorrel_store::{CellKey, ImportState, ShardId, ShardPage, StoreError, Update};
+use sorrel_store::{CellKey, ImportState, ShardId, ShardPage, SpaceClass, StoreError, Update};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 use sorrel_wire::{CELL_BYTES, Cell, CellId, MailboxId};
@@ -359,10 +359,20 @@ pub fn build_page_query(first_key: CellKey) -> SyncQuery {
 impl PullOutcome {
     fn has_space(&self, context: &Context) -> bool {
         match self.purpose {
+            _ if self.result == PullResult::OutOfSpace => false,
             // The subscriber is about to ack these cells, and a full node must still serve reads.
-            Purpose::Subscription(..) if self.fetched_count < MAX_BATCH_CELLS as u64 => true,
+            _ if self.get_space_class() == SpaceClass::Delivery => true,
             Purpose::Copy => context.space.get_level() < SpaceLevel::AboveWatermark,
-            _ => context.space.get_level() < SpaceLevel::Critical,
+            _ => context.has_repair_space(self.peer_id),
+        }
+    }
+
+    fn get_space_class(&self) -> SpaceClass {
+        match self.purpose {
+            Purpose::Subscription(..) if self.fetched_count < MAX_BATCH_CELLS as u64 => {
+                SpaceClass::Delivery
+            }
+            _ => SpaceClass::Repair,
         }
     }
 }
@@ -503,9 +513,17 @@ impl Pull {
         }
         let update = Update {
             remove: removed,
+            space_class: self.outcome.get_space_class(),
             ..Update::from_appends(mailbox_id, cells)
         };
-        subscriptions.apply_update(context, update)?;
+        match subscriptions.apply_update(context, update) {
+            // The removals free space, so they must not fail with the cells.
+            Err(StoreError::DiskFull) if !cells.is_empty() => {
+                self.outcome.result = PullResult::OutOfSpace;
+                return self.store_cells(context, subscriptions, mailbox_id, &[], removed);
+            }
+            result => result?,
+        };
         self.outcome.fetched_count += cells.len() as u64;
         *match self.outcome.purpose {
             Purpose::Copy | Purpose::Join => &mut context.counters.transferred_cells,

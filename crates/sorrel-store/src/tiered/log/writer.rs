@@ -159,7 +159,7 @@ impl LogWriter {
             let zero_bytes = (end as usize / 4)
                 .next_multiple_of(BLOCK_BYTES)
                 .min(MAX_PREALLOCATION_BYTES);
-            self.file_bytes = match file.write_all_at(self.zeros.get_slice(zero_bytes), end) {
+            self.file_bytes = match file.write_padding_at(self.zeros.get_slice(zero_bytes), end) {
                 Err(error) if is_disk_full(&error) => end,
                 result => result.map(|()| end + zero_bytes as u64)?,
             };

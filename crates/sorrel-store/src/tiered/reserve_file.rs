@@ -1,0 +1,213 @@
+//! Disk space that another program cannot take: an allocated file without contents.
+//!
+//! A write of the store that finds the disk full shrinks the file and is repeated. Space that the
+//! store frees returns to the file first.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use super::log;
+use crate::executor::lock_mutex;
+use crate::fs::{Access, File, FileSystem, is_disk_full};
+
+const FILE_NAME: &str = "reserve";
+
+/// The file takes at most this fraction of its volume, which is a quarter of a store's margin there.
+pub(super) const VOLUME_DIVISOR: u64 = 64;
+
+/// This fraction of the file is for the log alone, because every vote waits for its commits.
+pub(super) const LOG_SHARE_DIVISOR: u64 = 4;
+
+/// Released in addition to the size of a write, for the file system's metadata.
+const RELEASE_OVERHEAD_BYTES: u64 = 16 << 10;
+
+pub(super) struct ReserveFile {
+    file_system: Arc<dyn FileSystem>,
+    max_bytes: u64,
+    /// `None` until [`Self::open_and_grow`] has succeeded. Locked while the length changes.
+    file: Mutex<Option<Arc<dyn File>>>,
+    length: AtomicU64,
+}
+
+/// A file system or a file whose writes may use a [`ReserveFile`].
+struct WithReserve<T: ?Sized> {
+    inner: Arc<T>,
+    reserve: Arc<ReserveFile>,
+    is_log: bool,
+}
+
+impl ReserveFile {
+    pub fn new(file_system: Arc<dyn FileSystem>, max_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            file_system,
+            max_bytes,
+            file: Mutex::default(),
+            length: AtomicU64::new(0),
+        })
+    }
+
+    /// Returns the file system through which the store must write.
+    pub fn wrap_file_system(self: &Arc<Self>) -> Arc<dyn FileSystem> {
+        Arc::new(WithReserve {
+            inner: self.file_system.clone(),
+            reserve: self.clone(),
+            is_log: false,
+        })
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.length.load(Ordering::Relaxed)
+    }
+
+    pub fn get_max_length(&self) -> u64 {
+        self.max_bytes
+    }
+
+    /// Grows the file toward `max_bytes`, as far as the disk has space.
+    pub fn open_and_grow(&self) -> io::Result<()> {
+        if self.get_length() >= self.max_bytes {
+            return Ok(());
+        }
+        match self.grow_file(&mut lock_mutex(&self.file)) {
+            Err(error) if is_disk_full(&error) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn grow_file(&self, file: &mut Option<Arc<dyn File>>) -> io::Result<()> {
+        let file = match file {
+            Some(file) => file,
+            None => file.insert(self.open_or_create_file()?),
+        };
+        let length = file.get_length()?;
+        self.length.store(length, Ordering::Relaxed);
+        let max_length = length.saturating_add(self.file_system.get_available_bytes()?);
+        let new_length = self.max_bytes.min(max_length);
+        if new_length > length {
+            file.allocate_range(length..new_length)?;
+            self.length.store(new_length, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn open_or_create_file(&self) -> io::Result<Arc<dyn File>> {
+        match self.file_system.open_file(FILE_NAME, Access::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.file_system.create_file(FILE_NAME)
+            }
+            result => result,
+        }
+    }
+
+    /// Frees space for a write of `byte_count` bytes. Returns false if there is none to free.
+    fn release_bytes(&self, byte_count: u64, is_log: bool) -> io::Result<bool> {
+        let file = lock_mutex(&self.file);
+        let length = self.get_length();
+        let min_length = u64::from(!is_log) * self.max_bytes / LOG_SHARE_DIVISOR;
+        let Some(file) = file.as_ref().filter(|_| length > min_length) else {
+            return Ok(false);
+        };
+        let new_length = min_length.max(length.saturating_sub(byte_count + RELEASE_OVERHEAD_BYTES));
+        file.set_length(new_length)?;
+        self.length.store(new_length, Ordering::Relaxed);
+        // A journaling file system reuses the blocks only once the truncation is durable.
+        file.sync_data().map(|()| true)
+    }
+
+    fn retry_write<T>(
+        &self,
+        byte_count: usize,
+        is_log: bool,
+        write: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            let result = write();
+            if !result.as_ref().is_err_and(is_disk_full)
+                || !self.release_bytes(byte_count as u64, is_log)?
+            {
+                return result;
+            }
+        }
+    }
+}
+
+impl WithReserve<dyn FileSystem> {
+    fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(WithReserve {
+            inner: file,
+            reserve: self.reserve.clone(),
+            is_log: log::FILE_NAMES.contains(&name),
+        })
+    }
+}
+
+impl FileSystem for WithReserve<dyn FileSystem> {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = (self.reserve).retry_write(0, self.is_log, || self.inner.create_file(name))?;
+        Ok(self.wrap_file(name, file))
+    }
+
+    fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let file = self.inner.open_file(name, access)?;
+        Ok(match access {
+            Access::Direct => self.wrap_file(name, file),
+            Access::Read | Access::DirectRead => file,
+        })
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        (self.reserve).retry_write(0, self.is_log, || self.inner.rename_file(name, new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.inner.get_available_bytes()
+    }
+}
+
+impl File for WithReserve<dyn File> {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.inner.read_exact_at(buffer, offset)
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        self.inner.read_cached_at(buffer, offset)
+    }
+
+    fn start_readahead(&self, range: std::ops::Range<u64>) {
+        self.inner.start_readahead(range);
+    }
+
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        let write = || self.inner.write_all_at(buffer, offset);
+        self.reserve.retry_write(buffer.len(), self.is_log, write)
+    }
+
+    fn write_padding_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        self.inner.write_padding_at(buffer, offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.inner.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.inner.set_length(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.inner.sync_data()
+    }
+}
