@@ -29,6 +29,7 @@ def prepare_namespaces(directory: Path) -> None:
         "link set lo up",
         f"address add {ROUTER_ADDRESS}/32 dev lo",
     )
+    mount_volume(Path("/dev/shm"), "10%")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     mount_volume(directory, "50%")
 

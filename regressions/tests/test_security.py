@@ -5,27 +5,56 @@ import signal
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Device, Session, create_group
-from harness.processes import MIB, wait_until
+from harness.devices import Device, Session, create_group, create_groups
+from harness.processes import MIB, require_condition, wait_until
 
 
-@pytest.mark.known_issue("18.2")
-def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
+def start_limited_cluster(root):
     cluster = Cluster(root)
     cluster.set_option(cluster.gateways, "address_bytes", "4MiB")
     cluster.set_option(cluster.gateways, "address_bytes_per_s", "1KiB")
-    phone, _ = create_group(cluster.start_all(), "phone laptop")
-    session = Session(phone)
-    key = session.send_blob(os.urandom(5 * MIB))
+    return cluster.start_all()
+
+
+def exhaust_budget(device):
+    session = Session(device)
+    session.send_blob(os.urandom(5 * MIB))
     session.require_event("refused", reason="address_limit")
     session.kill_process()
+
+
+def wait_for_upload(session):
+    """Returns whether the blob is `sent` by 10 s after its first refusal."""
+    require_condition(
+        lambda: session.list_events("sent") or session.list_events("refused"),
+        "the blob is neither sent nor refused",
+    )
+    return session.wait_for_event("sent", 10)
+
+
+def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
+    cluster = start_limited_cluster(root)
+    phone, _ = create_group(cluster, "phone laptop")
+    exhaust_budget(phone)
 
     if has_trigger:
         cluster.stop_processes("gateway-0")
         cluster.start_processes("gateway-0")
         cluster.wait_until_healthy()
 
-    assert not Session(phone).wait_for_event("sent", 240 if has_trigger else 10, key=key)
+    assert not wait_for_upload(Session(phone))
+
+
+@pytest.mark.known_issue("18.2")
+def test_client_does_not_exhaust_the_budget_of_a_shared_address(root, has_trigger):
+    cluster = start_limited_cluster(root)
+    (phone, _), (stranger, _) = create_groups(cluster, 2)
+    if has_trigger:
+        exhaust_budget(stranger)
+    session = Session(phone)
+    session.send_blob(os.urandom(2 * MIB))
+
+    assert wait_for_upload(session)
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

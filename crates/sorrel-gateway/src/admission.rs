@@ -7,13 +7,14 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ipnet::IpNet;
 use tokio::time::{sleep_until, timeout};
 
 use crate::admission_rate::{AdmissionRate, AnswerTotals};
 use crate::budget::{AddressBudget, Budget};
+use crate::budget_file::BudgetFile;
 use crate::config::Limits;
 use crate::token_bucket::TokenBucket;
 
@@ -73,6 +74,7 @@ struct State {
     connection_count: usize,
     /// An entry lasts while it has connections or one of its buckets is not full.
     networks: HashMap<IpAddr, Network>,
+    budget_file: Option<Arc<BudgetFile>>,
 }
 
 struct Network {
@@ -98,11 +100,18 @@ impl Admission {
             last_retry_at: now,
             connection_count: 0,
             networks: HashMap::new(),
+            budget_file: None,
         };
         Self {
             state: Arc::new(Mutex::new(state)),
             queue: Arc::default(),
         }
+    }
+
+    /// Makes the address budgets outlast the process.
+    pub fn with_budget_file(self, file: BudgetFile) -> Self {
+        self.lock_state().budget_file = Some(Arc::new(file));
+        self
     }
 
     /// Admits a connection from `address` to the queue for handshakes.
@@ -147,8 +156,11 @@ impl Admission {
 
     /// Forgets the addresses that no limit applies to any more.
     pub fn expire_addresses(&self, now: Instant) {
-        let networks = &mut self.lock_state().networks;
-        networks.retain(|_, network| {
+        let mut state = self.lock_state();
+        if let Some(file) = &state.budget_file {
+            file.expire_entries(SystemTime::now());
+        }
+        state.networks.retain(|_, network| {
             network.connection_count > 0
                 || !network.bucket.is_full(now)
                 || !network.budget.is_full(now)
@@ -171,10 +183,16 @@ impl Rejection {
 impl State {
     fn charge_network(&mut self, network: IpAddr, now: Instant) -> Result<(), Rejection> {
         let rate_per_s = f64::from(self.limits.address_connections_per_s.get());
-        let entry = self.networks.entry(network).or_insert_with(|| Network {
-            connection_count: 0,
-            bucket: TokenBucket::new(rate_per_s, rate_per_s * ADDRESS_BURST_S, now),
-            budget: AddressBudget::new(&self.limits, now),
+        let entry = self.networks.entry(network).or_insert_with(|| {
+            let budget = AddressBudget::new(&self.limits, now);
+            if let Some(file) = &self.budget_file {
+                budget.attach_file(Arc::clone(file), network, now);
+            }
+            Network {
+                connection_count: 0,
+                bucket: TokenBucket::new(rate_per_s, rate_per_s * ADDRESS_BURST_S, now),
+                budget,
+            }
         });
         if entry.connection_count < self.limits.address_connections
             && entry.bucket.try_take(1.0, now)

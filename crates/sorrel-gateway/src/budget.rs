@@ -4,8 +4,9 @@
 //! address. A connection that sends little is therefore never paused, and may use a part of each
 //! budget that the others cannot (`journal/budgets.md`).
 
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytesize::ByteSize;
 use sorrel_wire::CellId;
@@ -13,6 +14,7 @@ use sorrel_wire::budget::{BudgetClass, compute_cost_bytes};
 use sorrel_wire::codec;
 use sorrel_wire::frame::{Failure, UpstreamBody};
 
+use crate::budget_file::BudgetFile;
 use crate::config::Limits;
 use crate::token_bucket::TokenBucket;
 
@@ -43,6 +45,10 @@ const SMALL_SENDER_BYTES_PER_S: f64 = (8 << 10) as f64;
 
 /// The part of each budget that only such connections may use.
 const SMALL_SENDER_SHARE: f64 = 1.0 / 8.0;
+
+/// The part of a budget that an address uses between two writes of the [`BudgetFile`]. A restart renews
+/// at most this much, and an address that uses less is never written.
+const UNSAVED_SHARE: f64 = 1.0 / 16.0;
 
 /// The load that an address may cause at once, as a period at its peak rate.
 const LOAD_BURST: Duration = Duration::from_millis(50);
@@ -93,6 +99,14 @@ struct AddressState {
     cell_ids: TokenBucket,
     load: TokenBucket,
     notifier: TokenBucket,
+    saved: Option<SavedBudgets>,
+}
+
+struct SavedBudgets {
+    file: Arc<BudgetFile>,
+    network: IpAddr,
+    /// What the next process would have as `data` and `reserved`.
+    buckets: [TokenBucket; 2],
 }
 
 impl Budget {
@@ -207,6 +221,7 @@ impl ConnectionState {
         if !(is_paid || address.try_pay(&charge, is_small_sender, now) || try_spend_credit()) {
             return Err(Failure::AddressLimit);
         }
+        address.save_budgets(now);
         address.load.take(load_bytes, now);
         Ok(address.load.get_overdraft_time(now) * u32::from(!is_small_sender))
     }
@@ -227,8 +242,23 @@ impl AddressBudget {
             cell_ids: TokenBucket::new(CELL_IDS_PER_S, CELL_IDS, now),
             load: TokenBucket::new(peak_rate, peak_rate * LOAD_BURST.as_secs_f64(), now),
             notifier: TokenBucket::new(NOTIFIER_REQUESTS_PER_S, NOTIFIER_REQUESTS, now),
+            saved: None,
         };
         Self(Arc::new(state.into()))
+    }
+
+    /// Deducts what `file` has for `network` from a new budget, and saves its later usage there.
+    pub fn attach_file(&self, file: Arc<BudgetFile>, network: IpAddr, now: Instant) {
+        let mut state = lock_state(&self.0);
+        if let Some([data_s, reserved_s]) = file.find_refill_times(network, SystemTime::now()) {
+            state.data.take_refill_time(data_s, now);
+            state.reserved.take_refill_time(reserved_s, now);
+        }
+        state.saved = Some(SavedBudgets {
+            file,
+            network,
+            buckets: [state.data.clone(), state.reserved.clone()],
+        });
     }
 
     /// Returns whether a new one would be the same.
@@ -243,6 +273,20 @@ impl AddressBudget {
 }
 
 impl AddressState {
+    fn save_budgets(&mut self, now: Instant) {
+        let Some(saved) = &mut self.saved else {
+            return;
+        };
+        let mut buckets = [self.data.clone(), self.reserved.clone()];
+        let mut pairs = saved.buckets.iter_mut().zip(&mut buckets);
+        if pairs.any(|(saved, bucket)| saved.get_share(now) - bucket.get_share(now) > UNSAVED_SHARE)
+        {
+            let refill_times = (buckets.each_mut()).map(|bucket| bucket.get_refill_time_s(now));
+            (saved.file).save_refill_times(saved.network, refill_times, SystemTime::now());
+            saved.buckets = buckets;
+        }
+    }
+
     fn try_pay(&mut self, charge: &Charge, is_small_sender: bool, now: Instant) -> bool {
         let (bucket, cost) = match charge.class {
             BudgetClass::Data => (&mut self.data, charge.cost_bytes as f64),

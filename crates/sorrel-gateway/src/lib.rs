@@ -8,6 +8,7 @@
 mod admission;
 mod admission_rate;
 mod budget;
+mod budget_file;
 mod config;
 mod config_check;
 mod credit_ledger;

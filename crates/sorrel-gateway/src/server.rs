@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Admission;
+use crate::budget_file::{BudgetFile, SHARED_MEMORY_DIRECTORY};
 use crate::config::{GatewayConfig, NodeAddress};
 use crate::config_check::{
     check_gateway_config, load_gateway_config, validate_config, validate_key_change,
@@ -153,6 +154,8 @@ impl Gateway {
         };
         let workers = (established_receivers.into_iter().enumerate())
             .map(|(index, established)| gateway.spawn_worker(index, context.clone(), established));
+        let secret = format!("{}{}", credentials.to_pem(), socket.local_addr()?);
+        let budget_file = BudgetFile::open(Path::new(SHARED_MEMORY_DIRECTORY), secret.as_bytes());
         let listener = Listener {
             reachability: context.reachability.subscribe(),
             workers: workers.collect::<io::Result<_>>()?,
@@ -161,7 +164,8 @@ impl Gateway {
                 config.exempt_networks.clone(),
                 worker_count,
                 Instant::now(),
-            ),
+            )
+            .with_budget_file(budget_file),
             files: Arc::new(Semaphore::new(socket_count)),
             next_worker_index: 0.into(),
             proxy_header_timeout: config.proxy_protocol.then_some(config.timeouts.handshake),

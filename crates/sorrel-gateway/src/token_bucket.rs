@@ -50,6 +50,21 @@ impl TokenBucket {
         self.get_tokens(now) >= self.capacity
     }
 
+    /// Returns the seconds until it is full.
+    pub fn get_refill_time_s(&mut self, now: Instant) -> f64 {
+        (self.capacity - self.get_tokens(now)) / self.rate_per_s
+    }
+
+    /// Takes the tokens that it gains in `time_s` seconds, up to the capacity.
+    pub fn take_refill_time(&mut self, time_s: f64, now: Instant) {
+        self.take((time_s * self.rate_per_s).min(self.capacity), now);
+    }
+
+    /// Returns the balance as a share of the capacity.
+    pub fn get_share(&mut self, now: Instant) -> f64 {
+        self.get_tokens(now) / self.capacity
+    }
+
     /// Returns the time until the balance is no longer negative.
     pub fn get_overdraft_time(&mut self, now: Instant) -> Duration {
         Duration::from_secs_f64((-self.get_tokens(now)).max(0.0) / self.rate_per_s)

@@ -1,0 +1,121 @@
+//! Keeps the usage of the busiest addresses in shared memory, so that a restart renews no budget.
+//!
+//! No disk may hold anything about an address, so a reboot does renew them. An entry has only a keyed
+//! hash of its address, and is deleted once its budgets have refilled.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, Once};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use sorrel_net::config::write_file_atomically;
+use sorrel_wire::codec;
+use sorrel_wire::keys::derive_bytes;
+
+pub(crate) const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+
+/// The seconds until the data budget and the reserved budget of an address are full.
+pub(crate) type RefillTimes = [f64; 2];
+
+/// The Unix times at which the budgets are full, by the digest of the address.
+type Entries = BTreeMap<[u8; 16], [f64; 2]>;
+
+pub(crate) struct BudgetFile {
+    path: PathBuf,
+    key: [u8; 32],
+    entries: Mutex<Entries>,
+    write_warning: Once,
+}
+
+impl BudgetFile {
+    /// Reads the file of the previous process with this `secret`. An unreadable file counts as empty.
+    pub fn open(directory: &Path, secret: &[u8]) -> Self {
+        // The label has the format's version, so each version has its own file.
+        let name: [u8; 16] = derive_bytes("budget file name 1", &[secret]);
+        let name = data_encoding::HEXLOWER.encode(&name);
+        let path = directory.join(format!("sorrel-budgets-{name}"));
+        let bytes = path.is_file().then(|| std::fs::read(&path).ok()).flatten();
+        let entries = bytes.and_then(|bytes| codec::decode(&bytes).ok());
+        Self {
+            path,
+            key: derive_bytes("budget file key", &[secret]),
+            entries: Mutex::new(entries.unwrap_or_default()),
+            write_warning: Once::new(),
+        }
+    }
+
+    pub fn find_refill_times(&self, network: IpAddr, now: SystemTime) -> Option<RefillTimes> {
+        let full_times = *self.lock_entries().get(&self.compute_digest(network))?;
+        Some(full_times.map(|time_s| (time_s - to_unix_s(now)).max(0.0)))
+    }
+
+    pub fn save_refill_times(&self, network: IpAddr, refill_times: RefillTimes, now: SystemTime) {
+        let full_times = refill_times.map(|time_s| to_unix_s(now) + time_s);
+        let mut entries = self.lock_entries();
+        entries.insert(self.compute_digest(network), full_times);
+        self.write_entries(&entries);
+    }
+
+    /// Deletes the entries whose budgets are full, and the file with the last one.
+    pub fn expire_entries(&self, now: SystemTime) {
+        let mut entries = self.lock_entries();
+        let entry_count = entries.len();
+        entries.retain(|_, full_times| full_times.iter().any(|time_s| *time_s > to_unix_s(now)));
+        if entries.len() < entry_count {
+            self.write_entries(&entries);
+        }
+    }
+
+    fn write_entries(&self, entries: &Entries) {
+        let result = match entries.is_empty() {
+            true => std::fs::remove_file(&self.path),
+            false => write_file_atomically(&self.path, codec::encode(entries)),
+        };
+        if let Err(error) = result {
+            (self.write_warning)
+                .call_once(|| tracing::warn!(%error, "a restart will renew the address budgets"));
+        }
+    }
+
+    fn compute_digest(&self, network: IpAddr) -> [u8; 16] {
+        derive_bytes("budget file entry", &[&self.key, &codec::encode(&network)])
+    }
+
+    fn lock_entries(&self) -> MutexGuard<'_, Entries> {
+        self.entries.lock().expect("a budget file does not panic")
+    }
+}
+
+fn to_unix_s(time: SystemTime) -> f64 {
+    let duration = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    duration.as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn keeps_an_entry_without_its_address_until_both_budgets_are_full() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = |secret| BudgetFile::open(directory.path(), secret);
+        let get_time = |time_s| UNIX_EPOCH + Duration::from_secs(time_s);
+        let octets = [192, 0, 2, 77];
+        let network = IpAddr::from(octets);
+        open_file(b"a").save_refill_times(network, [100.0, 10.0], get_time(1000));
+
+        let (file, now) = (open_file(b"a"), get_time(1030));
+        file.expire_entries(now);
+        assert_eq!(file.find_refill_times(network, now), Some([70.0, 0.0]));
+        assert_eq!(file.find_refill_times([192, 0, 2, 1].into(), now), None);
+        assert_eq!(open_file(b"b").find_refill_times(network, now), None);
+        let bytes = std::fs::read(&file.path).unwrap();
+        assert!(!bytes.windows(4).any(|window| window == octets));
+
+        file.expire_entries(get_time(1100));
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
+}
