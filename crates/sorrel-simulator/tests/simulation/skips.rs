@@ -138,3 +138,32 @@ fn a_later_member_does_not_prune_the_history_that_a_dormant_one_has_skipped() {
 
     assert_eq!(simulation.prune(later_device), 0);
 }
+
+#[test]
+fn does_not_skip_a_branch_that_blocks_no_blob() {
+    let mut simulation = Simulation::from_seed(8);
+    let [original, holder] = simulation.create_group();
+    let backup = simulation.take_backup(original);
+    let unrelated_blobs = send_until_sent(&mut simulation, original, 1);
+    simulation.run_until_converged();
+    simulation.destroy(original);
+    let copy = simulation.restore_backup(&backup);
+    simulation.send_blob(copy, b"first");
+    simulation.send_blob(copy, b"second");
+    simulation.run_until_converged();
+    simulation.remove_device(copy, original).unwrap();
+    simulation.run_until_converged();
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(copy), 3);
+    simulation.set_presence(holder, Presence::Asleep);
+    let new_device = simulation.add_dormant_device(copy);
+    let later_blobs = send_until_sent(&mut simulation, copy, 1);
+
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    assert_waiting(&mut simulation, new_device, 1);
+    wake_and_converge(&mut simulation);
+    assert!((simulation.list_inbox(new_device)).contains(&unrelated_blobs[0]));
+}

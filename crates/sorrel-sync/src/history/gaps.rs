@@ -57,6 +57,10 @@ impl OrphanRuns {
         Ok(())
     }
 
+    pub fn has_parent(&self, position: Position) -> bool {
+        self.parents.contains(&position)
+    }
+
     /// `orphan` is applied, and so are its siblings and children.
     pub fn remove(&mut self, orphan: &StoredRecord) {
         self.parents.remove(&orphan.header.parent);
@@ -65,6 +69,10 @@ impl OrphanRuns {
 }
 
 impl Gaps {
+    pub(super) fn may_be_truncated(&self) -> bool {
+        self.ranges.len() == MAX_GAP_COUNT
+    }
+
     pub(super) fn compute(
         stream: &Stream,
         runs: &OrphanRuns,

@@ -36,6 +36,32 @@ impl History {
         ))
     }
 
+    /// Like [`Self::list_lowest_gaps`]. In a stream with copies it takes the lowest gap for which an orphan
+    /// waits, because a lower one may be another branch, unless the list may omit that gap.
+    pub fn list_blocking_gaps(
+        &mut self,
+        roster: &Roster,
+        database: &mut Database,
+    ) -> StorageResult<Vec<RecordId>> {
+        let mut last_ids = Vec::new();
+        for lowest in self.list_lowest_gaps(database)? {
+            let author = lowest.author;
+            let gaps = &self.gaps[&author];
+            for range in &gaps.ranges {
+                let last = range.get_last_id();
+                if !self.has_copy(author, roster)
+                    || gaps.may_be_truncated()
+                    || self.orphan_runs[&author].has_parent(last.position)
+                    || self.has_waiting_successor(last, database)?
+                {
+                    last_ids.push(last);
+                    break;
+                }
+            }
+        }
+        Ok(last_ids)
+    }
+
     /// Records that this device has acknowledged the ancestor `seq` of the missing record `id`.
     pub fn record_common_seq(&mut self, id: RecordId, seq: u64) {
         let common_seq = self.common_seqs.entry(id).or_default();

@@ -135,6 +135,20 @@ impl History {
         Ok(successors)
     }
 
+    /// Returns whether the record `id` is the predecessor of an orphan.
+    pub(super) fn has_waiting_successor(
+        &self,
+        id: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        for (&first, &predecessor) in self.predecessors.iter() {
+            if predecessor == id && self.is_orphan(first, database)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether a loss report covers the number of `id`, which is not stored as an orphan.
     /// `locate_record` finds only the last record of such a range.
     fn is_in_lost_range(&self, id: RecordId, database: &mut Database) -> StorageResult<bool> {

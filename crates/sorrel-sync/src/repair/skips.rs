@@ -30,7 +30,7 @@ impl Repair {
         Ok(())
     }
 
-    /// Returns the last record of a stream's lowest gap, if that may be skipped.
+    /// Returns the last record of a stream's blocking gap, if that may be skipped.
     fn find_skippable_gap(
         &self,
         inputs: &mut RepairInputs,
@@ -39,7 +39,7 @@ impl Repair {
         if inputs.history.count_orphans() == 0 {
             return Ok(None);
         }
-        for last in inputs.history.list_lowest_gaps(&mut context.database)? {
+        for last in (inputs.history).list_blocking_gaps(inputs.roster, &mut context.database)? {
             let (history, author) = (&*inputs.history, last.author);
             let stream = history.get_stream(author);
             // The holder of a part of a lost range, or a copy that continues from within it, has left this gap.
