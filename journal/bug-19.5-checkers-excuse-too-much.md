@@ -6,13 +6,24 @@ Open in part.
 
 **Symptom.** No checker had found a bug of groups 1 to 3.
 
-**Cause.** The device simulator excuses every unsealed marker read. `promise-check` accepts any loss of unknown
-size after a removal or a copy. Raft is outside every deterministic test.
+**Cause.** The device simulator excused every unsealed marker read, a blocked group, and `synced` after a wipe. Both it and `promise-check` accepted nearly any loss of unknown
+size.
 
 **Attempt.** The schedules now include backlogs behind a partial upload, low-memory processes, wipes after a handover, and damage on a majority of replicas, and loss reports are checked
-for every `seq`. `synced` has no exemption after a wipe, and only a fork that every device reports ends a run early. The others remain.
+for every `seq`. `synced` has no exemption after a wipe, and only a fork that every device reports ends a run early.
 
-**Test.** None yet for those.
+| Rule now | A test in which it fails |
+|---|---|
+| In a silent group, each process reads its markers once. | `silence_allows_one_marker_read_per_process` |
+| Without relay data loss, a loss of unknown size needs a device without heads, a forced removal or a copy, and a time at which no member certainly had the heads. Or it follows a report for a copied sender. | `rejects_a_loss_of_unknown_size_while_a_member_has_the_heads`; six `loss` histories in `test_rules.py` |
+| Skipped history arrives unless its holders are lost. The scenario `skipped_history` causes a skip in each run of `promise-check`. | Two `completeness` histories |
+| A skip unblocks a later blob of its branch. This found [20.190](bug-20.190-skip-reports-unrelated-branch.md). | `rejects_a_skip_that_unblocks_no_blob` |
+| An abandoned member counts as lost only for the device that has abandoned it. | `exempts_only_the_device_that_has_abandoned_the_holder` |
+
+`promise-check` still judges `synced` only against the blobs that were `sent` before the process started. The event does not say when its drain began, so a stricter rule needs a new
+key there. Raft is outside every deterministic test. The next section has smaller gaps.
+
+**Test.** `test_rejects_synced_without_a_blob_that_was_sent_during_the_session` in `promise-check/tests/test_rules.py`, an expected failure.
 
 ## Checks that fixes had relaxed
 
@@ -54,8 +65,15 @@ These remain loose:
 `rejects_a_loss_whose_only_cause_is_the_restore_of_a_recipient_that_never_had_the_blob`. In `promise-check/tests/test_rules.py`, four `failure`
 histories, one for `custody` and one for `loss`.
 
-**Weakened checks.** A model that reviewed the changed tests found these:
+## Tests that fixes had weakened
 
-- `promise-check` does not require a skipped blob (13.1) to arrive although a member holds it. Both `is_skippable` follow the rewritten promise.
-- `delivers_only_records_that_removal_keeps` does not check the blobs before the remover upgrades.
-- The oracle's `waived_ids` (13.5) exempts more than the abandoning device.
+**Found by** a model that reviewed the changed tests.
+
+| Test | It had come to accept | Now |
+|---|---|---|
+| `delivers_only_records_that_removal_keeps` | No delivery until the remover upgrades | It requires the blobs, and `waiting` for the remover, before that. |
+| `test_handover_after_an_interrupted_remove_keeps_a_holder` | A kill before the claim, which shows nothing | The kill follows the claim's bytes, and the removal must commit. |
+| `test_rolling_upgrade_from_the_previous_release` | Any warning that ends | Only that of a gateway before its first report |
+| `nodes_that_stopped_one_by_one_restart_without_any_one_of_them` | Only stops 5 s apart | Also 0.5 s apart, as at first |
+| The fault `hidden-rollback` | Fewer than half of its rollbacks within 5 s of the start | `rollbacks_within_5_s_of_a_start_keep_every_promise` has only those. |
+| The tests of lagging nodes | Any number of position reports at no cost | One per peer and step is free. Another test counts all of them, and allows 1.5 s for the detection, because the original 1 s no longer suffices. That is a cost of [8.5](bug-8.5-short-rollback-votes.md). |

@@ -422,6 +422,12 @@ def test_rejects_doctored_history(rule: str, history: Events) -> None:
     assert list_violated_rules([*history, e.GroupFinished()]) == [rule]
 
 
+@pytest.mark.xfail(reason="journal/bug-19.5-*.md", raises=AssertionError, strict=True)
+def test_rejects_synced_without_a_blob_that_was_sent_during_the_session() -> None:
+    history = [*COMPLETE_PAIR, *send_blob(3), e.Synced("b", 2), e.Synced("b", 2), receive_blob(3)]
+    assert list_violated_rules([*history, e.GroupFinished()]) == ["durability"]
+
+
 def test_every_rule_has_a_doctored_history() -> None:
     assert {rule for rule, _ in DOCTORED_HISTORIES} >= set(RULES)
 

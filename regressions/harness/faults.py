@@ -20,6 +20,8 @@ class SlowLink:
 
     def __init__(self, bytes_per_s: float = float("inf"), round_trip_s: float = 0) -> None:
         self._bytes_per_s, self._round_trip_s = bytes_per_s, round_trip_s
+        self.uploaded_bytes = 0
+        """The bytes that have reached a gateway."""
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept_connections, daemon=True).start()
@@ -35,7 +37,7 @@ class SlowLink:
                     target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     chunks = Chunks()
                     threading.Thread(target=self._read, args=(source, chunks), daemon=True).start()
-                    arguments = (source, target, chunks)
+                    arguments = (source, target, chunks, target is gateway)
                     threading.Thread(target=self._write, args=arguments, daemon=True).start()
 
     def _read(self, source: socket.socket, chunks: Chunks) -> None:
@@ -47,12 +49,16 @@ class SlowLink:
                 chunks.put((idle_time + self._round_trip_s / 2, chunk))
         chunks.put((0, b""))
 
-    def _write(self, source: socket.socket, target: socket.socket, chunks: Chunks) -> None:
+    def _write(
+        self, source: socket.socket, target: socket.socket, chunks: Chunks, is_upload: bool
+    ) -> None:
         """The end of one direction ends the other, with the bytes that are in transit."""
         with contextlib.suppress(OSError):
             for due_time, chunk in iter(chunks.get, (0, b"")):
                 time.sleep(max(0, due_time - time.monotonic()))
                 target.sendall(chunk)
+                if is_upload:
+                    self.uploaded_bytes += len(chunk)
         for stream in (source, target):
             with contextlib.suppress(OSError):
                 stream.shutdown(socket.SHUT_RDWR)

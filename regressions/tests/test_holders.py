@@ -9,6 +9,7 @@ from harness.faults import SlowLink
 from harness.processes import require_condition, wait_until
 
 ROUND_TRIP_S = 6
+CLAIM_BYTES = 16 << 10
 NOTES = create_notes(5)
 
 
@@ -22,9 +23,9 @@ def create_group_with_history(root, names):
     return devices
 
 
-def start_slow_change(device, *arguments):
+def start_slow_change(device, link, *arguments):
     """Returns once the change is stored. Its claim leaves one round trip later."""
-    options = ["--proxy", SlowLink(round_trip_s=ROUND_TRIP_S).url, "--timeout=120s"]
+    options = ["--proxy", link.url, "--timeout=120s"]
     process = subprocess.Popen(device.build_command(*arguments, *options))
     require_condition(lambda: device.get_status()["pending_changes"], "no change is pending")
     return process
@@ -44,7 +45,7 @@ def test_handover_beside_a_leave_keeps_a_holder(root, has_trigger, timeout_s):
     laptop = phone.add_device("laptop")
     sync_devices([tablet, phone], 2)
 
-    leave = start_slow_change(tablet, "leave")
+    leave = start_slow_change(tablet, SlowLink(round_trip_s=ROUND_TRIP_S), "leave")
     if has_trigger:
         time.sleep(1.25 * ROUND_TRIP_S)
     else:
@@ -62,19 +63,20 @@ def test_handover_after_an_interrupted_remove_keeps_a_holder(root, has_trigger, 
     laptop = phone.add_device("laptop")
     sync_devices([tablet, desktop, phone], 2)
 
-    remove = start_slow_change(desktop, "remove", tablet.get_id())
+    link = SlowLink(round_trip_s=ROUND_TRIP_S)
+    remove = start_slow_change(desktop, link, "remove", tablet.get_id())
     if has_trigger:
         # The relay has the claim, and the desktop has not read the response.
-        time.sleep(1.75 * ROUND_TRIP_S)
+        require_condition(lambda: link.uploaded_bytes > CLAIM_BYTES, "the relay has no claim")
+        time.sleep(ROUND_TRIP_S / 4)
         remove.kill()
     remove.wait()
     time.sleep(ROUND_TRIP_S)
     with Session(tablet):
         is_safe = phone.run_command("handover", "--timeout=15s", check=False).returncode == 0
-    sync_devices([desktop], 2)
-    # On a loaded machine the kill may precede the claim, and the removal is then rejected.
-    is_removed = len(desktop.get_status()["members"]) == 3
-    remaining = [desktop] + [phone] * (not is_safe) + [tablet] * (not is_removed)
+    with Session(desktop):
+        require_condition(lambda: len(desktop.get_status()["members"]) == 3, "no member is removed")
+    remaining = [desktop] + [phone] * (not is_safe)
     wiped_id = phone.get_id() if is_safe else None
 
     assert receive_after_wipe(laptop, wiped_id, remaining, timeout_s) == NOTES

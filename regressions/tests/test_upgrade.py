@@ -56,10 +56,14 @@ def test_rolling_upgrade_from_the_previous_release(root, previous_release, timeo
     send_note()
     laptop.send_blobs([b"from the new release"])
 
-    # A restarted gateway causes a warning until its first report.
-    assert wait_until(
-        lambda: "warning" not in cluster.run_command("status", "--wait").stderr, timeout_s
-    )
+    def have_gateways_reported():
+        """Only the warning about a restarted gateway may precede its first report."""
+        lines = cluster.run_command("status", "--wait").stderr.splitlines()
+        warnings = [line for line in lines if "warning" in line]
+        assert all("have not reported to a node" in warning for warning in warnings), warnings
+        return not warnings
+
+    assert wait_until(have_gateways_reported, timeout_s)
     is_synced, inbox = laptop.receive_inbox()
     assert is_synced and decode_blobs(inbox) == notes
     tablet_session.require_event("blob", sender=laptop.get_id())

@@ -46,9 +46,11 @@ pub struct Cluster {
     pub paused: BTreeSet<u32>,
     /// A proxy refuses the dials to these nodes.
     pub refusing: BTreeSet<u32>,
-    /// These nodes handle at most that many peer messages per step, besides reports of a position,
-    /// which cost no work. The others wait.
+    /// These nodes handle at most that many peer messages per step, besides one report of a position
+    /// from each peer, which costs no work. The others wait.
     pub message_limits: BTreeMap<u32, usize>,
+    /// Every report counts toward `message_limits`.
+    pub has_limited_reports: bool,
     /// The nodes that have told the gateway that they lag.
     pub lagging: BTreeSet<u32>,
     /// Drops the messages that match.
@@ -165,6 +167,7 @@ impl Cluster {
             paused: BTreeSet::new(),
             refusing: BTreeSet::new(),
             message_limits: BTreeMap::new(),
+            has_limited_reports: false,
             lagging: BTreeSet::new(),
             drop_filter: |_| false,
             sent_bytes: 0,
@@ -416,12 +419,15 @@ impl Cluster {
         self.now += STEP;
         let mut busy = BTreeSet::new();
         let mut message_limits = self.message_limits.clone();
+        let mut reported_links = BTreeSet::new();
         for (index, input) in std::mem::take(&mut self.in_flight) {
             let limit =
                 (message_limits.get_mut(&index)).filter(|_| matches!(input, Input::Peer(..)));
             let cost = match &input {
-                Input::Peer(_, PeerMessage::WitnessRequest(request))
-                    if request.starts.is_empty() =>
+                Input::Peer(peer_id, PeerMessage::WitnessRequest(request))
+                    if request.starts.is_empty()
+                        && !self.has_limited_reports
+                        && reported_links.insert((index, *peer_id)) =>
                 {
                     0
                 }

@@ -201,11 +201,13 @@ fn four_nodes_restart_together_without_any_one_of_them() {
 #[test]
 fn nodes_that_stopped_one_by_one_restart_without_any_one_of_them() {
     for (node_count, replica_count) in [(4, 3), (5, 3), (5, 5), (7, 5), (9, 3)] {
-        for down_index in 0..node_count {
+        // A stopped node stays a witness for 4 s.
+        let cases = (0..node_count).flat_map(|index| [(index, SECOND / 2), (index, 5 * SECOND)]);
+        for (down_index, stop_interval) in cases {
             let mut cluster = Cluster::start(&build_config(node_count, replica_count, 8), |_| {});
             let mut stores = Vec::new();
             for index in 0..node_count {
-                cluster.run_for(5 * SECOND);
+                cluster.run_for(stop_interval);
                 stores.push((index, cluster.kill_node(index)));
             }
             stores.remove(down_index as usize);
@@ -217,7 +219,7 @@ fn nodes_that_stopped_one_by_one_restart_without_any_one_of_them() {
                 let status = cluster.get_status(index);
                 assert_eq!(
                     status.voting_shard_count, status.shard_count,
-                    "node_count={node_count} down_index={down_index} index={index}"
+                    "node_count={node_count} down_index={down_index} stop_interval={stop_interval:?} index={index}"
                 );
             }
         }

@@ -29,6 +29,7 @@ const GATEWAY_PERIOD: Duration = Duration::from_millis(4);
 pub(super) struct ClusterRelay {
     pub schedule: Schedule,
     pub write_request_count: u64,
+    pub marker_read_count: u64,
     pub probed_cell_count: u64,
     routes: BTreeMap<ConnectionId, Route>,
     /// The writes and subscriptions that have not ended.
@@ -53,6 +54,7 @@ impl ClusterRelay {
         Ok(Self {
             schedule: Schedule::new(options)?,
             write_request_count: 0,
+            marker_read_count: 0,
             probed_cell_count: 0,
             routes: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -220,6 +222,7 @@ impl ClusterRelay {
         // Like a subscription, it is part of each start and stores nothing.
         let is_start = write.operation == WriteOperation::ReadMarkers { should_seal: false };
         self.write_request_count += u64::from(!is_start);
+        self.marker_read_count += u64::from(is_start);
         let (append, release) = match &write.operation {
             WriteOperation::Update { append, release } => (append, &release[..]),
             WriteOperation::MarkedAppend { append, .. } => (append, &[][..]),

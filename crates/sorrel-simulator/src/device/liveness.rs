@@ -191,7 +191,8 @@ impl Simulation {
     }
 
     /// Requires that a converged group stops writing. One of a few periods of four times
-    /// `release_after` must pass without a write request, across reconnects and a restart.
+    /// `release_after` must pass without a write request, across reconnects and a restart. Each process
+    /// may read its markers once.
     #[track_caller]
     pub fn assert_silence(&mut self) {
         if !(0..MAX_SETTLING_PERIODS).any(|_| self.run_silence_period()) {
@@ -224,17 +225,51 @@ impl Simulation {
     fn run_silence_period(&mut self) -> bool {
         let period = (4 * self.config.release_after).max(4 * DAY);
         self.log("op", format_args!("a period of the silence check starts"));
+        self.is_silent_during(|simulation| {
+            simulation.run_sessions(period / 2, 2);
+            for device in simulation.list_live_devices() {
+                simulation.restart(device);
+            }
+            simulation.run_sessions(period / 2, 2);
+        })
+    }
+
+    fn is_silent_during(&mut self, run_period: impl FnOnce(&mut Self)) -> bool {
         let initial_traffic = self.get_relay_traffic();
-        self.run_sessions(period / 2, 2);
-        for device in self.list_live_devices() {
-            self.restart(device);
-        }
-        self.run_sessions(period / 2, 2);
+        let initial_read_count = self.relay.count_marker_reads();
+        run_period(self);
         let traffic = self.get_relay_traffic();
         // Members cannot tell a destroyed peer from a dormant device, so they may probe its mailbox.
         match self.has_abandoned_member() {
             true => traffic.appended == initial_traffic.appended,
-            false => traffic.write_requests == initial_traffic.write_requests,
+            false => {
+                let read_count = self.relay.count_marker_reads() - initial_read_count;
+                traffic.write_requests == initial_traffic.write_requests
+                    && read_count <= self.list_sync_states().len() as u64
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_allows_one_marker_read_per_process() {
+        let mut simulation = Simulation::from_seed(1);
+        let [device, _] = simulation.create_group();
+        simulation.assert_silence();
+
+        let results = [2, 3].map(|start_count| {
+            simulation.is_silent_during(|simulation| {
+                for _ in 0..start_count {
+                    simulation.restart(device);
+                    simulation.run_for(MINUTE);
+                }
+            })
+        });
+
+        assert_eq!(results, [true, false]);
     }
 }

@@ -61,6 +61,14 @@ impl RelayTier {
         }
     }
 
+    /// Returns the number of marker reads without a seal, which are not among the write requests.
+    pub fn count_marker_reads(&self) -> u64 {
+        match self {
+            Self::Model(model) => model.marker_read_count,
+            Self::Cluster(cluster) => cluster.marker_read_count,
+        }
+    }
+
     /// Returns whether the relay has accepted the connection.
     pub fn open_connection(&mut self, connection_id: ConnectionId) -> bool {
         match self {

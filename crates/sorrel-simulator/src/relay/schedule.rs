@@ -129,6 +129,9 @@ pub struct ScheduleOptions {
     /// The kinds to inject. If empty, the seed selects about half of them, because some bugs need
     /// the absence of other faults.
     pub fault_kinds: Vec<FaultKind>,
+    /// The longest time from a start to its hidden rollback. The default is 10 s, because a start
+    /// without half of its witnesses takes 4 s.
+    pub max_rollback_delay: Option<Duration>,
     /// A deliberate defect, which the checks must report.
     pub message_filter: Option<MessageFilter>,
     /// The same in the gateways.
@@ -141,6 +144,7 @@ pub struct ScheduleOptions {
 pub(crate) struct Schedule {
     pub cluster: Cluster,
     fault_kinds: Vec<FaultKind>,
+    max_rollback_delay: Duration,
     /// The nodes that are neither drained nor destroyed, including those not yet in the map.
     active_nodes: Vec<NodeId>,
     snapshots: BTreeMap<NodeId, Vec<DiskSnapshot>>,
@@ -230,6 +234,7 @@ impl Schedule {
             active_nodes: cluster.hosts.keys().copied().collect(),
             cluster,
             fault_kinds,
+            max_rollback_delay: options.max_rollback_delay.unwrap_or(10 * SECOND),
             snapshots: BTreeMap::new(),
             steps: EventQueue::new(),
         })

@@ -1,9 +1,10 @@
 //! A fixed subset of the random schedules.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use sorrel_simulator::device::map_in_parallel;
-use sorrel_simulator::relay::{ScheduleOptions, Statistics, run_schedule};
+use sorrel_simulator::relay::{FaultKind, ScheduleOptions, Statistics, run_schedule};
 
 fn run_seed(seed: u64) -> Statistics {
     let options = ScheduleOptions {
@@ -49,4 +50,17 @@ fn same_seed_gives_the_same_trace() {
     let [first, second, other] = [100, 100, 101].map(run_seed);
     assert_eq!(first, second);
     assert_ne!(first.trace_digest, other.trace_digest);
+}
+
+#[test]
+fn rollbacks_within_5_s_of_a_start_keep_every_promise() {
+    map_in_parallel(0..8, NonZeroUsize::new(4).unwrap(), |seed| {
+        let options = ScheduleOptions {
+            seed,
+            fault_kinds: vec![FaultKind::HiddenRollback],
+            max_rollback_delay: Some(Duration::from_secs(5)),
+            ..ScheduleOptions::default()
+        };
+        run_schedule(&options).unwrap_or_else(|violation| panic!("seed={seed}: {violation}"))
+    });
 }

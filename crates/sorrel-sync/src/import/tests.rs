@@ -195,6 +195,15 @@ fn delivers_only_records_that_removal_keeps() {
     upload_status(relay, [&remover, &dormant_device], &[], &entries[3..]);
 
     let mut dormant_device = upgrade_device(relay, &dormant_device, &entries[..3]);
+    assert_eq!(
+        dormant_device.list_blobs_from(removed.device_id),
+        ["first", "second"]
+    );
+    let state = dormant_device.device.get_sync_state();
+    assert!(
+        matches!(&state, SyncState::Waiting { silent_members, .. } if *silent_members == [remover.device_id]),
+        "{state:?}"
+    );
     let mut remover = upgrade_device(relay, &remover, &entries);
     relay.run_devices(&mut [&mut dormant_device, &mut remover]);
 

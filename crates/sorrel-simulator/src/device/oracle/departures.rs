@@ -85,7 +85,8 @@ impl Oracle {
         let is_excused = self.blobs[blob.0].sent.is_none()
             || blob.0 < self.first_intact_blob
             || self.has_received(device_id, blob)
-            || (self.iterate_installations()).any(|holder| self.has_failed_with(holder, blob));
+            || (self.iterate_installations())
+                .any(|holder| self.has_failed_with(holder, blob, device));
         is_excused
             .then_some(())
             .ok_or(Violation::LossAfterDeparture {
@@ -95,11 +96,17 @@ impl Oracle {
             })
     }
 
-    /// Returns whether `holder` has `blob`, and was destroyed, removed by force or displaced by a copy.
-    fn has_failed_with(&mut self, holder: DeviceHandle, blob: BlobId) -> bool {
+    /// Returns whether `holder` has `blob`, and was destroyed, removed by force or displaced by a copy,
+    /// or `reporter` has abandoned it.
+    fn has_failed_with(
+        &mut self,
+        holder: DeviceHandle,
+        blob: BlobId,
+        reporter: DeviceHandle,
+    ) -> bool {
         let has_failed = self.is_destroyed(holder)
             || self.list_device_ids(holder).iter().any(|&id| {
-                self.waived_ids.contains(&id)
+                self.get_app(reporter).waived_ids.contains(&id)
                     || self.has_copies(id) && self.log.get_removal(id).is_some()
                     || (self.log.get_removal(id)).is_some_and(|removal| removal.is_forced)
             })

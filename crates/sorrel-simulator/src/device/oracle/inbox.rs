@@ -83,7 +83,7 @@ impl Oracle {
                 let branch = self.inspect(device).find_lost_branch(entry.cursor);
                 match branch.expect("the disk is intact") {
                     Some((sender_id, seqs)) => self.check_lost_branch(device, sender_id, seqs)?,
-                    None => self.record_loss_of_unknown_size(device),
+                    None => self.check_loss_of_unknown_size(device)?,
                 }
             }
         }

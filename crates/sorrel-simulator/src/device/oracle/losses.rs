@@ -4,7 +4,7 @@
 //! finds both that no member can supply the blob and a permitted cause. History from before a device
 //! joined may be skipped while a member holds it, and must then arrive once that member runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -45,15 +45,61 @@ pub(super) enum LossReport {
 }
 
 impl Oracle {
-    /// Records that a restricted device has stopped waiting for `device_id`, as its user has demanded.
-    pub fn record_abandonment(&mut self, device_id: DeviceId) {
-        self.waived_ids.insert(device_id);
+    /// Records that the restricted `device` has stopped waiting for `device_id`, as its user has demanded.
+    pub fn record_abandonment(&mut self, device: DeviceHandle, device_id: DeviceId) {
+        self.installations[device.0]
+            .app
+            .waived_ids
+            .insert(device_id);
+    }
+
+    /// Requires relay data loss, or a `device` without heads in a group that has had no member with them.
+    pub(super) fn check_loss_of_unknown_size(
+        &mut self,
+        device: DeviceHandle,
+    ) -> Result<(), Violation> {
+        let device_id = self.get_device_id(device);
+        let has_relay_loss = self.has_had_wipe || self.first_intact_blob > 0;
+        if !has_relay_loss
+            && (self.had_heads_before(device_id, u64::MAX) || !self.may_have_lost_heads())
+        {
+            return Err(Violation::BaselessUnknownLoss { device });
+        }
+        self.record_loss_of_unknown_size(device);
+        Ok(())
     }
 
     pub(super) fn record_loss_of_unknown_size(&mut self, device: DeviceHandle) {
         let blob_count = self.blobs.len();
         let reports = &mut self.installations[device.0].app.loss_reports;
         reports.push(LossReport::UnknownSize { blob_count });
+    }
+
+    /// Any epoch counts, because each later device inherits a loss of unknown size.
+    fn may_have_lost_heads(&self) -> bool {
+        let apps = self
+            .installations
+            .iter()
+            .map(|installation| &installation.app);
+        let waived_ids: BTreeSet<_> = apps.flat_map(|app| &app.waived_ids).collect();
+        let has_failure = self.identities.keys().any(|id| {
+            waived_ids.contains(id)
+                || self.has_copies(*id)
+                || (self.log.get_removal(*id)).is_some_and(|removal| removal.is_forced)
+        });
+        has_failure
+            && (1..self.count_epochs() as u64).any(|epoch| {
+                let mut member_ids = self.log.list_members(epoch).into_iter();
+                member_ids.all(|id| waived_ids.contains(&id) || !self.had_heads_before(id, epoch))
+            })
+    }
+
+    /// Returns whether `device_id` has no copy, and has founded the group or was `synced` before `epoch`.
+    fn had_heads_before(&self, device_id: DeviceId, epoch: u64) -> bool {
+        let synced_epoch = self.identities[&device_id].first_synced_epoch;
+        !self.has_copies(device_id)
+            && (self.log.find_first_epoch(device_id) == Some(0)
+                || synced_epoch.is_some_and(|synced_epoch| synced_epoch < epoch))
     }
 
     /// Checks a loss of unknown size that stands for `seqs` of `sender_id`. It excuses no other blob, and
@@ -143,8 +189,8 @@ impl Oracle {
                 holder_id,
             });
         }
-        let reason =
-            (self.find_loss_reason(blob)).ok_or(Violation::ForbiddenLoss { device, blob })?;
+        let reason = (self.find_loss_reason(device, blob))
+            .ok_or(Violation::ForbiddenLoss { device, blob })?;
         self.check_departures(device, blob)?;
         *self.loss_counts.0.entry(reason).or_default() += 1;
         self.installations[device.0].app.lost_blobs.insert(blob);
@@ -152,7 +198,7 @@ impl Oracle {
     }
 
     /// Returns whether the upload of `blob` began before `device` joined, and its author's directory has
-    /// pruned or lacks it, or is no member any more.
+    /// pruned or lacks it, or is no member any more. The skip must have unblocked a later blob.
     fn is_skippable(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
         let (sender_id, epoch) = (
             self.blobs[blob.0].sender_id,
@@ -162,6 +208,18 @@ impl Oracle {
         !(self.log.list_members(epoch)).contains(&self.get_device_id(device))
             && (self.log.get_removal(sender_id).is_some()
                 || authors.any(|author| !self.holds_blob(author, blob)))
+            && self.has_descendant(device, blob)
+    }
+
+    /// Returns whether `device` has or had a blob that follows `blob` in its branch.
+    fn has_descendant(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
+        let mut branch = BTreeSet::from([blob]);
+        self.iterate_blobs().skip(blob.0).any(|other| {
+            (self.blobs[other.0].predecessor).is_some_and(|parent| branch.contains(&parent))
+                && branch.insert(other)
+                && (self.get_app(device).seen_blobs.contains(&other)
+                    || self.holds_blob(device, other))
+        })
     }
 
     /// Returns a blob that `device` has skipped, and that one of `members` can supply.
@@ -188,7 +246,7 @@ impl Oracle {
     fn find_supplier(&mut self, device: DeviceHandle, blob: BlobId) -> Option<DeviceId> {
         let (own_id, epoch) = (self.get_device_id(device), self.get_epoch(device)?);
         let mut member_ids = self.log.list_members(epoch);
-        member_ids.retain(|id| *id != own_id && !self.waived_ids.contains(id));
+        member_ids.retain(|id| *id != own_id && !self.get_app(device).waived_ids.contains(id));
         member_ids.into_iter().find(|member_id| {
             let mut has_holder = false;
             for (member, last_epoch) in self.identities[member_id].installations.clone() {
@@ -202,14 +260,14 @@ impl Oracle {
         })
     }
 
-    fn find_loss_reason(&mut self, blob: BlobId) -> Option<LossReason> {
+    fn find_loss_reason(&mut self, reporter: DeviceHandle, blob: BlobId) -> Option<LossReason> {
         if self.blobs[blob.0].sent.is_none() {
             return Some(LossReason::NeverSent);
         }
         let device_ids: Vec<DeviceId> = self.identities.keys().copied().collect();
         let reasons = device_ids
             .into_iter()
-            .filter_map(|device_id| self.find_holder_loss(device_id, blob));
+            .filter_map(|device_id| self.find_holder_loss(device_id, blob, reporter));
         let holder_reason = reasons.min();
         holder_reason.or((blob.0 < self.first_intact_blob).then_some(LossReason::RelayLoss))
     }
@@ -226,7 +284,12 @@ impl Oracle {
     }
 
     /// Returns the permitted way, if any, in which `device_id` has ceased to be a holder of `blob`.
-    fn find_holder_loss(&mut self, device_id: DeviceId, blob: BlobId) -> Option<LossReason> {
+    fn find_holder_loss(
+        &mut self,
+        device_id: DeviceId,
+        blob: BlobId,
+        reporter: DeviceHandle,
+    ) -> Option<LossReason> {
         if !self.has_received(device_id, blob) && !self.is_mailbox_holder(device_id, blob) {
             return None;
         }
@@ -241,7 +304,7 @@ impl Oracle {
         if devices.len() > 1 && devices.iter().any(|&device| !self.holds_blob(device, blob)) {
             return Some(LossReason::Restored);
         }
-        if self.waived_ids.contains(&device_id) {
+        if self.get_app(reporter).waived_ids.contains(&device_id) {
             return Some(LossReason::ForcedRemoval);
         }
         let removal = self.log.get_removal(device_id)?;

@@ -57,6 +57,8 @@ pub(super) struct AppState {
     /// The blobs that a loss report names, and that the oracle has proved to be unavailable.
     pub lost_blobs: BTreeSet<BlobId>,
     loss_reports: Vec<LossReport>,
+    /// The members whose loss the user of this restricted device has accepted.
+    waived_ids: BTreeSet<DeviceId>,
     /// Every device ID that it has had, oldest first.
     device_ids: Vec<DeviceId>,
     /// The union of `inbox` and `outbox`.
@@ -117,6 +119,8 @@ struct Identity {
     installations: BTreeMap<DeviceHandle, Option<u64>>,
     /// The first ID of the directory that it descends from.
     origin_id: DeviceId,
+    /// The first epoch in which it has reported `synced`, and so had the heads.
+    first_synced_epoch: Option<u64>,
     /// The blobs that an app has seen under this ID.
     seen_blobs: BTreeSet<BlobId>,
     appended: CellCounts,
@@ -144,8 +148,6 @@ pub(super) struct Oracle {
     /// One of those losses has spared the tokens and caused no notice. Only scripts do that.
     has_unreported_relay_loss: bool,
     has_had_wipe: bool,
-    /// The members whose loss the user of a restricted device has accepted.
-    waived_ids: BTreeSet<DeviceId>,
     /// Blobs below this index may have lost their cells in that way.
     first_intact_blob: usize,
 }
@@ -167,7 +169,6 @@ impl Oracle {
             has_recent_relay_loss: false,
             has_unreported_relay_loss: false,
             has_had_wipe: false,
-            waived_ids: BTreeSet::new(),
             first_intact_blob: 0,
         }
     }
@@ -357,6 +358,7 @@ impl Identity {
         Self {
             installations: BTreeMap::new(),
             origin_id,
+            first_synced_epoch: None,
             seen_blobs: BTreeSet::new(),
             appended: CellCounts::default(),
             acked: CellCounts::default(),

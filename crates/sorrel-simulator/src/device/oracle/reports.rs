@@ -41,6 +41,9 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let installation = &mut self.installations[device.0];
         installation.synced_epoch = installation.epoch;
+        let epoch = installation.epoch;
+        let identity = self.get_identity_mut(self.get_device_id(device));
+        identity.first_synced_epoch = identity.first_synced_epoch.or(epoch);
         if self.has_unreported_relay_loss {
             return Ok(());
         }

@@ -155,8 +155,8 @@ fn rejects_a_loss_that_names_a_received_blob_of_a_sender_with_copies() {
 fn exempts_no_available_blob_for_a_loss_of_unknown_size() {
     let (mut simulation, [_, dormant_device]) = send_to_dormant_device();
     simulation.run_for(MINUTE);
-    check_content(&mut simulation, dormant_device, InboxContent::LostHistory).unwrap();
     let oracle = &mut simulation.oracle;
+    oracle.record_loss_of_unknown_size(dormant_device);
     assert_violation!(
         oracle.check_synced(dormant_device, oracle.now),
         PrematureSynced
@@ -465,4 +465,49 @@ fn rejects_a_new_id_without_a_copy_and_a_fork_on_an_intact_relay() {
     };
     assert_violation!(simulation.oracle.check_epoch(device, view, None), FalseCopy);
     assert_violation!(simulation.oracle.check_fork(device, false), FalseFork);
+}
+
+#[test]
+fn rejects_a_loss_of_unknown_size_while_a_member_has_the_heads() {
+    let mut simulation = Simulation::from_seed(1);
+    let [founder, original] = simulation.create_group();
+    let backup = simulation.take_backup(original);
+    let copy = simulation.restore_backup(&backup);
+    let new_device = simulation.add_dormant_device(founder);
+
+    for device in [founder, copy, new_device] {
+        let result = check_content(&mut simulation, device, InboxContent::LostHistory);
+        assert_violation!(result, BaselessUnknownLoss);
+    }
+}
+
+#[test]
+fn rejects_a_skip_that_unblocks_no_blob() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, holder] = simulation.create_group();
+    simulation.send_blob(author, b"first");
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 1);
+    simulation.set_presence(holder, Presence::Asleep);
+    let new_device = simulation.add_dormant_device(author);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_violation!(
+        check_loss(&mut simulation, [author, new_device], 1),
+        FalseLoss
+    );
+}
+
+#[test]
+fn exempts_only_the_device_that_has_abandoned_the_holder() {
+    let (mut simulation, [author, first, second]) = send_to_dormant_device();
+    simulation.set_presence(first, Presence::Asleep);
+    simulation.run_for(MINUTE);
+    let author_id = simulation.get_device_id(author);
+
+    simulation.oracle.record_abandonment(first, author_id);
+
+    check_loss(&mut simulation, [author, first], 1).unwrap();
+    assert_violation!(check_loss(&mut simulation, [author, second], 1), FalseLoss);
 }

@@ -46,6 +46,8 @@ pub enum Violation {
         sender_id: DeviceId,
         seq: u64,
     },
+    #[error("baseless loss: {device:?} reports one of unknown size, and a member has the heads")]
+    BaselessUnknownLoss { device: DeviceHandle },
     #[error("false loss: {device:?} reports {blob:?}, which the member {holder_id} holds")]
     FalseLoss {
         device: DeviceHandle,

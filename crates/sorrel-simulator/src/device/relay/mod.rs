@@ -158,6 +158,7 @@ pub(super) struct ModelRelay {
     pub availability: Availability,
     /// Write requests received so far, and the cell IDs in the probes among them.
     pub write_request_count: u64,
+    pub marker_read_count: u64,
     pub probed_cell_count: u64,
     /// Per mailbox, the faults for its next updates that append.
     pub scripted_faults: HashMap<MailboxId, VecDeque<UpdateFault>>,
@@ -195,6 +196,7 @@ impl ModelRelay {
             is_tracing: false,
             availability: Availability::Up,
             write_request_count: 0,
+            marker_read_count: 0,
             probed_cell_count: 0,
             scripted_faults: HashMap::new(),
             blocked_routes: HashSet::new(),

@@ -48,6 +48,7 @@ impl ModelRelay {
         // Like a subscription, it is part of each start and stores nothing.
         if let WriteOperation::ReadMarkers { should_seal: false } = request.operation {
             self.write_request_count -= 1;
+            self.marker_read_count += 1;
         }
         let write = PendingWrite {
             key,

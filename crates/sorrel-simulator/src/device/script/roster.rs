@@ -104,7 +104,7 @@ impl Simulation {
         self.call_device(remover, remove, |simulation, result| {
             match result {
                 Ok(change_id) => simulation.record_change(remover, change_id, (request, device_id)),
-                Err(_) => simulation.oracle.record_abandonment(device_id),
+                Err(_) => simulation.oracle.record_abandonment(remover, device_id),
             }
             result
         })?
