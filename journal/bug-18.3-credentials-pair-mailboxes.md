@@ -8,6 +8,11 @@ Open.
 
 **Cause**, read from the source. A device uploads all copies of a blob together, and they have equal sizes.
 
-**Attempt.** None yet.
+**Attempt.** [Two merge schedules in over 20 variants](run-boundaries.md) took the modeled aged store from 24% to under 5%, or 5.6% beside full mailboxes. They left a fresh store
+at 22 to 38%, because group mates have equal cell counts however the files are arranged.
+
+No change to the relay can remove the rest. A node must know which mailbox grows, by how much and when, in order to store and push the cells. So senders would have to make
+the growth of two mailboxes independent: with padding cells at a secret rate per mailbox, and a separate random delay for each copy. That is cover traffic, a new
+feature. It delays `sent` by the longest of those delays, fills dormant devices' quotas, and needs senders that stay connected, which a phone's background sync does not.
 
 **Test.** `node_credentials_pair_at_most_5_percent_of_the_mailboxes` in `sorrel-audit/tests/audit.rs`, an expected failure.

@@ -15,6 +15,7 @@ and `verify` then needs every node that is not declared lost. The certificate of
 |---|---|
 | Devices trust a stolen gateway certificate, and a relay key that has leaked. | A signed revocation list that devices fetch. Its thief can withhold it unless it expires, and devices must work with a clock that is years wrong. |
 | The authority and the signing key cannot be rotated. | A second anchor in the URL. |
+| Above 4 million revocations, the oldest revoked wake ticket works until it expires. | Revocations that the notifier reads from disk. |
 | A listed gateway accepts the tokens of its file. `status` names it. | Tokens that the nodes distribute, so that a gateway admits no device before it has asked one. |
 
 **Test.** In `regressions/tests/test_security.py`, `test_removed_gateway_does_not_serve_a_revoked_token` passes, and

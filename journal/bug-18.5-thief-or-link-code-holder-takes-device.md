@@ -8,6 +8,14 @@ Open.
 
 **Cause**, read from the source. A link code is the only credential of an addition, and a roster change needs one member.
 
-**Attempt.** None yet.
+**Attempt.** Each part was examined on paper, and needs a new feature.
+
+| Part | Why no rule on the present messages fixes it | Needs |
+|---|---|---|
+| Link code | The new device knows nothing about its intended group, so both welcomes look alike to it. | A second code, from the adder, that the user confirms on the new device |
+| Thief | A thief who removes the owner's laptop sends what an owner sends who removes a stolen laptop. A quorum or a veto period would keep a stolen device in a pair, or let it veto. | A recovery secret that is on no device |
+| A removed copy's keys | A copy has every byte of its original. | New long-term keys for the original |
+| Forward secrecy | A dormant device cannot confirm a new key, and must open every cell when it wakes. | A ratchet with stored keys for each skipped cell |
+| Modified node | A majority of three tolerates crashes, not a replica that lies. | Byzantine quorums, with signed votes that devices check |
 
 **Test.** `test_link_code_does_not_let_another_group_take_the_device` in `regressions/tests/test_security.py`, an expected failure.

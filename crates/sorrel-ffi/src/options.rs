@@ -13,7 +13,8 @@ use crate::error::SorrelError;
 pub struct DeviceConfig {
     /// The name that the other members show.
     pub name: String,
-    /// How long a member may stay away before its copies leave the relay. Default: 7 days.
+    /// A silent member's copies leave the relay after one to two times this, or once its mailbox or the
+    /// relay is nearly full. Default: 7 days.
     #[uniffi(default = None)]
     pub release_after: Option<Duration>,
 }

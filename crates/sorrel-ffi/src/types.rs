@@ -56,9 +56,9 @@ pub struct SendResults {
 pub enum BlobState {
     /// Durable in the outbox.
     Queued,
-    /// Every recipient's copy of it, and of all earlier blobs, is confirmed by the relay.
+    /// Every recipient's copy of it, and of all earlier blobs, is confirmed by the relay or acknowledged.
     Sent,
-    /// Every recipient has acknowledged it.
+    /// Every member has acknowledged it. It is `Sent` again while a new member has not.
     Delivered,
 }
 

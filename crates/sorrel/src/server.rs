@@ -22,7 +22,8 @@ pub enum ServerCommand {
     /// Run a relay node until SIGINT or SIGTERM
     Node(ServerArguments),
 
-    /// Run a gateway until SIGINT or SIGTERM; SIGHUP reloads its tokens, relay key and nodes
+    /// Run a gateway until SIGINT or SIGTERM; SIGHUP reloads its tokens, credits file, relay key,
+    /// notifier address and nodes
     Gateway(ServerArguments),
 
     /// Run the notifier, which wakes devices through push services, until SIGINT or SIGTERM

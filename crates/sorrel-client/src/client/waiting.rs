@@ -28,7 +28,8 @@ impl Client {
     }
 
     /// Waits until `blob` is sent: every recipient's copy of it, and of all earlier blobs, is
-    /// stored on a majority of its replicas. Fails with [`ClientError::Refused`] once only refused
+    /// stored on a majority of its replicas, or acknowledged by that recipient.
+    /// Fails with [`ClientError::Refused`] once only refused
     /// copies remain, for a lack of credit only if the credit source has failed; the client keeps
     /// retrying those. Fails with [`ClientError::LowMemory`] if this
     /// client cannot upload it or an earlier blob.

@@ -101,7 +101,8 @@ pub struct CreateArguments {
     /// The name that the other members see. The relay never does.
     #[arg(long, default_value = "unnamed")]
     pub name: String,
-    /// How long a member may stay away before the relay's copies for it are evicted.
+    /// A silent member's copies are evicted after one to two times this, or once its mailbox or the
+    /// relay is nearly full.
     #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
     pub release_after: Duration,
 }

@@ -1,0 +1,88 @@
+"""Blobs that a device reports as lost under the default settings."""
+
+import os
+
+import pytest
+from harness.cluster import Cluster
+from harness.devices import Device, Session, create_group, create_notes
+from harness.processes import MIB, SORREL, require, require_condition, wait_until
+
+HISTORY = create_notes(5)
+
+
+def skip_history(author, has_trigger):
+    """Returns the session of a new device that has a later blob, while the holder is dormant."""
+    if has_trigger:
+        author.prune_inbox()
+    new_device = author.add_device("new")
+    author.send_blobs([b"later"])
+    session = Session(new_device)
+    with Session(author):
+        require_condition(lambda: b"later" in session.list_blobs(), "the later blob is missing")
+    return session
+
+
+def create_pair_with_history(cluster, history):
+    author, holder = create_group(cluster.start_all(), "author holder")
+    with Session(author) as session, Session(holder):
+        for blob in history:
+            session.send_blob(blob)
+        require_condition(
+            lambda: author.get_status()["outbox"]["delivered"] == len(history),
+            "the history is not delivered",
+        )
+    return author, holder
+
+
+@pytest.mark.known_issue("20.191")
+def test_evicted_blobs_outlast_both_holders(root, has_trigger, timeout_s):
+    cluster = Cluster(root).start_all()
+    *holders, laptop = create_group(cluster, "phone tablet laptop", release_after="2s")
+    notes = create_notes(100)
+    holders[0].send_blobs(notes)
+    require_condition(lambda: cluster.get_metric("node-0", "cells") >= 200, "no copies are stored")
+    with Session(holders[0]), Session(holders[1]):
+        require_condition(lambda: cluster.get_metric("node-0", "cells") < 50, "none are evicted")
+
+    for holder in holders:
+        if has_trigger:
+            laptop.remove_device(holder.get_id(), "--force")
+        else:
+            Session(holder)
+    session = Session(laptop)
+    wait_until(lambda: session.list_events("synced"), timeout_s)
+
+    assert session.list_blobs() == notes
+
+
+@pytest.mark.known_issue("20.192")
+def test_history_of_a_dormant_holder_arrives_in_order(root, has_trigger):
+    author, holder = create_pair_with_history(Cluster(root), HISTORY)
+    session = skip_history(author, has_trigger)
+
+    with Session(holder):
+        require_condition(lambda: len(session.list_blobs()) > len(HISTORY), "no history arrives")
+
+    assert session.list_blobs() == [*HISTORY, b"later"]
+
+
+@pytest.mark.known_issue("20.193")
+def test_holder_on_the_previous_release_keeps_skipped_history(
+    root, previous_release, has_trigger, timeout_s
+):
+    """The history exceeds the quota, so the holder's first answer is partial."""
+    cluster = Cluster(root, options=["--mailbox-quota=1MiB"], program=previous_release)
+    history = [os.urandom(MIB // 8) for _ in range(24)]
+    author, holder = create_pair_with_history(cluster, history)
+    cluster.upgrade_program()
+    skip_history(author, has_trigger=True).kill_process()
+    new_device = Device(cluster, "new")
+    for device in (new_device, author):
+        require(device.receive_inbox()[0], f"{device.name} is not synced")
+
+    cluster.program = previous_release if has_trigger else SORREL
+    holder.prune_inbox()
+    cluster.program = SORREL
+    session, *_ = map(Session, (new_device, author, holder))
+
+    assert wait_until(lambda: set(history) <= set(session.list_blobs()), timeout_s)
