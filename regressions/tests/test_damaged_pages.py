@@ -5,7 +5,6 @@ import signal
 import threading
 import time
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, decode_blobs
 from harness.faults import flip_bit
@@ -14,29 +13,40 @@ from harness.processes import MIB, require, require_condition
 INDEX_OFFSET = 100
 
 
-@pytest.mark.known_issue("20.29", is_intermittent=True)
 def test_damaged_index_page_heals_beside_a_dead_node_during_sends(root, has_trigger, timeout_s):
     """The trigger is the sends. The control has the same dead node and the same damage."""
-    cluster = Cluster(root, "abc", ["--shards", 2]).start_all()
+    cluster = Cluster(root, "abc", ["--shards", 1]).start_all()
     phone, _ = create_group(cluster, "phone laptop")
     phone.send_blobs([os.urandom(MIB) for _ in range(8)])
-    # After a checkpoint, the mailbox is in the largest run, which starts with its index.
+    # After a checkpoint, the mailbox is in the large runs, which start with their index.
     time.sleep(20)
     cluster.stop_processes("node-2")
     session, is_finished = Session(phone), threading.Event()
-    # The repair can end within 0.5 s of the damage, so the session must be sending by then.
     session.require_event("sent", key=session.send_blob(b"first note"))
 
     def send_notes():
         while has_trigger and not is_finished.wait(0.05):
             session.send_blob(b"note")
 
+    # Otherwise the repair could end before node-0 has a cell that node-1 lacks.
+    cluster.processes["node-1"].send_signal(signal.SIGSTOP)
+    previous_count = cluster.get_metric("node-0", "inserted_cells_total")
     thread = threading.Thread(target=send_notes)
     thread.start()
-    time.sleep(0.5)
-    run_file = max(cluster.get_data_directory("node-1").glob("*.run"), key=os.path.getsize)
-    flip_bit(run_file, INDEX_OFFSET)
     try:
+        require_condition(
+            lambda: (
+                not has_trigger
+                or cluster.get_metric("node-0", "inserted_cells_total") > previous_count
+            ),
+            "node-0 stored no cell",
+        )
+        cluster.stop_processes("node-1")
+        # The largest may be the output of an interrupted merge, which the start deletes.
+        for path in cluster.get_data_directory("node-1").glob("*.run"):
+            if os.path.getsize(path) > MIB:
+                flip_bit(path, INDEX_OFFSET)
+        cluster.start_processes("node-1")
         require_condition(
             lambda: (
                 cluster.get_metric("node-1", "storage_faults_total")

@@ -18,7 +18,7 @@ mod update;
 
 pub use digest::{Digest, DigestKey, Summary};
 pub use error::StoreError;
-pub use lost_data::{LostData, LostRange};
+pub use lost_data::{LostCell, LostData, LostRange};
 pub use prefetch::{Prefetch, PrefetchClass, PrefetchId, ReadMode};
 pub use record::{MAX_RECORD_BYTES, Record};
 pub use shard::{MailboxRange, ShardCountError, ShardId, ShardLayout};

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
 
-use crate::{LogPosition, MailboxRange, Store, StoreError, Summary};
+use crate::{CellKey, LogPosition, MailboxRange, Store, StoreError, Summary};
 
 pub(crate) const METADATA_KEY: &[u8] = b"store/lost";
 const FORMAT_VERSION: u8 = 1;
@@ -20,12 +20,21 @@ pub struct LostData {
 }
 
 /// Mailboxes of one shard that may lack cells, tombstones or the latest version of their record.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRange {
     /// The mailboxes.
     pub range: MailboxRange,
     /// The summary of their cells before the damage, if it is known and their records are intact.
     pub expected_summary: Option<Summary>,
+    /// Includes every cell that they lack, if those are known and their records are intact.
+    pub cells: Option<Vec<LostCell>>,
+}
+
+/// A cell whose index entry is lost.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LostCell {
+    /// At most one is its key. The others are pseudorandom, so no replica has an entry for them.
+    pub candidate_keys: Vec<CellKey>,
 }
 
 impl LostData {
@@ -62,6 +71,7 @@ impl From<MailboxRange> for LostRange {
         Self {
             range,
             expected_summary: None,
+            cells: None,
         }
     }
 }

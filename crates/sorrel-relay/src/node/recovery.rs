@@ -36,6 +36,8 @@ struct Recovery {
     /// Pulls that start earlier prove nothing.
     valid_from: Duration,
     next_attempt_at: Duration,
+    /// When to look up the lost cells next, once a pull is complete.
+    next_lookup_at: Duration,
     is_pulling: bool,
     pulled_peers: BTreeSet<NodeId>,
 }
@@ -66,6 +68,7 @@ impl Recoveries {
                 epoch: entry.epoch,
                 valid_from,
                 next_attempt_at: valid_from,
+                next_lookup_at: valid_from,
                 is_pulling: false,
                 pulled_peers: BTreeSet::new(),
             });
@@ -93,6 +96,12 @@ impl Recoveries {
                 pulls.start_pull_of_queries(context, Purpose::Recovery, peer_id, shard, queries);
             }
             self.shards.insert(shard, recovery);
+        }
+        for (shard, recovery) in &mut self.shards {
+            if !recovery.pulled_peers.is_empty() && context.now >= recovery.next_lookup_at {
+                recovery.next_lookup_at = context.now + RETRY_DELAY;
+                context.forget_refetched_ranges(*shard)?;
+            }
         }
         Ok(())
     }
@@ -141,7 +150,7 @@ impl Recoveries {
 
 /// A comparison finds no tombstone of a cell that this node lacks, so further queries ask for those.
 fn build_queries(context: &Context, shard: ShardId) -> Vec<SyncQuery> {
-    let keys = context.corrupt_cells.missing.iter();
+    let keys = context.corrupt_cells.list_missing_keys().into_iter();
     let keys: Vec<_> = keys
         .filter(|key| context.get_shard(&key.mailbox_id) == shard)
         .collect();

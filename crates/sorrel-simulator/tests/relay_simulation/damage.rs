@@ -230,6 +230,56 @@ fn damaged_index_page_stops_no_other_shard_and_heals_beside_a_dead_node() -> Tes
     Ok(())
 }
 
+/// Damages the first index page of the stopped node `B`, starts it, and leaves it alone with `A`.
+fn restart_with_damaged_page(cluster: &mut Cluster) -> TestResult {
+    cluster.destroy_node(C);
+    let (disk, name, _) = find_largest_run(cluster, B);
+    disk.flip_bit(&name, 0);
+    cluster.start_node(B);
+    wait_for_fault(cluster, B)?;
+    cluster.run_for(15 * SECOND)
+}
+
+#[test]
+fn damaged_index_page_heals_beside_a_dead_node_although_its_mailbox_has_changed() -> TestResult {
+    let mut cluster = start_quiet_cluster(ClusterOptions {
+        tombstone_retention: 600 * SECOND,
+        ..ClusterOptions::default()
+    })?;
+    let mut expected = store_in_runs(&mut cluster, 200)?;
+    cluster.kill_node(B);
+    let released = Vec::from_iter(expected.drain(..20));
+    assert!(cluster.update_mailbox(A, MAILBOX, &[], &released)?.is_ok());
+    expected.extend(cluster.store_cells(A, MAILBOX, 5)?);
+    restart_with_damaged_page(&mut cluster)?;
+    expected.extend(cluster.store_cells(A, MAILBOX, 1)?);
+    assert_eq!(cluster.read_mailbox(B, MAILBOX)?, expected);
+    Ok(())
+}
+
+#[test]
+fn damaged_index_page_blocks_reads_while_only_a_dead_node_has_one_of_its_cells() -> TestResult {
+    let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+    cluster.store_cells(A, MAILBOX, 50)?;
+    cluster.set_message_filter(Some(|_, to, message| {
+        to != A
+            || !matches!(
+                message,
+                PeerMessage::Write { .. } | PeerMessage::SyncResponse(_)
+            )
+    }));
+    cluster.store_cells(B, MAILBOX, 1)?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.kill_node(B);
+    cluster.set_message_filter(None);
+    restart_with_damaged_page(&mut cluster)?;
+    assert_eq!(cluster.get_status(B).cell_count, 50);
+    let tag = cluster.open_subscription(A, MAILBOX, ReadMode::Observe);
+    cluster.run_for(10 * SECOND)?;
+    assert!(!cluster.get_subscription(tag).is_caught_up);
+    Ok(())
+}
+
 /// Stores cells on `A` and `B` alone, wipes `B`, and makes `A` a joining replica with intact cells.
 fn leave_last_copy_on_joining_replica() -> Result<(Cluster, Vec<CellIndex>), Violation> {
     let mut cluster = start_quiet_cluster(ClusterOptions::default())?;

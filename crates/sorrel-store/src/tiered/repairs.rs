@@ -284,7 +284,7 @@ impl TieredStore {
                     return Err(StoreError::Corrupt { detail });
                 }
                 let mut lost_data = LostData::load(self)?;
-                lost_data.ranges.extend(&rebuilt.lost_ranges);
+                lost_data.ranges.extend_from_slice(&rebuilt.lost_ranges);
                 let step = Step::Installing(rebuilt, lost_data.save(self)?);
                 (self.repairs.shards.entry(shard)).and_modify(|repair| repair.step = step);
             }

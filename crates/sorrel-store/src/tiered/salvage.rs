@@ -102,7 +102,9 @@ impl Salvage<'_> {
             let rebuilt = rebuild.write_runs(self.context)?;
             let ranges = ranges.into_iter().filter(|range| range.first <= range.last);
             self.lost_data.ranges.extend(ranges.map(LostRange::from));
-            self.lost_data.ranges.extend(&rebuilt.lost_ranges);
+            self.lost_data
+                .ranges
+                .extend_from_slice(&rebuilt.lost_ranges);
             // Opening the new manifest removes the old runs.
             shard.install_rebuild(self.context.config.layout, rebuilt, &mut Vec::new());
         }

@@ -331,24 +331,21 @@ fn damaged_body_and_index_page_beside_a_damaged_directory_cost_only_their_cells(
     assert_eq!(node.store.get_usage().mailbox_count, 1);
 }
 
-/// Returns a node whose only run has `cell_count` cells of each of the returned mailboxes, in ID order.
-fn create_node_with_mailboxes(cell_count: u32) -> (Node, String, Vec<u32>) {
-    let mut node = Node::create(StoreOptions::default());
+/// Returns the indexes of 20 mailboxes in one shard.
+fn list_mailbox_indexes() -> Vec<u32> {
     let layout = create_config().layout;
     let indexes = (0..).filter(|index| layout.get_shard(&create_mailbox_id(*index)) == get_shard());
-    let mut indexes = Vec::from_iter(indexes.take(20));
-    indexes.sort_by_key(|index| create_mailbox_id(*index));
-    for index in &indexes {
-        node.append_cells(*index, 0..cell_count).unwrap();
-    }
-    node.store.write_checkpoint().unwrap();
-    let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
-    (node, name, indexes)
+    indexes.take(20).collect()
 }
 
 #[test]
 fn damaged_body_beside_a_damaged_directory_is_never_returned() {
-    let (node, name, _) = create_node_with_mailboxes(1);
+    let mut node = Node::create(StoreOptions::default());
+    for index in list_mailbox_indexes() {
+        node.append_cells(index, 0..1).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
     let file_bytes = node.disk.read_files()[&name].len();
     for offset in (INDEX_PAGE_BYTES..INDEX_PAGE_BYTES + 20 * BODY_BYTES).step_by(100) {
         let disk = node.disk.recover_after_power_loss(0);
@@ -356,6 +353,53 @@ fn damaged_body_beside_a_damaged_directory_is_never_returned() {
         assert!(disk.flip_bit(&name, file_bytes - offset / 100));
         let mut node = Node::open(disk, StoreOptions::default(), 1).unwrap();
         assert_eq!(count_readable_cells(&mut node), 19, "offset={offset}");
+    }
+}
+
+#[test]
+fn repair_names_each_live_cell_of_zeroed_index_pages() {
+    for page_indexes in [0..1, 1..2, 1..3, 3..4, 0..4] {
+        let mut node = Node::create(StoreOptions::default());
+        let indexes = list_mailbox_indexes();
+        for (marker_count, index) in (0..).zip(&indexes) {
+            node.append_cells(*index, 0..19).unwrap();
+            node.remove_cells(*index, 0..marker_count * 7 % 20).unwrap();
+        }
+        node.store.write_checkpoint().unwrap();
+        let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
+        for index in indexes {
+            node.remove_cells(index, 18..19).unwrap();
+        }
+        let list_keys = |node: &mut Node| {
+            (node
+                .store
+                .list_cell_keys(MailboxRange::ALL, None, usize::MAX))
+            .unwrap()
+        };
+        let mut expected = list_keys(&mut node);
+        sync_log(&mut node);
+        let mut bytes = node.disk.read_files().remove(&name).unwrap();
+        bytes[page_indexes.start * INDEX_PAGE_BYTES..page_indexes.end * INDEX_PAGE_BYTES].fill(0);
+        let file = node.disk.create_file(&name).unwrap();
+        file.write_all_at(&bytes, 0).unwrap();
+        node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+        start_repair_after_scrub(&mut node);
+        node.run_seconds(5);
+
+        let kept_keys = list_keys(&mut node);
+        expected.retain(|key| !kept_keys.contains(key));
+        let ranges = LostData::load(&node.store).unwrap().ranges.into_iter();
+        let cells = ranges.flat_map(|lost| lost.cells.unwrap());
+        let keys = cells.map(|cell| {
+            let mut keys = cell.candidate_keys.into_iter();
+            keys.find(|key| expected.contains(key)).unwrap()
+        });
+        assert!(!expected.is_empty());
+        assert_eq!(
+            Vec::from_iter(keys),
+            expected,
+            "page_indexes={page_indexes:?}"
+        );
     }
 }
 

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sorrel_store::{
-    CellKey, LostData, LostRange, MailboxRange, ShardId, Store, StoreError, Update,
+    CellKey, EntryState, LostCell, LostData, LostRange, MailboxRange, ReadMode, ShardId, Store,
+    StoreError, Update,
 };
 use sorrel_wire::{CellId, MailboxId};
 
@@ -58,6 +59,13 @@ impl CorruptCells {
     pub fn overlaps_lost_range(&self, range: MailboxRange) -> bool {
         let mut ranges = self.lost_ranges.iter().map(|lost| lost.range);
         ranges.any(|lost| lost.first <= range.last && range.first <= lost.last)
+    }
+
+    /// Returns the missing cells' keys, and the candidate keys of the lost ranges.
+    pub fn list_missing_keys(&self) -> BTreeSet<CellKey> {
+        let cells = (self.lost_ranges.iter()).flat_map(|lost| lost.cells.iter().flatten());
+        let keys = cells.flat_map(|cell| &cell.candidate_keys);
+        keys.chain(&self.missing).copied().collect()
     }
 
     pub fn get_change_time(&self, shard: ShardId) -> Duration {
@@ -147,6 +155,7 @@ impl Context {
         let lost_ranges = shard_ranges.into_values().map(|range| LostRange {
             range,
             expected_summary: Some(self.store.summarize_range(range)),
+            cells: None,
         });
         let lost_ranges: Vec<_> = lost_ranges.collect();
         self.update_lost_ranges(|ranges| ranges.extend(lost_ranges))
@@ -179,11 +188,31 @@ impl Context {
 
     /// Forgets the lost ranges that have their previous cells again.
     pub fn forget_restored_ranges(&mut self) -> Result<(), StoreError> {
-        let mut restored = self.corrupt_cells.lost_ranges.clone();
-        restored.retain(|lost| {
+        let restored = self.corrupt_cells.lost_ranges.iter().filter(|lost| {
             !self.is_suspended(self.get_shard(&lost.range.first))
                 && lost.expected_summary == Some(self.store.summarize_range(lost.range))
         });
+        self.forget_ranges(restored.cloned().collect())
+    }
+
+    /// Forgets the lost ranges of `shard` that have each lost cell or its tombstone, whatever else has
+    /// changed in them. It may block on the disk.
+    pub fn forget_refetched_ranges(&mut self, shard: ShardId) -> Result<(), StoreError> {
+        let (shard_range, mut restored) = (self.map.get_layout().get_range(shard), Vec::new());
+        for lost in &self.corrupt_cells.lost_ranges {
+            if let Some(cells) = &lost.cells
+                && shard_range.contains(&lost.range.first)
+            {
+                self.store.set_read_mode(ReadMode::Blocking);
+                let result = has_all_entries(&mut self.store, cells);
+                self.store.set_read_mode(ReadMode::CachedOnly);
+                restored.extend(result?.then(|| lost.clone()));
+            }
+        }
+        self.forget_ranges(restored)
+    }
+
+    fn forget_ranges(&mut self, restored: Vec<LostRange>) -> Result<(), StoreError> {
         if !restored.is_empty() {
             self.update_lost_ranges(|ranges| ranges.retain(|lost| !restored.contains(lost)))?;
         }
@@ -203,4 +232,17 @@ impl Context {
         self.corrupt_cells.lost_ranges = lost_data.ranges;
         Ok(())
     }
+}
+
+fn has_all_entries(store: &mut dyn Store, cells: &[LostCell]) -> Result<bool, StoreError> {
+    for cell in cells {
+        let mut has_entry = false;
+        for key in &cell.candidate_keys {
+            has_entry |= store.get_state(&key.mailbox_id, &key.cell_id)? != EntryState::Absent;
+        }
+        if !has_entry {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

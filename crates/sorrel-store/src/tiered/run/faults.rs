@@ -23,6 +23,7 @@ pub(super) struct RunFaults(Mutex<Faults>);
 #[derive(Default)]
 struct Faults {
     is_damaged: bool,
+    damaged_page_indexes: BTreeSet<u32>,
     /// Indexes of the blocks whose last read failed, apart from `abandoned_blocks`.
     unreadable_blocks: BTreeSet<u64>,
     abandoned_blocks: BTreeSet<u64>,
@@ -124,6 +125,17 @@ impl Run {
         faults.is_damaged = true;
         faults.unreported_count += 1;
         StoreError::CorruptShard { shard: self.shard }
+    }
+
+    /// The same for an index page.
+    pub(super) fn record_page_damage(&self, page_index: u32) -> StoreError {
+        (lock_mutex(&self.faults.0).damaged_page_indexes).insert(page_index);
+        self.record_damage()
+    }
+
+    /// Returns whether any read of the page has failed its checksum, even if a later one passed.
+    pub(super) fn is_page_damaged(&self, page_index: u32) -> bool {
+        (lock_mutex(&self.faults.0).damaged_page_indexes).contains(&page_index)
     }
 
     /// Fills `buffer` from `offset` of `file`, which is a handle of this run's file.

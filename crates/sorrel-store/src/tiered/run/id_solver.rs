@@ -62,6 +62,11 @@ impl<'a> IdSolver<'a> {
         let image = key_tag.0 ^ self.cell_map.compute_image(cell_id.0);
         MailboxId(self.mailbox_map.compute_preimage(image))
     }
+
+    pub fn solve_cell_id(&self, key_tag: KeyTag, mailbox_id: MailboxId) -> CellId {
+        let image = key_tag.0 ^ self.mailbox_map.compute_image(mailbox_id.0);
+        CellId(self.cell_map.compute_preimage(image))
+    }
 }
 
 impl LinearMap {

@@ -7,6 +7,7 @@ pub(super) mod flush;
 pub(super) mod format;
 mod id_solver;
 pub(super) mod import;
+mod lost_cells;
 pub(super) mod merge;
 mod output;
 pub(super) mod page_cache;
@@ -322,7 +323,7 @@ impl Run {
         for (page, page_index) in buffer.chunks_exact_mut(PAGE_BYTES).zip(first_page_index..) {
             self.key
                 .open(create_nonce(Section::Index, page_index), &[], page)
-                .map_err(|_| self.record_damage())?;
+                .map_err(|_| self.record_page_damage(page_index))?;
         }
         Ok(())
     }

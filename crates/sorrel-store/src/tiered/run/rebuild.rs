@@ -27,10 +27,13 @@ use crate::tiered::marker::Generations;
 use crate::tiered::memtable::to_cell_id;
 use crate::tiered::records::{RecordChange, RecordTotals};
 use crate::tiered::summaries::{SummaryRow, SummaryTable};
-use crate::{CellKey, LostRange, MailboxRange, ReadMode, ShardId, StoreError, Summary};
+use crate::{CellKey, LostCell, LostRange, MailboxRange, ReadMode, ShardId, StoreError, Summary};
 
 /// More lost ranges than this are replaced by one that covers them all.
 const MAX_RANGE_COUNT: usize = 64;
+
+/// Bounds the keys in a shard's [`LostRange::cells`], which are metadata. One page needs at most 2,550.
+const MAX_LOST_KEY_COUNT: usize = 8192;
 
 /// The runs that overlap a slice, newest layer first, each with its part of the slice.
 type SliceInputs = Vec<(Arc<Run>, MailboxRange)>;
@@ -91,13 +94,19 @@ impl Rebuild {
             record_totals: RecordTotals::new(context.config.layout),
             lost_ranges: Vec::new(),
         };
-        let mut outputs = Vec::new();
+        let (mut outputs, mut key_budget) = (Vec::new(), MAX_LOST_KEY_COUNT);
         for inputs in std::mem::take(&mut self.slices) {
             let entry_counts = inputs.iter().map(|(run, range)| run.count_entries(*range));
             let (id, entry_count) = (RunId(self.rng.random()), Some(entry_counts.sum()));
             let output = Output::create(context, id, SYNC_BYTES)?;
             let mut writer = RunWriter::new(output, self.shard, id, entry_count, self.generations)?;
+            let range_count = rebuilt.lost_ranges.len();
             self.copy_mailboxes(context, &inputs, &mut writer, &mut rebuilt)?;
+            add_lost_cells(
+                &inputs,
+                &mut rebuilt.lost_ranges[range_count..],
+                &mut key_budget,
+            );
             copy_records(context, &inputs, &mut writer, &mut rebuilt)?;
             if let (Some(run), mut output) = writer.finish_run()? {
                 output.sync_file()?;
@@ -196,6 +205,7 @@ impl RebuiltShard {
             None => self.lost_ranges.push(LostRange {
                 range: MailboxRange::from_mailbox(mailbox_id),
                 expected_summary,
+                cells: None,
             }),
         }
     }
@@ -207,14 +217,57 @@ impl RebuiltShard {
             let rows = summaries.iterate_rows(lost.range);
             lost.expected_summary != Some(rows.map(|row| row.1).sum())
         });
-        if self.lost_ranges.len() > MAX_RANGE_COUNT {
+        // A cell is listed in the range of each of its candidate keys.
+        let cells = (self.lost_ranges.iter()).flat_map(|lost| lost.cells.iter().flatten());
+        let key_count: usize = cells.clone().map(|cell| cell.candidate_keys.len()).sum();
+        if self.lost_ranges.len() > MAX_RANGE_COUNT || key_count > MAX_LOST_KEY_COUNT {
+            let are_cells_known = self.lost_ranges.iter().all(|lost| lost.cells.is_some());
+            let cells = are_cells_known.then(|| cells.unique().cloned().collect());
             let ranges = self.lost_ranges.iter().map(|lost| lost.range);
             let covering_range = ranges.reduce(|left, right| MailboxRange {
                 first: left.first.min(right.first),
                 last: left.last.max(right.last),
             });
-            self.lost_ranges = Vec::from_iter(covering_range.map(LostRange::from));
+            self.lost_ranges = Vec::from_iter(covering_range.map(|range| LostRange {
+                cells,
+                ..range.into()
+            }));
         }
+    }
+}
+
+/// Sets the cells of `lost_ranges`, which are the mailboxes with a damaged index page in `inputs`.
+fn add_lost_cells(inputs: &SliceInputs, lost_ranges: &mut [LostRange], key_budget: &mut usize) {
+    let (mut cells, mut page_cache) = (Vec::new(), PageCache::from_slot_count(1));
+    for (index, (run, _)) in inputs.iter().enumerate() {
+        if lost_ranges.is_empty() || !run.is_damaged() {
+            continue;
+        }
+        let Some(mut run_cells) = run.list_lost_cells(key_budget) else {
+            return;
+        };
+        let mut has_newer_entry = |key: &CellKey| {
+            let mut newer_runs = inputs[..index]
+                .iter()
+                .filter(|(_, range)| range.contains(&key.mailbox_id));
+            newer_runs.any(|(run, _)| {
+                run.find_mailbox(&key.mailbox_id).is_some_and(|entries| {
+                    let key = u128::from_be_bytes(key.cell_id.0);
+                    matches!(
+                        page_cache.find_entry(run, entries.indexes, key),
+                        Ok(Some(_))
+                    )
+                })
+            })
+        };
+        run_cells.retain(|cell| !cell.candidate_keys.iter().any(&mut has_newer_entry));
+        cells.extend(run_cells);
+    }
+    for lost in lost_ranges {
+        let may_be_in_range = |cell: &&LostCell| {
+            (cell.candidate_keys.iter()).any(|key| lost.range.contains(&key.mailbox_id))
+        };
+        lost.cells = Some(cells.iter().filter(may_be_in_range).cloned().collect());
     }
 }
 

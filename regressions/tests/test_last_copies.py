@@ -1,0 +1,49 @@
+"""A move keeps the only copy of a confirmed cell."""
+
+import shutil
+import signal
+import time
+
+from harness.cluster import Cluster
+from harness.devices import create_group, decode_blobs
+from harness.processes import require_condition
+
+
+def test_drain_of_a_rejoining_node_keeps_the_last_copy(root, has_trigger, timeout_s):
+    """The trigger is the drain while both other replicas are down."""
+    cluster = Cluster(root, "aaaaa", ["--shards", 1]).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    crashed_node, erased_node, damaged_node = (
+        name for name in cluster.nodes if cluster.get_metric(name, "voting_shards")
+    )
+
+    def stop_node(name):
+        cluster.stop_processes(name)
+        require_condition(
+            lambda: (
+                len(cluster.list_control_nodes("voter")) == 2
+                and cluster.list_control_nodes("leader")
+            ),
+            "the control group is incomplete",
+        )
+
+    stop_node(crashed_node)
+    phone.send_blobs([b"note"])
+    stop_node(erased_node)
+    shutil.rmtree(cluster.get_data_directory(erased_node))
+    # The shutdown moves the cells to runs. Without its log, the node rejoins with them.
+    cluster.stop_processes(damaged_node, signal_number=signal.SIGTERM)
+    (cluster.get_data_directory(damaged_node) / "log-a").unlink()
+    cluster.start_processes(damaged_node)
+    require_condition(lambda: cluster.get_metric(damaged_node, "rejoins_total"), "no rejoin")
+    time.sleep(3)
+    if has_trigger:
+        cluster.start_processes(*cluster.add_nodes("aa"))
+        cluster.run_command(
+            "drain", damaged_node.removeprefix("node-"), "--timeout=10s", check=False
+        )
+        time.sleep(10)
+    cluster.start_processes(crashed_node, erased_node)
+    cluster.wait_until_healthy()
+
+    assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == [b"note"]
