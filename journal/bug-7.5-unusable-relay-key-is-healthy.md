@@ -1,5 +1,7 @@
 # 7.5 A gateway with an invalid or outdated relay key is healthy, and serves no device
 
+Open.
+
 **Found by** a model that tested recovery.
 
 **Symptom.** After one changed character in `relay_key`, or a rebuild from a backup from before `rotate-key`, no device could send. `--check`, `/health`
@@ -22,6 +24,12 @@ counted the requests that failed for it. A counter as the epoch repeats after a 
 
 Both sides have the same secrets, apart from the signing key, which no server holds. Falling back in the first execution gives the attacker of the
 second every mailbox ID with its address, and lets it forge confirmations. So the device waits for a key that the operator signs anew.
+
+| Option | Why it was rejected |
+|---|---|
+| Derive each key from the previous one, or from another secret of the nodes | A leaked `secrets.toml` then yields every later key, so a rotation ends no leak. |
+| A server signs a new key by itself | It needs the signing key, which cannot be rotated, and lets its holder substitute any key. |
+| `set-relay` forgets the epoch | Apps call it for a token rotation, which follows the same leak. It also takes an action per device, and the rotation only one. |
 
 **Cost.** Four more bytes per request after a rotation. One link and one slot read per gateway every 15 s. `status` sends up to eight more requests.
 

@@ -49,8 +49,8 @@ def test_waiting_node_names_a_stalled_witness_which_can_be_declared_lost(root, t
     tracer.terminate()
 
 
-@pytest.mark.known_issue("7.5")
-def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, timeout_s):
+def rebuild_relay_from_backup(root, has_trigger):
+    """Returns the cluster and a device. The trigger is a key rotation after the backup."""
     cluster = Cluster(root).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
     backup = shutil.copytree(cluster.directory, root / "backup", ignore=lambda *_: ["data"])
@@ -71,8 +71,32 @@ def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, ti
     cluster.start_all()
     # After relay data loss, `sent` needs an answer of every member.
     Session(laptop)
+    return cluster, phone
+
+
+@pytest.mark.known_issue("7.5")
+def test_relay_from_a_backup_before_a_key_rotation_resumes(root, has_trigger, timeout_s):
+    _, phone = rebuild_relay_from_backup(root, has_trigger)
 
     assert phone.try_send(b"after", timeout_s)
+
+
+def test_documented_rotation_resumes_a_relay_from_an_old_backup(root, has_trigger, timeout_s):
+    cluster, phone = rebuild_relay_from_backup(root, has_trigger)
+    session = Session(phone)
+    key = session.send_blob(b"after")
+    require_condition(
+        lambda: cluster.get_status()["healthy"] != has_trigger, "`status` misjudges the relay key"
+    )
+    cluster.run_command("rotate-key", "start")
+    for name in cluster.nodes:
+        cluster.restart_nodes(name)
+        result = cluster.run_command("status", "--wait", f"--timeout={timeout_s}s", check=False)
+        assert result.returncode == 0, result.stderr[-600:]
+    cluster.run_command("rotate-key", "activate")
+    cluster.reload_gateways()
+
+    assert session.wait_for_event("sent", timeout_s, key=key)
 
 
 def test_restored_backup_does_not_print_a_retired_address(root, has_trigger):

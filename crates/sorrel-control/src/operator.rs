@@ -84,7 +84,12 @@ impl Operator {
         let (reports, map) = self.client.survey_cluster(seeds).await;
         let mut status = ClusterStatus::from_reports(&self.seeds, &reports, map);
         if let Some(map) = &status.map {
-            let targets = list_targets(map, reports.keys().copied());
+            // The other nodes await their restart in the rotation that ends the problem.
+            let key_epochs = reports.values().flat_map(|report| &report.key_epochs);
+            let newest_epoch = key_epochs.max();
+            let reports = (reports.iter())
+                .filter(|(_, report)| report.key_epochs.iter().max() == newest_epoch);
+            let targets = list_targets(map, reports.map(|(node_id, _)| *node_id));
             let samples = self.client.sample_key_use(targets).await;
             status.problems.extend(find_key_problem(&samples));
             status.healthy = status.problems.is_empty();
