@@ -115,3 +115,65 @@ def test_prune_keeps_lost_blobs_after_the_copy_has_left(root, has_trigger, timeo
     session, *_ = map(Session, (laptop, successor, phone, tablet))
 
     assert wait_until(lambda: session.list_blobs() == notes, timeout_s)
+
+
+def test_upgraded_successor_does_not_count_the_wiped_device(root, has_trigger, previous_release):
+    cluster = Cluster(root).start_all()
+    current_program, cluster.program = cluster.program, previous_release
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone.send_blobs(NOTES)
+    sync_devices([laptop, phone], 2)
+    cluster.program = previous_release if has_trigger else current_program
+    with Session(laptop):
+        cluster.program = current_program
+        phone.run_command("handover", "--timeout=120s")
+    cluster.program = previous_release if has_trigger else current_program
+    sync_devices([laptop])
+    cluster.program = current_program
+    sync_devices([laptop], 2)
+
+    assert laptop.get_status()["exclusive"] == len(NOTES)
+    assert laptop.run_command("leave", check=False).returncode == 1
+
+
+def test_upgraded_device_leaves_once_a_holder_has_synced(root, previous_release):
+    cluster = Cluster(root).start_all()
+    current_program, cluster.program = cluster.program, previous_release
+    phone, laptop = create_group(cluster, "phone laptop")
+    phone.send_blobs(NOTES)
+    sync_devices([laptop, phone], 2)
+    for device, program in [(laptop, current_program), (phone, previous_release)]:
+        cluster.program = program
+        device.receive_inbox()
+    cluster.program = current_program
+
+    assert laptop.run_command("leave", "--timeout=120s", check=False).returncode == 0
+
+
+def test_blobs_before_different_losses_are_not_exclusive(root, has_trigger, timeout_s):
+    originals = author, phone, tablet = create_group(
+        Cluster(root).start_all(), "author phone tablet"
+    )
+
+    def send_notes(prefix, is_pruned):
+        author.send_blobs(create_notes(2, prefix))
+        sync_devices(originals, 3)
+        for device in originals * is_pruned:
+            device.prune_inbox()
+
+    send_notes("first", False)
+    early_copy = phone.copy_directory("early")
+    send_notes("second", True)
+    send_notes("third", False)
+    late_copy = (author if has_trigger else tablet).copy_directory("late")
+    send_notes("fourth", True)
+    copies = [early_copy, late_copy]
+    with Session(early_copy), Session(late_copy), Session(author), Session(phone), Session(tablet):
+        for copy in copies:
+            require_condition(lambda copy=copy: copy.receive_inbox()[0], "the copy is not synced")
+    for device in originals:
+        late_copy.remove_device(device.get_id(), "--force")
+
+    with Session(early_copy), Session(late_copy):
+        wait_until(lambda: not any(copy.get_status()["exclusive"] for copy in copies), timeout_s)
+    assert [copy.get_status()["exclusive"] for copy in copies] == [0, 0]

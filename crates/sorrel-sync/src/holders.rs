@@ -118,8 +118,8 @@ impl<'a> Holders<'a> {
             .filter(move |&id| id != owner_id && self.members[&id].reported_epoch >= first_epoch)
     }
 
-    /// Iterates over the members whose losses matter, and whose last full status was read before this
-    /// storage recorded them, or precedes acknowledgments of their initial sync.
+    /// Iterates over the members whose last full status was read before this storage recorded
+    /// holdings, or precedes acknowledgments of their initial sync.
     pub fn iterate_unrecorded_ids(&self, history: &History) -> impl Iterator<Item = DeviceId> {
         let members = self.members.iter().filter(|&(&member_id, member)| {
             let has_later_acknowledgment = member.initial_seqs.is_some()
@@ -128,8 +128,7 @@ impl<'a> Holders<'a> {
                     self.get_max_received_seq(id.author, member_id) < acknowledged_seq
                 });
             member.reported_epoch.is_some()
-                && (has_later_acknowledgment
-                    || member.holdings.is_none() && self.has_unknown_losses(history, member))
+                && (has_later_acknowledgment || member.holdings.is_none())
         });
         members.map(|(&id, _)| id)
     }
@@ -143,6 +142,14 @@ impl<'a> Holders<'a> {
     pub fn is_handing_over(&self, device_id: DeviceId) -> bool {
         let holdings = self.members[&device_id].holdings;
         holdings.is_some_and(|holdings| holdings.is_handing_over)
+    }
+
+    /// Like [`Self::is_handing_over`], and also true if the last full status of `device_id` was read by
+    /// 0.2.0, which answers a handover's poll without storing its flag.
+    fn may_be_handing_over(&self, device_id: DeviceId) -> bool {
+        let member = &self.members[&device_id];
+        self.is_handing_over(device_id)
+            || member.holdings.is_none() && member.reported_epoch.is_some()
     }
 
     /// The rule. Lists the blobs of the branch `id` that a member which satisfies `is_counted` holds,
@@ -203,7 +210,7 @@ impl<'a> Holders<'a> {
         has_answered: impl Fn(DeviceId) -> bool,
     ) -> u64 {
         let holder_ids = self.iterate_holder_ids();
-        let holder_ids = Vec::from_iter(holder_ids.filter(|&id| !self.is_handing_over(id)));
+        let holder_ids = Vec::from_iter(holder_ids.filter(|&id| !self.may_be_handing_over(id)));
         let is_counted = |id| holder_ids.contains(&id) && has_answered(id);
         count_stored_outside(history, |id| {
             let (mut safe, mut unconfirmed) = (Seqs::new(), Seqs::new());
@@ -246,7 +253,7 @@ impl<'a> Holders<'a> {
         history: &History,
         database: &mut Database,
     ) -> StorageResult<u64> {
-        let is_counted = |id| !self.is_handing_over(id);
+        let is_counted = |id| !self.may_be_handing_over(id);
         let mut blob_count = 0;
         for (id, branch) in history.iterate_branches() {
             let mut possessed = self.list_held(history, id, target_id);
@@ -370,10 +377,18 @@ impl<'a> Holders<'a> {
         let acknowledged_seq = history.get_watermarks(id, device_id).acknowledged;
         let mut seqs = build_seqs(after_seq..acknowledged_seq);
         let holdings = self.members[&device_id].holdings;
-        for branch in holdings
-            .iter()
-            .flat_map(|holdings| holdings.get_branches(id.author))
-        {
+        let branches = holdings.map_or(&[][..], |holdings| holdings.get_branches(id.author));
+        // A local loss can separate the head from the member's heads, and then an echo acknowledges
+        // it. Its branch is unknown, so the highest start of all candidates applies.
+        if acknowledged_seq == history.get_head_seq(id) {
+            let candidates = branches.iter().filter(|branch| {
+                branch.may_acknowledge_seq(history.get_stream_of(id), acknowledged_seq)
+            });
+            if let Some(start_seq) = candidates.map(&get_start).max() {
+                seqs.extend(build_seqs(start_seq..acknowledged_seq));
+            }
+        }
+        for branch in branches {
             let shared_seq = match branch.index {
                 None => 0,
                 Some(index) if history.has_copy(id.author, self.roster) => {

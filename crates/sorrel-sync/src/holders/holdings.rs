@@ -8,7 +8,7 @@ use super::initial_sync::{InitialSyncs, ReportedSeqs, list_reported_seqs};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::exchange::Exchange;
 use crate::group::Group;
-use crate::history::History;
+use crate::history::{History, Stream};
 use crate::identity::DeviceId;
 use crate::message::{Lag, Status};
 use crate::record::{Position, RecordId};
@@ -246,6 +246,15 @@ impl PeerHoldings {
         self.streams
             .get(&author)
             .map_or(&[], |stream| &stream.branches)
+    }
+}
+
+impl ReportedBranch {
+    /// Returns whether an acknowledgment that ends at the record `seq` of the local `stream` can stem
+    /// from this branch. It cannot if the branch's whole path follows a local loss above `seq`.
+    pub fn may_acknowledge_seq(&self, stream: &Stream, seq: u64) -> bool {
+        let local_lost_seq = self.index.map_or(0, |index| stream.find_lost_seq(index));
+        seq <= self.head.seq && !(seq < local_lost_seq && local_lost_seq <= self.lost_seq)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use sorrel_client::{
     Client, ClientError, ConnectError, DeviceConfig, DeviceId, LinkCode, RejectedChange, Rejection,
-    RequestedChange, Status,
+    RequestedChange, Status, SyncPhase,
 };
 
 use super::arguments::{
@@ -48,14 +48,14 @@ pub async fn add_device(arguments: AddArguments) -> anyhow::Result<()> {
                 false => client.add_device(code).await,
             }
         };
-        let device_id = change_roster(client, arguments.timeout, request, add).await?;
+        change_roster(client, arguments.timeout, request, add).await?;
         if let Err(error) = upload_history(client, arguments.timeout).await {
             print_note(format_args!(
                 "warning: the device is added, but not all of the history has reached the relay \
                  ({error}); before you wipe this device, run `sorrel device handover`"
             ));
         }
-        print_line(device_id)
+        print_line(request.device_id)
     };
     arguments.device.run_with_client(command).await
 }
@@ -141,12 +141,13 @@ async fn change_roster<T>(
     timeout: Duration,
     mut request: RequestedChange,
     change: impl Future<Output = Result<T, ClientError>>,
-) -> anyhow::Result<T> {
+) -> anyhow::Result<()> {
     let _display = ProgressDisplay::start(client, None);
     let is_departure = request.device_id == client.get_device_id();
+    let was_member = has_member(&client.get_status().await?, request.device_id);
     let change = run_until_stall(client, timeout, ConnectError::is_permanent, change);
     let error = match run_until_interrupt(change).await {
-        Ok(value) => return Ok(value),
+        Ok(_) => return Ok(()),
         Err(error) => error,
     };
     Err(match error.downcast_ref() {
@@ -170,6 +171,17 @@ async fn change_roster<T>(
                 // A copy has taken a new ID meanwhile.
                 request.device_id = status.device_id;
             }
+            // The relay's confirmation can arrive between the timeout and the disconnection.
+            let is_made = match is_departure {
+                true => client.watch_progress().borrow().phase == SyncPhase::Removed,
+                false => {
+                    was_member != request.is_addition
+                        && has_member(&status, request.device_id) == request.is_addition
+                }
+            };
+            if is_made && status.pending_change_count == status.queued_changes.len() {
+                return Ok(());
+            }
             anyhow!("{error}; {}", describe_outcome(request, &status))
         }
     })
@@ -183,6 +195,10 @@ fn build_removal(device_id: DeviceId, is_forced: bool) -> RequestedChange {
     }
 }
 
+fn has_member(status: &Status, device_id: DeviceId) -> bool {
+    (status.members.iter()).any(|member| member.device_id == device_id)
+}
+
 /// Says what becomes of `request`, whose call has ended without a result.
 fn describe_outcome(request: RequestedChange, status: &Status) -> &'static str {
     let is_queued = |is_forced| {
@@ -191,13 +207,9 @@ fn describe_outcome(request: RequestedChange, status: &Status) -> &'static str {
             ..request
         })
     };
-    let is_member = status
-        .members
-        .iter()
-        .any(|member| member.device_id == request.device_id);
     // A change that the members already show is pending until every one of them is told.
     let is_logged = status.pending_change_count > status.queued_changes.len()
-        && is_member == request.is_addition;
+        && has_member(status, request.device_id) == request.is_addition;
     if is_logged || is_queued(true) {
         "the change stays pending, and is made when this device next connects"
     } else if is_queued(request.is_forced) {
