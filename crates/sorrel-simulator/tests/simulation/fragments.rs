@@ -95,6 +95,76 @@ fn deletes_a_partial_transfer_once_another_holder_has_supplied_its_blob() {
 }
 
 #[test]
+fn deletes_the_fragments_of_an_answer_that_arrive_after_its_blob() {
+    let mut simulation = Simulation::from_seed(6);
+    let [author, holder] = simulation.create_group();
+    let blobs = simulation.send_blobs(author, 1, PHOTO_BYTES);
+    simulation.run_until_converged();
+    simulation.set_presence(holder, Presence::Asleep);
+    let added = simulation.add_device(author);
+    simulation.run_until(|simulation| simulation.count_stored_cells(added).data_cells > 0);
+    simulation.set_presences(&[author, added], Presence::Asleep);
+    simulation.run_for(MINUTE);
+    let delayed_cells = simulation.copy_cells(added);
+    simulation.delete_cells(added, simulation.get_epoch(added).unwrap());
+    simulation.set_presences(&[holder, added], Presence::Online);
+    simulation.run_until(|simulation| simulation.list_inbox(added) == blobs);
+    simulation.run_for(MINUTE);
+
+    simulation.restore_cells(added, &delayed_cells[..5]);
+    simulation.run_for(SECOND);
+
+    assert_eq!(simulation.count_fragment_entries(added), 0);
+}
+
+#[test]
+fn deletes_the_fragments_of_an_original_that_a_repair_has_overtaken() {
+    let (mut simulation, [author, recipient]) = overtake_original();
+
+    simulation.set_presence(author, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.count_fragment_entries(recipient), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.147")]
+fn prunes_the_fragments_of_an_original_while_its_author_sleeps() {
+    let (mut simulation, [_, recipient]) = overtake_original();
+
+    assert!(simulation.prune(recipient) > 0);
+
+    let entry_count = simulation.count_fragment_entries(recipient);
+    assert_eq!(entry_count, 0, "known issue: 20.147");
+}
+
+/// Returns a sleeping author, and a connected recipient that has its photo from a holder. The
+/// recipient also has a few fragments of the original, without the first.
+fn overtake_original() -> (Simulation, [DeviceHandle; 2]) {
+    let mut simulation = Simulation::from_seed(7);
+    let [author, _, recipient] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presence(recipient, Presence::Asleep);
+    let mut blobs = simulation.send_blobs(author, 1, PHOTO_BYTES);
+    blobs.extend(simulation.send_blobs(author, 1, NOTE_BYTES));
+    simulation.run_for(MINUTE);
+    simulation.set_presence(author, Presence::Asleep);
+    let cells = simulation.copy_cells(recipient);
+    // It tells the oracle that the relay withholds cells.
+    simulation.damage_cell(recipient, blobs[0]);
+    simulation.delete_cells(recipient, simulation.get_epoch(recipient).unwrap());
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    // The note's cells have the highest IDs.
+    simulation.restore_cells(recipient, &cells[cells.len() - 10..]);
+    simulation.run_until(|simulation| simulation.list_inbox(recipient) == blobs);
+    simulation.run_for(MINUTE);
+    assert!(simulation.count_fragment_entries(recipient) > 0);
+    (simulation, [author, recipient])
+}
+
+#[test]
 fn deletes_the_fragments_of_a_backlog_that_was_released_during_its_drain() {
     let mut simulation = Simulation::from_seed(4);
     let [author, _, dormant_device] = simulation.create_group();

@@ -275,3 +275,27 @@ fn keeps_an_unread_answer_without_a_second_holder() {
     assert!(simulation.count_stored_cells(dormant_device).data_cells > 6144);
     assert_eq!(simulation.get_relay_traffic().released_cells, initial_count);
 }
+
+#[test]
+fn new_device_learns_the_head_from_an_adder_with_many_gaps() {
+    let mut simulation = Simulation::from_seed(1);
+    let [author, holder, adder] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presence(adder, Presence::Asleep);
+    crate::send_until_sent(&mut simulation, author, 600);
+    simulation.set_presence(adder, Presence::Online);
+    simulation.run_until(|simulation| simulation.count_stored_cells(adder).data_cells < 450);
+    simulation.set_presence(adder, Presence::Asleep);
+    crate::send_until_sent(&mut simulation, author, 400);
+    crate::evict_copies(&mut simulation, adder);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    simulation.set_presence(adder, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    let added = simulation.add_device(adder);
+    simulation.run_for(MINUTE);
+
+    let missing_count = simulation.get_status(adder).missing_count;
+    assert!(missing_count > 400);
+    assert!(simulation.get_status(added).missing_count >= missing_count);
+}

@@ -435,11 +435,7 @@ impl Components {
     ) -> StorageResult<Inventory> {
         let mut unapplied = Vec::new();
         for (&author, gaps) in self.history.list_gaps(database)? {
-            let positions = gaps
-                .ranges
-                .iter()
-                .map(|range| range.last)
-                .chain(gaps.run_ends.iter().copied());
+            let positions = gaps.iterate_positions();
             unapplied.extend(positions.map(|position| RecordId { author, position }));
         }
         let joined_epoch = self

@@ -12,6 +12,9 @@ use crate::storage::StorageResult;
 /// Most gaps, and most runs of orphans, that are listed per stream. The lowest come first.
 const MAX_GAP_COUNT: usize = 60;
 
+/// Most [`Gaps::highest_positions`]. With both other lists, they fit a peer's claims for this device.
+const MAX_HIGHEST_COUNT: usize = 8;
+
 /// Records that are requested at a time below a fork, where the start of the gap is unknown. A holder
 /// sends a range of this length from its end, so every answer brings something new.
 pub(crate) const FORK_STEP_LENGTH: u64 = 256;
@@ -21,7 +24,9 @@ pub(crate) struct Gaps {
     /// In ascending order. Each ends at the parent of an orphan, or at a position that a peer has named.
     pub ranges: Vec<RecordRange>,
     /// The last record of each unbroken run of orphans.
-    pub run_ends: Vec<Position>,
+    run_ends: Vec<Position>,
+    /// In descending order. They show a new device how far the stream goes, if the lists are truncated.
+    highest_positions: Vec<Position>,
 }
 
 /// The unbroken runs of a stream's orphans. They are read once, and then follow each change.
@@ -78,7 +83,7 @@ impl Gaps {
         runs: &OrphanRuns,
         database: &mut Database,
     ) -> StorageResult<Self> {
-        let (mut missing, mut run_ends) = (BTreeSet::new(), runs.ends.clone());
+        let (mut missing, run_ends) = (BTreeSet::new(), &runs.ends);
         for &parent in &runs.parents {
             if stream.find_branch(parent, database)?.is_none() {
                 missing.insert(parent);
@@ -107,12 +112,22 @@ impl Gaps {
                 last,
             }
         });
-        // The highest run shows a new device how far the stream goes.
-        let highest_end = run_ends.pop_last();
-        let lowest_ends = run_ends.into_iter().take(MAX_GAP_COUNT - 1);
+        // A parent precedes the end of its run, so it cannot be the head of a branch.
+        let heads = BTreeSet::from_iter(missing.difference(&runs.parents).chain(run_ends));
+        let highest_positions = heads.into_iter().rev().take(MAX_HIGHEST_COUNT);
         Ok(Self {
             ranges: ranges.collect(),
-            run_ends: lowest_ends.chain(highest_end).collect(),
+            run_ends: run_ends.iter().take(MAX_GAP_COUNT).copied().collect(),
+            highest_positions: highest_positions.copied().collect(),
         })
+    }
+
+    /// Iterates over the positions that an inventory names. The highest come first, because a status
+    /// may truncate the list too.
+    pub fn iterate_positions(&self) -> impl Iterator<Item = Position> {
+        let gap_ends = self.ranges.iter().map(|range| &range.last);
+        let others =
+            (gap_ends.chain(&self.run_ends)).filter(|end| !self.highest_positions.contains(end));
+        self.highest_positions.iter().chain(others).copied()
     }
 }

@@ -73,7 +73,10 @@ impl Reassembly {
             false => BTreeSet::new(),
         };
         let change_count = self.stored.change_count;
+        // An answer and the originals duplicate each other, and the slower of them may stay incomplete.
+        let is_repaired = is_complete && !self.requested_ids.is_empty();
         let is_due = inputs.is_new_drain
+            || is_repaired && change_count > self.cleaned_change_count
             || !answered.is_empty()
             || is_complete && !was_complete
             || change_count >= self.cleaned_change_count + CLEANUP_INTERVAL_CHANGES;
@@ -123,7 +126,9 @@ impl Reassembly {
             }
             *cell_counts.entry(sender).or_default() += partial.count_stored_cells();
             // On an open connection, the first fragment may only be late.
-            let may_ask = inputs.is_new_drain || answered.contains_key(&sender);
+            let may_ask = inputs.is_new_drain
+                || answered.contains_key(&sender)
+                || is_repaired && !was_complete;
             if may_ask && !is_identified {
                 self.head_requests
                     .start_request(sender, change_count, false);

@@ -54,9 +54,16 @@ async def run_device_files(group: Group) -> None:
     await encrypted_device.kill()
     _scan_directory(group, encrypted_device)
     await converge_group(group)
+    # `delivered` can precede the status that ends a new member's initial sync.
+    await group.wait_until("no member lacks a blob", partial(_is_acknowledged, plain_device))
     await group.stop_devices([plain_device])
     await plain_device.prune()
     _scan_directory(group, plain_device)
+
+
+async def _is_acknowledged(device: Device) -> bool:
+    members = (await device.get_status())["members"]
+    return not any(member["unacknowledged"] for member in members)
 
 
 def _scan_directory(group: Group, device: Device) -> None:

@@ -1,0 +1,15 @@
+# 20.147 Unidentified fragments outlast `prune` while their sender is offline
+
+Open.
+
+**Found by** a model that fixed [20.145](bug-20.145-duplicate-fragments-outlast-prune.md).
+
+**Symptom.** A device gets later fragments of an original, and then the blob from another holder. After `prune`, those fragments stay on disk until the first one arrives,
+or their sender answers or is removed. A storage key encrypts them.
+
+**Cause.** Only the first fragment names the record. The others may be the only copy of a blob that is still to come.
+
+**Attempt.** Deleting the fragments that equal a pruned blob would lose the next version of the same file, as [1.1](bug-1.1-acked-fragments-are-deleted.md) did. A message ID that derives from the record
+would identify them, but an upload that 0.2.0 began and a restored backup resumes would then have two IDs, and never complete. Neither was built.
+
+**Test.** `fragments::prunes_the_fragments_of_an_original_while_its_author_sleeps`, an expected failure.
