@@ -25,6 +25,7 @@ pub use self::blob_selector::BlobSelector;
 pub(crate) use self::blob_selector::ReceiptSenders;
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
+use crate::driver::MAX_CREDIT_WAIT;
 use crate::events::Subscriber;
 use crate::worker::{BatchError, Call, Control, SendReply, Worker, Write};
 use crate::{ClientError, EventStream, Progress, SqliteStorage};
@@ -245,8 +246,12 @@ impl Client {
     }
 
     /// Commits the calls made so far, disconnects and releases the directory, for every clone.
+    /// An open call of the credit source first gets up to 10 s from its start, to keep its tokens.
     pub async fn close(&self) {
         self.resume().await;
+        let credit_call = self.wait_for_progress(|progress| !progress.has_recent_credit_call);
+        // Another process's write lock can keep the tokens from being stored.
+        let _ = tokio::time::timeout(MAX_CREDIT_WAIT, credit_call).await;
         let _ = self.submit_call(Call::Close).await;
         let _ = self.termination.clone().changed().await;
     }

@@ -19,6 +19,7 @@ use sorrel_sync::{
 };
 use tokio::time::{Instant, sleep_until};
 
+pub(crate) use self::refill::MAX_WAIT as MAX_CREDIT_WAIT;
 use self::refill::Refill;
 pub use self::refill::{CreditError, CreditSource};
 use self::transfer_monitor::TransferMonitor;
@@ -217,6 +218,11 @@ impl<S: Storage> Driver<S> {
     /// Returns whether a call of the credit source is open, or its tokens are not stored yet.
     pub fn is_fetching_credit(&self) -> bool {
         (self.refill.as_ref()).is_some_and(|refill| refill.has_open_call())
+    }
+
+    /// Like [`Self::is_fetching_credit`], for a call of under 10 s that follows no failure.
+    pub(crate) fn has_recent_credit_call(&self) -> bool {
+        self.expects_credit() && (self.refill.as_ref()).is_some_and(|refill| refill.is_busy())
     }
 
     /// Returns whether there is a credit source whose last call has not failed.

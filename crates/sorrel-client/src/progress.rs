@@ -47,7 +47,7 @@ pub struct Progress {
     pub storage_error: Option<ClientError>,
     /// Why the last call of the credit source gave no token.
     pub credit_error: Option<Arc<CreditError>>,
-    /// A call of the credit source is open. Closing the client now loses its tokens.
+    /// A call of the credit source is open. Exiting now loses its tokens.
     pub is_fetching_credit: bool,
     /// The number of blobs that this device has queued, under any of its IDs.
     pub own_blob_count: u64,
@@ -60,6 +60,8 @@ pub struct Progress {
     pub last_delivered_seq: u64,
     /// There is a credit source, and its last call has not failed.
     pub(crate) expects_credit: bool,
+    /// [`Client::close`](crate::Client::close) waits for the open call of the credit source.
+    pub(crate) has_recent_credit_call: bool,
     /// Unlike `phase`, the report of a running call does not depend on later calls.
     pub(crate) sync_reports: BTreeMap<SyncId, SyncReport>,
 }
@@ -120,6 +122,7 @@ impl Progress {
             credit_error: None,
             is_fetching_credit: false,
             expects_credit: false,
+            has_recent_credit_call: false,
             own_blob_count: 0,
             attempted_blob_count: 0,
             last_sent_seq: 0,

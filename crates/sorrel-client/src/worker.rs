@@ -325,6 +325,7 @@ impl Worker {
         self.progress.connection = self.driver.get_connection_state();
         self.progress.credit_error = self.driver.get_credit_error();
         self.progress.is_fetching_credit = self.driver.is_fetching_credit();
+        self.progress.has_recent_credit_call = self.driver.has_recent_credit_call();
         self.progress.expects_credit = self.driver.expects_credit();
         self.progress.is_idle = self.driver.is_idle();
         self.progress.transfer_progress_count = self.driver.get_transfer_progress_count();

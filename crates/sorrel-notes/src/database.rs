@@ -43,6 +43,8 @@ const SCHEMA_V2: &str = "
 const SCHEMA_V3: &str = "
     -- Has a row if the device has pruned changes that `changes` may lack, until --accept-loss.
     CREATE TABLE pruning_loss (id INTEGER PRIMARY KEY) STRICT;
+    -- Has a row until the first complete sync with the device.
+    CREATE TABLE initial_sync (id INTEGER PRIMARY KEY) STRICT;
 ";
 
 /// What a file held when it was last read or written.
@@ -244,6 +246,18 @@ impl Database {
         Ok(())
     }
 
+    /// Returns whether the directory has had no complete sync with `device_id`.
+    pub fn is_initial_sync(&self, device_id: DeviceId) -> Result<bool> {
+        Ok(!self.is_bound_to_device(device_id)?
+            || self.0.prepare("SELECT 1 FROM initial_sync")?.exists([])?)
+    }
+
+    pub fn end_initial_sync(&self) -> Result<()> {
+        self.0
+            .execute("DELETE FROM initial_sync WHERE id = 0", [])?;
+        Ok(())
+    }
+
     /// Starts again at `cursor`, the beginning of this device's history, and queues every head, since
     /// its group may be new. Reading the inbox then removes those that the group has.
     pub fn bind_to_device(&self, device_id: DeviceId, cursor: Cursor) -> Result<()> {
@@ -256,6 +270,7 @@ impl Database {
             self.queue_change(&change, MAX_RESENT_REPLACED_COUNT)?;
         }
         self.0.execute("DELETE FROM own_blobs", [])?;
+        self.0.execute("REPLACE INTO initial_sync VALUES (0)", [])?;
         self.save_cursor(cursor)?;
         (self.0).execute("REPLACE INTO device VALUES (0, ?)", [device_id.to_string()])?;
         Ok(transaction.commit()?)

@@ -31,7 +31,7 @@ pub struct Difference {
     new_hash: Option<ContentHash>,
     modified_ns: Option<i64>,
     /// Whether any change with this path is known.
-    pub is_known: bool,
+    is_known: bool,
 }
 
 impl Notebook {
@@ -89,6 +89,29 @@ impl Notebook {
         Ok(differences)
     }
 
+    /// Returns the edits, and the files that must be compared with the group's versions first. During
+    /// the initial sync, the version that a file was copied from may follow others of its note.
+    pub fn separate_new_files(
+        &self,
+        differences: Vec<Difference>,
+        is_initial_sync: bool,
+    ) -> Result<(Vec<Difference>, Vec<Difference>)> {
+        let (mut edits, mut new_files) = (Vec::new(), Vec::new());
+        for difference in differences {
+            let is_edit = match (difference.old_hash, difference.new_hash) {
+                (None, Some(hash)) if is_initial_sync => {
+                    self.database.has_version(&difference.path, hash)?
+                }
+                _ => difference.is_known,
+            };
+            match is_edit {
+                true => edits.push(difference),
+                false => new_files.push(difference),
+            }
+        }
+        Ok((edits, new_files))
+    }
+
     /// Queues a change for each of `differences`.
     pub fn record_differences(&mut self, differences: &[Difference]) {
         for difference in differences {
@@ -125,9 +148,12 @@ impl Notebook {
         is_known: bool,
     ) -> Result<Option<Difference>> {
         let modified_ns = (listing.get_file_stamp(path.as_path())).map(|stamp| stamp.modified_ns);
-        // An unlisted path is read too, so that a link or a device file is an error and no deletion.
-        let content = (self.directory.read_note(path)?).filter(|_| modified_ns.is_some());
         let state = self.database.load_file_state(path)?;
+        if modified_ns.is_none() && state.content_hash.is_none() {
+            return Ok(None);
+        }
+        // An unlisted note is read too, so that a link or a device file is an error and no deletion.
+        let content = (self.directory.read_note(path)?).filter(|_| modified_ns.is_some());
         let (old_hash, new_hash) = (state.content_hash, hash_content(content.as_deref()));
         if old_hash == new_hash && state.modified_ns != modified_ns {
             let state = FileState {

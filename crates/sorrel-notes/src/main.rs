@@ -117,8 +117,8 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     let differences = notebook.find_differences(arguments.settle_time)?;
     let differences =
         notebook.handle_missing_notes(differences, arguments.get_missing_note_policy())?;
-    let (edits, new_files): (Vec<_>, Vec<_>) =
-        (differences.into_iter()).partition(|difference| difference.is_known);
+    let is_initial_sync = notebook.database.is_initial_sync(client.get_device_id())?;
+    let (edits, new_files) = notebook.separate_new_files(differences, is_initial_sync)?;
     // Before receiving: a file that a killed run wrote is recognized only while it equals the heads.
     notebook.record_differences(&edits);
 
@@ -130,12 +130,18 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         notebook.database.clear_pruning_loss()?;
     }
     // After receiving, so that each is compared with the group's version.
-    let is_timed_out = matches!(outcome, SyncOutcome::TimedOut { .. });
-    if !is_timed_out {
+    let may_send = match outcome {
+        SyncOutcome::TimedOut { .. } => false,
+        SyncOutcome::Waiting { .. } => {
+            new_files.is_empty() || !notebook.database.is_initial_sync(client.get_device_id())?
+        }
+        _ => notebook.database.end_initial_sync().map(|()| true)?,
+    };
+    if may_send {
         notebook.record_differences(&new_files);
     }
     notebook.update_files(matches!(outcome, SyncOutcome::Synced))?;
-    if !is_timed_out {
+    if may_send {
         send_changes(client, &notebook.database, arguments.timeout).await?;
     }
 

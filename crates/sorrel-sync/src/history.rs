@@ -318,7 +318,9 @@ impl History {
 
     pub fn forget_watermarks(&mut self, device_id: DeviceId) {
         for stream in self.streams.values_mut() {
-            stream.pruned_seqs.remove(&device_id);
+            if stream.author != device_id {
+                stream.pruned_seqs.remove(&device_id);
+            }
             for branch in &mut stream.branches {
                 branch.watermarks.remove(&device_id);
             }

@@ -236,14 +236,8 @@ impl Inventory {
 impl Status {
     /// Shortens the lists to their limits. Entries stay first if the roster lists their author, and
     /// then if they name a stored record: nobody but the author can make one.
-    pub fn truncate(&mut self, is_listed: impl Fn(DeviceId) -> bool) {
-        let summaries = &mut self.report.summaries;
-        truncate_fairly(summaries, MAX_LISTED_COUNT, &is_listed, |summary| {
-            (
-                summary.head.author,
-                summary.pruned_seq < summary.head.position.seq,
-            )
-        });
+    pub fn truncate(&mut self, peer_index: Option<usize>, is_listed: impl Fn(DeviceId) -> bool) {
+        truncate_summaries(&mut self.report.summaries, peer_index, &is_listed);
         if let Some(inventory) = &mut self.inventory {
             let (public_identities, copied_ids) = (
                 &mut inventory.former_public_identities,
@@ -287,6 +281,35 @@ impl RecordRange {
     }
 }
 
+/// Each loss report begins a branch, so an unmodified device can exceed the limit. An author's highest
+/// head stays first. Then come the lowest branches that the recipient `peer_index` lacks, which it fetches
+/// in ascending order, and then the highest of the others, which this device has gained last.
+fn truncate_summaries(
+    summaries: &mut Vec<BranchSummary>,
+    peer_index: Option<usize>,
+    is_listed: impl Fn(DeviceId) -> bool,
+) {
+    if summaries.len() <= MAX_LISTED_COUNT {
+        return;
+    }
+    summaries.sort_by_key(|summary| summary.head.position.seq);
+    let heads = summaries.iter().map(|summary| summary.head);
+    let mut highest_seqs = BTreeMap::new();
+    highest_seqs.extend(heads.map(|head| (head.author, head.position.seq)));
+    summaries.sort_by_cached_key(|BranchSummary { head, lags, .. }| {
+        let (seq, mut lags) = (head.position.seq, lags.iter().flatten());
+        let is_lacked = lags.any(|lag| Some(lag.member_index) == peer_index);
+        let rank = if is_lacked { seq } else { u64::MAX - seq };
+        (seq < highest_seqs[&head.author], !is_lacked, rank)
+    });
+    truncate_fairly(summaries, MAX_LISTED_COUNT, is_listed, |summary| {
+        (
+            summary.head.author,
+            summary.pruned_seq < summary.head.position.seq,
+        )
+    });
+}
+
 /// `classify` returns an entry's author, and whether it names a stored record.
 fn truncate_fairly<T>(
     entries: &mut Vec<T>,
@@ -321,6 +344,34 @@ mod tests {
     use crate::envelope::{FRAGMENT_BYTES, MAX_STATUS_FRAGMENT_COUNT};
     use crate::identity::tests::create_identity;
     use crate::{MAX_GROUP_DEVICES, MAX_NAME_BYTES};
+
+    #[test]
+    fn keeps_the_highest_head_and_the_next_branches_that_the_recipient_lacks() {
+        let list_seqs = |acknowledged_seq| {
+            let mut summaries = Vec::from_iter((1..=5000).map(|seq| BranchSummary {
+                head: RecordId {
+                    author: DeviceId([1; 16]),
+                    position: Position {
+                        seq,
+                        ..Position::default()
+                    },
+                },
+                pruned_seq: seq - 1,
+                lags: Some(Vec::from_iter((seq > acknowledged_seq).then_some(Lag {
+                    member_index: 1,
+                    unacknowledged_count: seq,
+                    unreleased_count: seq,
+                }))),
+            }));
+            truncate_summaries(&mut summaries, Some(1), |_| true);
+            summaries
+                .into_iter()
+                .map(|summary| summary.head.position.seq)
+        };
+
+        assert!(list_seqs(100).eq([5000].into_iter().chain(101..=2147)));
+        assert!(list_seqs(5000).eq((2953..=5000).rev()));
+    }
 
     #[test]
     fn truncates_the_largest_status_to_its_limit_and_keeps_the_heads_of_members() {
@@ -392,7 +443,7 @@ mod tests {
             shares: Some(ShareBatch { range, shares }),
         };
 
-        status.truncate(|id| id == member_id);
+        status.truncate(None, |id| id == member_id);
 
         // The remaining cells cover a key exchange and a wake ticket.
         let cell_count = codec::encode(&status).len().div_ceil(FRAGMENT_BYTES);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sorrel_sync::{BlobId, BlobState};
 use sorrel_wire::mailbox::RefusalReason;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{BlobSelector, Client};
 use crate::{ClientError, Progress};
@@ -34,7 +34,7 @@ impl Client {
     /// retrying those. Fails with [`ClientError::LowMemory`] if this
     /// client cannot upload it or an earlier blob.
     pub async fn wait_until_sent(&self, blob: impl Into<BlobSelector>) -> Result<(), ClientError> {
-        self.limit_time(async {
+        self.limit_time_and_keep_credit(async {
             let id = self.require_own_blob(blob.into()).await?;
             let check_sent = move |device: &mut super::SqliteDevice| {
                 if device.get_blob_state(id)? >= Some(BlobState::Sent) {
@@ -79,7 +79,7 @@ impl Client {
         &self,
         blob: impl Into<BlobSelector>,
     ) -> Result<(), ClientError> {
-        self.limit_time(async {
+        self.limit_time_and_keep_credit(async {
             let id = self.require_own_blob(blob.into()).await?;
             self.check_after_each_commit(move |device| {
                 Ok(device.get_blob_state(id)? == Some(BlobState::Delivered))
@@ -99,6 +99,21 @@ impl Client {
         }
         let progress = self.wait_for_progress(|progress| !is_expected(progress));
         Ok(progress.await?.expects_credit)
+    }
+
+    /// Like [`Self::limit_time`]. After a success, an open call of the credit source gets the rest of
+    /// the time limit, since the app may close the client next.
+    async fn limit_time_and_keep_credit(
+        &self,
+        call: impl Future<Output = Result<(), ClientError>>,
+    ) -> Result<(), ClientError> {
+        let start_time = Instant::now();
+        self.limit_time(call).await?;
+        if let Some(time_limit) = self.time_limit {
+            let remaining_time = time_limit.saturating_sub(start_time.elapsed());
+            let _ = timeout(remaining_time, self.wait_for_credit_call()).await;
+        }
+        Ok(())
     }
 
     pub(super) async fn limit_time<T>(

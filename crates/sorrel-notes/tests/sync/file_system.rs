@@ -159,3 +159,15 @@ fn write_notes(device: &Device, directory: &str, note_count: usize) {
         device.write_note(&path, &content);
     }
 }
+
+pub fn ignores_link_at_path_of_deleted_note(group: &Group) {
+    let phone = &group.devices[0];
+    phone.write_note("current/todo.md", "milk");
+    group.converge();
+    fs::rename(phone.notes.join("current"), phone.notes.join("2027")).unwrap();
+    group.converge();
+
+    std::os::unix::fs::symlink("2027", phone.notes.join("current")).unwrap();
+
+    phone.sync_notes();
+}

@@ -172,3 +172,25 @@ pub fn fails_for_pruned_own_change_that_backup_from_another_device_lacks(group: 
     let errors = laptop.sync_with_failure();
     assert!(errors.contains("lost: the device has pruned"), "{errors}");
 }
+
+pub fn sends_no_copy_of_earlier_version_before_history_arrives(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    for version in ["1", "2"] {
+        laptop.write_note("todo.md", version);
+        laptop.sync_notes();
+    }
+    // The adder then cannot upload the history.
+    group.prune_devices(&[phone]);
+    let desktop = crate::Device::new(group.directory.path(), "desktop");
+    group.runtime.block_on(group.add_device(&desktop)).unwrap();
+    desktop.write_note("todo.md", "1");
+    desktop.write_note("new.md", "new");
+
+    let errors = desktop.sync_with_failure();
+    assert!(errors.contains("must come from a peer"), "{errors}");
+    group.converge();
+    desktop.sync_notes();
+
+    group.assert_converges_to(&[("new.md", "new"), ("todo.md", "2")]);
+    assert_eq!(desktop.read_notes(), phone.read_notes());
+}

@@ -146,18 +146,20 @@ fn overtake_original() -> (Simulation, [DeviceHandle; 2]) {
     simulation.run_for(MINUTE);
     simulation.set_presence(recipient, Presence::Asleep);
     let mut blobs = simulation.send_blobs(author, 1, PHOTO_BYTES);
+    simulation.run_for(MINUTE);
+    let photo_cells = simulation.copy_cells(recipient);
     blobs.extend(simulation.send_blobs(author, 1, NOTE_BYTES));
     simulation.run_for(MINUTE);
     simulation.set_presence(author, Presence::Asleep);
-    let cells = simulation.copy_cells(recipient);
+    let mut cells = simulation.copy_cells(recipient);
     // It tells the oracle that the relay withholds cells.
     simulation.damage_cell(recipient, blobs[0]);
     simulation.delete_cells(recipient, simulation.get_epoch(recipient).unwrap());
     simulation.set_presence(recipient, Presence::Online);
     simulation.run_for(MINUTE);
 
-    // The note's cells have the highest IDs.
-    simulation.restore_cells(recipient, &cells[cells.len() - 10..]);
+    cells.retain(|cell| photo_cells[5..].iter().all(|other| other.id != cell.id));
+    simulation.restore_cells(recipient, &cells);
     simulation.run_until(|simulation| simulation.list_inbox(recipient) == blobs);
     simulation.run_for(MINUTE);
     assert!(simulation.count_fragment_entries(recipient) > 0);

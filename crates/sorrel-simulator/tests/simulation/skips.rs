@@ -167,3 +167,22 @@ fn does_not_skip_a_branch_that_blocks_no_blob() {
     wake_and_converge(&mut simulation);
     assert!((simulation.list_inbox(new_device)).contains(&unrelated_blobs[0]));
 }
+
+#[test]
+fn delivers_later_blobs_of_an_author_that_has_left() {
+    let (mut simulation, [author, _, new_device], history) = create_pruned_history(1);
+    let successor = simulation.add_device(author);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_for(MINUTE);
+    simulation.force_removal(successor, author);
+
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    wake_and_converge(&mut simulation);
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [later_blobs, history].concat()
+    );
+}

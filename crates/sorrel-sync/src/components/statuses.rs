@@ -87,7 +87,8 @@ impl Components {
             lags,
         } in &report.summaries
         {
-            if is_member(sender) {
+            // What an author has pruned precedes this device, also after that author has left.
+            if is_member(sender) || sender == head.author && sender != own_id {
                 self.history.record_pruned(head.author, sender, *pruned_seq);
             }
             let Some(id) = self
@@ -368,7 +369,8 @@ impl Components {
                 .then(|| self.build_inventory(peer_id, group, database))
                 .transpose()?,
         };
-        status.truncate(|id| self.roster.get_listing(id).is_some());
+        let peer_index = (self.roster.iterate_members()).position(|(id, _)| id == peer_id);
+        status.truncate(peer_index, |id| self.roster.get_listing(id).is_some());
         if let Some(inventory) = &mut status.inventory {
             inventory.push_trailer(self.build_recovery_trailer());
         }

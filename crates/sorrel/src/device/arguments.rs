@@ -276,19 +276,28 @@ impl DirectoryArguments {
         let opening = Client::open(&self.directory, options);
         let client = opening.await.map_err(add_open_hint)?;
         suspend_on_terminal_stop(&client)?;
-        let result = command(&client).await;
-        warn_of_rejected_changes(&client).await;
-        client.close().await;
-        // A restore is reported once, to whichever command is running then.
-        if let Some(previous_id) = client.watch_progress().borrow().previous_id {
-            print_note(format_args!(
-                "warning: this directory is a restored backup or a clone, and continues as device \
-                 {}. The inbox may repeat blobs that were read after the copy was made. Unless the \
-                 original is still in use, remove its ID {previous_id}",
-                client.get_device_id()
-            ));
-        }
-        result
+        let run_and_close = async {
+            let result = command(&client).await;
+            warn_of_rejected_changes(&client).await;
+            client.close().await;
+            result
+        };
+        tokio::join!(run_and_close, warn_of_restore(&client)).0
+    }
+}
+
+/// A restore is reported once, to whichever command is running then. That may never return, so the
+/// warning is printed at once. Returns at the latest when `client` has closed.
+async fn warn_of_restore(client: &Client) {
+    let mut receiver = client.watch_progress();
+    let progress = receiver.wait_for(|progress| progress.previous_id.is_some());
+    if let Ok(Some(previous_id)) = progress.await.map(|progress| progress.previous_id) {
+        print_note(format_args!(
+            "warning: this directory is a restored backup or a clone, and continues as device \
+             {}. The inbox may repeat blobs that were read after the copy was made. Unless the \
+             original is still in use, remove its ID {previous_id}",
+            client.get_device_id()
+        ));
     }
 }
 

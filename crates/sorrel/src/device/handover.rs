@@ -6,6 +6,7 @@ use sorrel_client::{Client, ClientError, ConnectError, DeviceId, SyncPhase};
 use super::arguments::HandoverArguments;
 use super::syncing::{
     ProgressDisplay, describe_device, explain_missing_blobs, run_until_interrupt, run_until_stall,
+    wait_for_credit_command,
 };
 use crate::output::print_line;
 
@@ -18,7 +19,11 @@ pub async fn hand_over_blobs(arguments: HandoverArguments) -> anyhow::Result<()>
         let result = run_until_interrupt(result).await;
         drop(display);
         match result {
-            Ok(()) => print_line("safe to wipe"),
+            Ok(()) => {
+                print_line("safe to wipe")?;
+                wait_for_credit_command(client, arguments.timeout).await;
+                Ok(())
+            }
             Err(error) if error.is::<ClientError>() => Err(error.context("not safe to wipe")),
             Err(error) => {
                 let causes = list_causes(client, arguments.to).await?.join("; ");

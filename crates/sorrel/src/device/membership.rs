@@ -15,7 +15,7 @@ use super::arguments::{
 use super::qr_code::print_qr_code;
 use super::syncing::{
     ProgressDisplay, describe_device, explain_missing_blobs, flush_before_exit, flush_device,
-    run_until_interrupt, run_until_stall,
+    run_until_interrupt, run_until_stall, wait_for_credit_command,
 };
 use crate::output::{print_line, print_note};
 
@@ -71,6 +71,7 @@ pub async fn remove_device(arguments: RemoveArguments) -> anyhow::Result<()> {
         let request = build_removal(arguments.device_id, arguments.force);
         change_roster(client, arguments.timeout, request, remove).await?;
         flush_before_exit(client).await;
+        wait_for_credit_command(client, arguments.timeout).await;
         Ok(())
     };
     arguments.device.run_with_client(command).await

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use sorrel::cluster::ProcessId;
@@ -54,6 +55,10 @@ impl Backend {
     }
 
     async fn open_client(&self, device_directory: &Path) -> Client {
+        (self.open_client_with_latency(device_directory, Duration::ZERO)).await
+    }
+
+    async fn open_client_with_latency(&self, device_directory: &Path, latency: Duration) -> Client {
         let (directory, remaining_count) = (
             self.directory.path().to_owned(),
             Arc::clone(&self.remaining_count),
@@ -64,7 +69,10 @@ impl Backend {
                 .sign_request(&request, remaining_count.load(Ordering::Relaxed))
                 .unwrap();
             remaining_count.fetch_sub(response.len() / RESPONSE_BYTES, Ordering::Relaxed);
-            async { Ok(response) }
+            async move {
+                tokio::time::sleep(latency).await;
+                Ok(response)
+            }
         });
         let options = ClientOptions {
             credit_source: Some(source),
@@ -366,4 +374,40 @@ fn stored_issuer_signs_and_its_stored_token_verifies() {
     for token in [stored_token, issue_token(directory)] {
         assert!(verifier.verify_token(&token).is_some());
     }
+}
+
+/// Returns a client that has started a call of its credit source.
+async fn start_credit_call(backend: &Backend, directory: &Path) -> Client {
+    backend.allow_tokens(4);
+    let opening = backend.open_client_with_latency(directory, Duration::from_secs(2));
+    let client = opening.await;
+    wait_until(async || backend.remaining_count.load(Ordering::Relaxed) == 0).await;
+    client
+}
+
+#[tokio::test]
+async fn close_keeps_the_tokens_of_an_open_credit_call() {
+    let (backend, relay) = Backend::start_relay(1).await;
+    let [directory, _] = create_pair(&relay).await;
+
+    start_credit_call(&backend, &directory).await.close().await;
+
+    let client = backend.open_client(&directory).await;
+    let receipt = client.send(None, "note").await.unwrap();
+    run_with_timeout(client.wait_until_sent(&receipt))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn wait_until_sent_waits_for_an_open_credit_call_within_its_time_limit() {
+    let (backend, relay) = Backend::start_relay(1).await;
+    let [directory] = (relay.create_closed_group(["phone"], MEDIUM_RELEASE_AFTER)).await;
+    let client = start_credit_call(&backend, &directory).await;
+    let receipt = client.send(None, "note").await.unwrap();
+
+    let client = client.with_time_limit(Duration::from_secs(600));
+    client.wait_until_sent(&receipt).await.unwrap();
+
+    assert!(!client.watch_progress().borrow().is_fetching_credit);
 }

@@ -213,6 +213,8 @@ async fn warns_of_restore_in_command_that_detects_it() {
         .await;
     let backup = relay.get_path("backup");
     copy_device(&device, &backup);
+    let follower_backup = relay.get_path("follower-backup");
+    copy_device(&device, &follower_backup);
     let peer = open_client(&peer).await;
     send_text(&device, "after the backup").await;
     wait_for_inbox(&peer, 1).await;
@@ -223,6 +225,9 @@ async fn warns_of_restore_in_command_that_detects_it() {
 
     assert!(!is_warned(&device).await);
     assert!(is_warned(&backup).await);
+    let mut command = build_command("recv", &follower_backup, &["--follow"]);
+    let mut follower = DeviceProcess::spawn(command.stderr(std::process::Stdio::piped()));
+    while !follower.read_error_line().await.contains("restored backup") {}
 }
 
 #[tokio::test]
