@@ -6,7 +6,7 @@ import time
 
 from harness.cluster import Cluster
 from harness.devices import create_group, decode_blobs
-from harness.processes import require_condition
+from harness.processes import require_condition, wait_until
 
 
 def test_drain_of_a_rejoining_node_keeps_the_last_copy(root, has_trigger, timeout_s):
@@ -46,4 +46,5 @@ def test_drain_of_a_rejoining_node_keeps_the_last_copy(root, has_trigger, timeou
     cluster.start_processes(crashed_node, erased_node)
     cluster.wait_until_healthy()
 
-    assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == [b"note"]
+    # The phone stays offline, or it would upload the blob again. So `recv` waits until its timeout.
+    assert wait_until(lambda: decode_blobs(laptop.receive_inbox(5)[1]) == [b"note"], timeout_s)

@@ -40,7 +40,7 @@ pub(super) struct Layout {
     pub summary: Summary,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct Addresses {
     pub listen: SocketAddr,
     pub metrics: SocketAddr,

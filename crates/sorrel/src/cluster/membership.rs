@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use sorrel_control::{Operator, OperatorError, Refusal};
 use sorrel_relay::MemberConfig;
-use sorrel_relay::map::{ChangeError, NodeState};
+use sorrel_relay::map::{ChangeError, ClusterMap, NodeState};
 use sorrel_wire::frame::NodeId;
 
 use super::ClusterStatus;
@@ -16,7 +16,8 @@ use super::layout::Layout;
 use super::progress::wait_for_status;
 use crate::output::print_note;
 
-/// Writes the files of new nodes and adds them to the cluster map.
+/// Writes the files of new nodes and adds them to the cluster map. Repeating it after an interruption
+/// between the two finishes the work.
 pub(super) async fn add_nodes(
     layout: &mut Layout,
     endpoints: &[Endpoint],
@@ -25,7 +26,21 @@ pub(super) async fn add_nodes(
     // An empty change fails here, before any file is written, if the map cannot change.
     operator.add_nodes(&[]).await.map_err(explain_error)?;
     check_directory(layout).await?;
-    let members = layout.create_nodes(endpoints)?;
+    let map = operator.fetch_map().await.map_err(explain_error)?;
+    let pending_members = list_pending_members(layout, &map);
+    let members = endpoints.iter().map(|endpoint| {
+        let member = pending_members.iter().find(|member| {
+            member.address == endpoint.address.to_string()
+                && member.zone == endpoint.zone
+                && (layout.load_addresses(member.node_id.into()))
+                    .is_ok_and(|bind| bind == endpoint.bind)
+        });
+        member.cloned()
+    });
+    let members = match members.collect() {
+        Some(members) => layout.save_nodes().map(|()| members)?,
+        None => layout.create_nodes(endpoints)?,
+    };
     match operator.add_nodes(&members).await {
         Ok(()) => Ok(members),
         Err(error @ OperatorError::Rejected(_)) => {
@@ -34,6 +49,13 @@ pub(super) async fn add_nodes(
         Err(error) => Err(error)
             .context("the new nodes' files are written; they add themselves when they start"),
     }
+}
+
+/// Returns the nodes that an interrupted `add-node` has listed in `cluster.toml` only.
+fn list_pending_members(layout: &Layout, map: &ClusterMap) -> Vec<MemberConfig> {
+    let mut members = layout.summary.nodes.clone();
+    members.retain(|member| map.find_node(member.node_id).is_none());
+    members
 }
 
 /// Sets the nodes' state to draining, and waits until they hold no shard and do not vote.
@@ -77,6 +99,21 @@ pub(super) async fn remove_nodes(
     let is_unlisted = node_ids.iter().all(|id| *id >= next_id);
     if !is_unlisted {
         check_directory(layout).await?;
+    }
+    // Only an entry in the map records the removal, and keeps the node from adding itself.
+    let mut pending_members = list_pending_members(layout, &map);
+    pending_members.retain(|member| node_ids.contains(&member.node_id));
+    if !pending_members.is_empty() {
+        operator
+            .add_nodes(&pending_members)
+            .await
+            .map_err(explain_error)?;
+        let is_added = |status: &ClusterStatus| {
+            status.map.as_ref().is_some_and(|map| {
+                (pending_members.iter()).all(|member| map.find_node(member.node_id).is_some())
+            })
+        };
+        wait_for_status(&operator, timeout, is_added).await?;
     }
     let mut member_ids = node_ids.clone();
     member_ids
