@@ -128,6 +128,12 @@ async fn replaces_a_voter_that_stays_dead() {
     assert!(voters.len() == 3 && !voters.contains(&dead_index));
 
     cluster.restart(ProcessId::Node(dead_index)).await.unwrap();
+    // No move is planned until the node and its peers hear each other, so the status is still settled.
+    crate::wait_until(async || {
+        let shard_counts = list_shard_counts(&cluster.get_status().await.unwrap());
+        shard_counts.len() == 4 && !shard_counts.contains(&0)
+    })
+    .await;
     assert_eq!(
         list_shard_counts(&wait_for_replicas(&cluster, 1).await),
         [48; 4]
