@@ -10,5 +10,6 @@ two sides meet, the cells of both survive, but until then a drain can end withou
 **Cause.** The founders cannot tell this from the first start of a new cluster.
 
 **Attempt.** Every node and the operator's directory record the added nodes, so it takes an outdated copy of that directory too.
+An expiry time for the first start was rejected: it leaves the bug before that time, and after it an erased cluster no longer resumes by itself.
 
 **Test.** `test_founders_without_any_record_of_added_nodes_confirm_no_write` in `regressions/tests/test_formation.py`, an expected failure.
