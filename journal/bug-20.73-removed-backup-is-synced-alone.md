@@ -1,13 +1,20 @@
 # 20.73 After relay data loss, a removed device's backup from a group of one is `synced` and gets `sent`
 
-Open.
-
 **Found by** the device simulator, run by the model that fixed 20.54.
 
-**Symptom.** The backup reports a loss without a size. It is then `synced`, and gets `sent` for blobs that reach nobody, until a member has repeated the log.
+**Symptom.** The backup reported a loss without a size. It was then `synced`, and got `sent` for blobs that reach nobody, until a member had repeated the log.
+So was a removed device beside an earlier backup of its remover.
 
-**Cause.** It has no member to wait for, and no trace of a later epoch. The same holds if every member of its epoch is such a backup.
+**Cause.** The answers of all members prove that an epoch is the last, because one of them would have written the next entry. A backup cannot give that
+answer for its original.
 
-**Attempt.** The loss report of 20.54. A wait would never end for the backup of a group that still has one member, whose state is the same.
+**Fix.** The backup and its recovering peers wait, and name its ID as a silent member (`sorrel-sync/src/components/restores.rs`). A won slot, or the
+answer of a member that does not recover, ends the wait. On the backup, the forced removal of that ID makes it a copy and removes the original.
+Taking a new ID at once was rejected: its entry would fork each log that has a later epoch.
 
-**Test.** `removed_backup_of_a_group_of_one_is_not_synced` in `sorrel-simulator/tests/simulation/wipes.rs`, an expected failure.
+**Cost.** A group with such a restore needs that removal, or another roster change, before `synced` and `sent`, as after a restore that precedes the loss.
+Blobs are delivered meanwhile. That also applies to a directory that was moved to another file system and has not synced between the move and the
+loss, and, without any loss, to a founder's directory that was copied or moved before its first connection and whose original has never connected.
+
+**Test.** `removed_backup_of_a_group_of_one_is_not_synced`, `removed_device_is_not_synced_with_an_earlier_backup_of_its_remover` and
+`backup_of_a_group_of_one_continues_after_it_removes_its_original_or_adds_a_device` in `sorrel-simulator/tests/simulation/wipes.rs`.

@@ -15,7 +15,7 @@ A device that has lost its mailbox repeats its whole log, and stores its progres
 epoch, which covers a removed device that connects before any member.
 
 A device that has never had a token gets `sent` only once it has the heads. A copy may instead read its own entry back after its first token.
-A backup whose whole epoch consists of backups reports a loss first (20.54), but still gets `sent` (20.73).
+A backup whose whole epoch consists of backups reports a loss first (20.54), and waits (20.73).
 
 ## Cost
 After relay data loss, `sent` waits for every member, as `synced` does, and so `device send` fails while one is dormant. Uploads and delivery

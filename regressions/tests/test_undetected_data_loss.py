@@ -1,9 +1,11 @@
 """Relay data loss that no missing token shows: of some shards, or with backups or old members."""
 
 import copy
+import shutil
 import time
 from itertools import compress
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import (
     Device,
@@ -142,18 +144,30 @@ def test_backup_of_a_group_of_one_is_not_falsely_synced(root, has_trigger):
     assert not is_falsely_synced(backup, 60)
 
 
-def test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost(root, has_trigger, timeout_s):
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_blobs_of_a_restored_sender_arrive_or_are_reported_as_lost(
+    root, has_trigger, timeout_s, is_in_place
+):
     cluster = Cluster(root).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
     backup = phone.copy_directory("backup")
     phone.send_blobs(NOTES)
     if has_trigger:
         cluster.erase_all_nodes()
+    original_id = phone.get_id()
+    if is_in_place:
+        shutil.copytree(backup.directory, phone.directory, dirs_exist_ok=True)
+        backup = phone
 
     with Session(backup), Session(laptop) as session:
-        session.require_event("synced")
-
         assert wait_until(lambda: has_notes_or_loss_report(list(session.events)), timeout_s)
+
+        if has_trigger:
+            assert wait_until(lambda: original_id in backup.get_status()["silent"], timeout_s)
+            assert not session.list_events("synced")
+        backup.remove_device(original_id, "--force")
+        assert backup.try_send(b"later note", timeout_s)
+        assert laptop.receive_inbox(timeout_s)[0]
 
 
 def test_dormant_device_rejoins_after_its_only_peer_was_replaced(root, has_trigger, timeout_s):

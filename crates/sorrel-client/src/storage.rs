@@ -4,6 +4,7 @@ mod cipher;
 mod commit_id;
 mod commit_watcher;
 mod files;
+mod instance_id;
 mod integrity;
 mod maintenance;
 mod options;
@@ -34,7 +35,7 @@ const UPGRADE_FROM_VERSION_1: &str =
     "ALTER TABLE entries ADD COLUMN checksum INTEGER; PRAGMA user_version = 2";
 
 /// `entries` is a rowid table, so that its index holds keys only. In a `WITHOUT ROWID` table, a
-/// lookup reads the whole value of every large row that it compares with. `file_identity` is unused.
+/// lookup reads the whole value of every large row that it compares with.
 const SCHEMA: &str = "
     CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, checksum INTEGER) STRICT;
     CREATE TABLE settings (
@@ -76,6 +77,8 @@ pub struct SqliteStorage {
     is_write_prepared: Cell<bool>,
     /// The log is not known to begin after the state that the closed directory had.
     may_continue_backup: Cell<bool>,
+    /// The instance file is the one that the closed directory had.
+    has_closed_instance_file: Cell<bool>,
     /// A sync of the log failed, and no checkpoint has copied the whole log since.
     has_wal_sync_failed: bool,
     /// The connection's count of changed rows when other processes were last notified.
@@ -113,6 +116,8 @@ impl SqliteStorage {
             .execute_batch(&format!("{SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};"))
             .map_err(convert_error)?;
         storage.execute("INSERT INTO settings VALUES (?1, x'', '')", [stored_salt])?;
+        storage.create_instance_file().map_err(convert_error)?;
+        storage.complete_instance_id()?;
         storage.write_relay_url(relay_url)?;
         Ok(storage)
     }
@@ -152,7 +157,9 @@ impl SqliteStorage {
             Ok(()) | Err(StorageError::Full) => {}
             Err(error) => return Err(error.into()),
         }
+        storage.complete_instance_id()?;
         storage.may_continue_backup.set(storage.is_wal_empty());
+        storage.has_closed_instance_file.set(storage.is_wal_empty());
         // Overwrites values that a killed process had erased. Durability does not depend on it.
         let _ = storage.query_value::<i64>("PRAGMA wal_checkpoint(PASSIVE)");
         Ok(storage)
@@ -253,6 +260,7 @@ impl SqliteStorage {
             is_read_only: Cell::new(false),
             is_write_prepared: Cell::new(false),
             may_continue_backup: Cell::new(false),
+            has_closed_instance_file: Cell::new(false),
             has_wal_sync_failed: false,
             announced_change_count: 0,
             wal_path,

@@ -57,6 +57,37 @@ fn contains_bytes(directory: &Path, needle: &[u8]) -> bool {
 }
 
 #[test]
+fn changes_the_instance_id_only_when_a_backup_overwrites_the_files() {
+    for (write_count, name_suffix) in [(1, ""), (2, ""), (1, ".sqlite"), (2, ".sqlite")] {
+        let (directory, options) = (tempdir().unwrap(), StorageOptions::default());
+        let open_and_write = || {
+            let mut storage = SqliteStorage::open(directory.path(), &options).unwrap();
+            commit_value(&mut storage, b"key", b"value");
+            let other = SqliteStorage::open(directory.path(), &options).unwrap();
+            assert_eq!(other.get_instance_id(), storage.get_instance_id());
+            storage.get_instance_id()
+        };
+        let mut instance_id = create_storage(directory.path(), &options).get_instance_id();
+        for _ in 0..3 {
+            let backup = read_files(directory.path());
+            // Birth times have the resolution of the kernel's tick, and inode numbers are reused.
+            std::thread::sleep(Duration::from_millis(25));
+            for _ in 0..write_count {
+                assert_eq!(open_and_write(), instance_id);
+            }
+            for (path, content) in backup.iter().filter(|file| file.0.ends_with(name_suffix)) {
+                fs::write(path, content).unwrap();
+            }
+            let previous_id = std::mem::replace(&mut instance_id, open_and_write());
+            assert_ne!(
+                instance_id, previous_id,
+                "write_count={write_count} name_suffix={name_suffix:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn matches_ordered_map_across_rollbacks_and_reopens() {
     for options in [StorageOptions::default(), build_encrypted_options(1)] {
         let directory = tempdir().unwrap();
@@ -156,7 +187,7 @@ fn restricts_files_to_owner() {
         .unwrap()
         .map(|entry| get_mode(&entry.unwrap().path()))
         .collect();
-    assert_eq!(modes, [0o600; 4]);
+    assert_eq!(modes, [0o600; 5]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod holdings;
 mod probes;
 mod receive;
 mod recovery;
+mod restores;
 mod statuses;
 mod unassembled;
 mod upgrade;
@@ -100,6 +101,7 @@ pub enum SyncState {
         /// or a device whose mailbox the relay has lost waits to be told which blobs exist.
         missing: u64,
         /// The members that may have them. Removing these by force turns the wait into a loss report.
+        /// After relay data loss, a restored device's own ID stands for its original.
         silent_members: Vec<DeviceId>,
     },
     /// Every blob that was sent to this device before its drain began, and its history, is in the
@@ -192,6 +194,7 @@ impl Components {
         }
         if !self.import.is_running() {
             self.receive(context)?;
+            self.finish_restore(context)?;
             self.follow_log(context)?;
         }
         if requests.should_flush {
@@ -309,6 +312,7 @@ impl Components {
                 silent_ids.retain(is_awaited);
                 if silent_ids.is_empty() {
                     silent_ids.extend(self.iterate_awaited_recoveries().filter(is_awaited));
+                    silent_ids.extend(self.iterate_awaited_originals(group));
                 }
                 silent_ids.sort();
                 silent_ids.dedup();
@@ -480,7 +484,8 @@ impl Components {
             recovery: &self.recovery,
             history: &mut self.history,
             exchange: &mut self.exchange,
-            is_initial_sync: self.holdings.is_initial_sync(group.own_id),
+            is_initial_sync: self.holdings.is_initial_sync(group.own_id)
+                && !self.recovery.restores.awaits_original(),
         };
         self.repair.drive(inputs, is_new_drain, context)?;
         self.clean_up_fragments(group, is_new_drain, context)?;

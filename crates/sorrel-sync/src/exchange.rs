@@ -167,6 +167,11 @@ impl Exchange {
         peers.all(|peer| peer.confirmed_counter >= peer.first_counter)
     }
 
+    /// Returns whether this storage has sent the status `counter`.
+    pub fn has_sent(&self, peer_id: DeviceId, counter: u64) -> bool {
+        counter <= self.peers[&peer_id].sent_counter
+    }
+
     pub fn get_seen_counter(&self, peer_id: DeviceId) -> u64 {
         self.peers[&peer_id].seen_counter
     }

@@ -52,7 +52,8 @@ struct Member<'a> {
     first_epoch: u64,
     /// The epoch of its last full status. It prunes nothing that a member of that epoch lacks.
     reported_epoch: Option<u64>,
-    /// It has not reported since the last copy of its directory joined, so its storage may be gone.
+    /// It has not reported since the last copy of its directory joined, or may be a backup, so the storage
+    /// that has acknowledged may be gone.
     is_replaced: bool,
     is_removal_pending: bool,
     /// It has reported its losses since this device joined.
@@ -89,7 +90,8 @@ impl<'a> Holders<'a> {
                 holdings,
                 first_epoch: listing.first_epoch,
                 reported_epoch,
-                is_replaced: reported_epoch < copy_epochs.get(&listing.member.holder_id).copied(),
+                is_replaced: reported_epoch < copy_epochs.get(&listing.member.holder_id).copied()
+                    || holdings.is_some_and(|holdings| holdings.awaits_original),
                 is_removal_pending: changes.has_queued_removal(id),
                 has_reported_losses: holdings_epoch >= own_epoch,
             };
@@ -122,7 +124,11 @@ impl<'a> Holders<'a> {
     /// holdings, or precedes acknowledgments of their initial sync.
     pub fn iterate_unrecorded_ids(&self, history: &History) -> impl Iterator<Item = DeviceId> {
         let members = self.members.iter().filter(|&(&member_id, member)| {
+            // A backup may never report what its original has acknowledged.
             let has_later_acknowledgment = member.initial_seqs.is_some()
+                && member
+                    .holdings
+                    .is_none_or(|holdings| !holdings.awaits_original)
                 && history.iterate_branches().any(|(id, branch)| {
                     let acknowledged_seq = branch.get_watermarks(member_id).acknowledged;
                     self.get_max_received_seq(id.author, member_id) < acknowledged_seq

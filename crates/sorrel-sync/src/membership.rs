@@ -37,6 +37,9 @@ pub(crate) struct Membership {
     signal_tag: Option<Tag>,
     /// That seal exists. Anyone with the link code can set it, so it only starts the polling.
     is_signaled: bool,
+    /// The value with which this process has claimed the next slot.
+    claimed_value: Option<SlotValue>,
+    has_won_slot: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +69,11 @@ impl Membership {
         self.operation.is_none() && is_epoch_usable(roster, identities, context)
     }
 
+    /// Returns whether an entry of this process has won its slot since the last call.
+    pub fn take_won_slot(&mut self) -> bool {
+        std::mem::take(&mut self.has_won_slot)
+    }
+
     /// Advances the log. Returns the entries that it has applied.
     pub fn drive(
         &mut self,
@@ -88,6 +96,7 @@ impl Membership {
             if self.position != roster.get_position() {
                 *self = Self {
                     position: roster.get_position(),
+                    has_won_slot: self.has_won_slot,
                     ..Self::default()
                 };
             }
@@ -119,6 +128,7 @@ impl Membership {
         let next_secret = Secret(context.rng.random());
         let author = roster.find_acting_identity(identities);
         let value = author.and_then(|author| roster.propose(author, change, &next_secret, &slot));
+        self.claimed_value.clone_from(&value);
         let operation = WriteOperation::ClaimSlot(value.expect("the change was checked"));
         self.start_step(
             Step::ClaimEntry,
@@ -220,6 +230,7 @@ impl Membership {
                 }
             }
             (Step::ReadEntry { .. } | Step::ClaimEntry, Some(value)) => {
+                self.has_won_slot |= self.claimed_value.take().as_ref() == Some(&value);
                 return roster.apply_value(&value, identities, database);
             }
             (Step::ReadEntry { follows_seal }, None) => {

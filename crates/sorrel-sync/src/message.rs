@@ -154,6 +154,8 @@ pub(crate) struct RecoveryTrailer {
     pub generation: Option<LossGeneration>,
     /// Names the sender's last restore that no token could rule out.
     pub restore_id: Option<u64>,
+    /// The original of that restore may have ended the epoch.
+    pub awaits_original: bool,
     /// The sender knows that the log has forked.
     pub is_forked: bool,
 }

@@ -38,6 +38,10 @@ pub(crate) struct RelayLosses {
     has_noticed_loss: bool,
     /// A peer that knows of every blob has answered in this epoch, after the loss.
     has_complete_answer: bool,
+    /// Since the loss, this device has won a slot, or a peer that does not recover has answered.
+    is_last_epoch: bool,
+    /// It has repeated its log while it had no heads.
+    has_early_replay: bool,
     /// A member, or this device, may be a backup whose original has sent further blobs.
     has_untraceable_blobs: bool,
     /// It has noticed a loss while it had no heads, or has discarded them since.
@@ -71,10 +75,34 @@ impl Recovery {
     /// Records the loss of the mailbox of `epoch`. With `is_repeated`, an earlier recovery is unfinished.
     pub fn record_loss(&mut self, epoch: u64, is_repeated: bool) {
         self.stored.answered_ids.clear();
-        self.losses.has_complete_answer = false;
+        (self.losses.has_complete_answer, self.losses.is_last_epoch) = (false, false);
         if !is_repeated {
             self.stored.complete_epoch = epoch;
         }
+    }
+
+    /// Records a restore that no token has ruled out. The answers so far may precede the backup.
+    pub fn record_own_restore(&mut self, restore_id: u64) {
+        self.restores.finish_check(Some(restore_id));
+        (self.losses.has_complete_answer, self.losses.is_last_epoch) = (false, false);
+        self.record_untraceable_blobs();
+    }
+
+    pub fn is_last_epoch(&self) -> bool {
+        self.losses.is_last_epoch
+    }
+
+    pub fn record_last_epoch(&mut self) {
+        self.losses.is_last_epoch = true;
+    }
+
+    /// Returns true once for each ID of this device.
+    pub fn take_early_replay(&mut self) -> bool {
+        let is_due = !self.losses.has_early_replay;
+        if is_due {
+            self.losses.has_early_replay = true;
+        }
+        is_due
     }
 
     pub fn get_generation(&self) -> Option<LossGeneration> {
@@ -107,6 +135,7 @@ impl Recovery {
 
     pub fn request_entry_check(&mut self) {
         (self.losses.should_check_entry, self.entry_read) = (true, None);
+        self.losses.has_early_replay = false;
     }
 
     /// Reads the entry that began `epoch`. Returns whether the relay has it, once that is known.
@@ -174,6 +203,7 @@ impl Recovery {
             HeadsState::Complete { lost_history_epoch } => {
                 let is_complete = lost_history_epoch < Some(stored.complete_epoch);
                 self.losses.has_complete_answer |= is_complete;
+                self.losses.is_last_epoch = true;
                 is_complete
             }
             HeadsState::Recovering {

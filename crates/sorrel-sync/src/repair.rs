@@ -227,6 +227,7 @@ impl Repair {
         context: &mut Context,
     ) -> StorageResult {
         if !inputs.history.has_heads()
+            && !inputs.recovery.restores.awaits_original()
             && inputs.group.iterate_peer_ids().all(|id| {
                 let is_recovering = inputs.recovery.get_recovering_ids().contains(&id);
                 self.is_abandoned(id) || self.is_without_heads(id) && !is_recovering
@@ -318,13 +319,20 @@ impl Repair {
 
     /// A stream's lowest gap is lost once every other member has answered that it lacks the gap's last
     /// record. An answer names all that its sender has, so any part of the gap that a member has is a
-    /// lower gap.
+    /// lower gap. In a forked stream, it may instead be on the path to a higher gap.
     fn report_losses(&mut self, inputs: &mut RepairInputs, context: &mut Context) -> StorageResult {
         loop {
             let last_ids = inputs.history.list_lowest_gaps(&mut context.database)?;
-            let is_lost = |&last: &RecordId| {
+            let ranges = list_ranges(inputs.history, &mut context.database)?;
+            let is_lacked = |last: RecordId| {
                 let mut peer_ids = inputs.group.iterate_peer_ids();
                 peer_ids.all(|id| self.is_abandoned(id) || self.has_answered_lacked(id, last))
+            };
+            let is_lost = |&last: &RecordId| {
+                let mut ranges = ranges.iter().filter(|range| range.author == last.author);
+                is_lacked(last)
+                    && (!inputs.history.has_copy(last.author, inputs.roster)
+                        || ranges.all(|range| is_lacked(range.get_last_id())))
             };
             let Some(last) = last_ids.into_iter().find(is_lost) else {
                 return Ok(());

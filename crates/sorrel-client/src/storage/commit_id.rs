@@ -54,11 +54,19 @@ impl SqliteStorage {
         if self.may_continue_backup.get() {
             begin()?;
             (self.advance_commit_id())
+                .and_then(|()| match self.has_closed_instance_file.get() {
+                    true => self.create_instance_file(),
+                    false => Ok(()),
+                })
                 .and_then(|()| self.connection.execute_batch("COMMIT"))
                 .inspect_err(|_| drop(self.connection.execute_batch("ROLLBACK")))?;
             // The commit is durable in the log, so a failed checkpoint loses nothing.
             (self.may_continue_backup).set(!self.truncate_wal().unwrap_or(false));
         }
-        begin()
+        begin()?;
+        if self.has_closed_instance_file.replace(false) {
+            self.delete_previous_instance_file();
+        }
+        Ok(())
     }
 }

@@ -59,6 +59,15 @@ pub(super) fn read_instance_id(path: &Path) -> io::Result<u128> {
     Ok(since_epoch.unwrap_or_default().as_nanos() << 64 | u128::from(metadata.ino()))
 }
 
+/// Durably creates an empty file at `path`, with a new inode.
+pub(super) fn replace_empty_file(path: &Path) -> io::Result<()> {
+    // If the file remains, its creation fails.
+    let _ = fs::remove_file(path);
+    let mut options = OpenOptions::new();
+    (options.write(true).create_new(true).mode(FILE_MODE)).open(path)?;
+    File::open(path.parent().expect("the path is absolute"))?.sync_all()
+}
+
 /// Returns the size of the file, or `None` if it does not exist.
 pub(super) fn read_file_size(path: &Path) -> io::Result<Option<u64>> {
     match fs::metadata(path) {

@@ -139,7 +139,7 @@ impl Simulation {
         });
         let full = || Some((None, full_ids.into_iter().find(is_gone)?));
         let Some((waiting_device, awaited_id)) = awaited.or_else(full) else {
-            return;
+            return self.remove_awaited_original(&states);
         };
         let removers: Vec<_> = (states.iter())
             .filter(|(device, state)| {
@@ -155,6 +155,23 @@ impl Simulation {
         if let Some(device) = remover.or(waiting_device.filter(|_| removers.is_empty())) {
             // An error means that it has abandoned the member, or has just learned of its own removal.
             let _ = self.request_removal(device, awaited_id, true);
+        }
+    }
+
+    /// Lets a restored device that names itself remove its original, once every device has repeated its log.
+    fn remove_awaited_original(&mut self, states: &[(DeviceHandle, SyncState)]) {
+        let awaits_itself = |simulation: &Self, device| {
+            let own_id = simulation.get_device_id(device);
+            matches!(simulation.get_sync_state(device),
+                SyncState::Waiting { silent_members, .. } if silent_members.contains(&own_id))
+        };
+        let mut devices = states.iter().map(|(device, _)| *device);
+        if let Some(device) = devices.find(|&device| awaits_itself(self, device)) {
+            self.run_for(SESSION_LENGTH);
+            if !self.oracle.is_destroyed(device) && awaits_itself(self, device) {
+                // An error means that it has abandoned its original.
+                let _ = self.request_removal(device, self.get_device_id(device), true);
+            }
         }
     }
 

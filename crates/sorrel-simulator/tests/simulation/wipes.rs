@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use sorrel_simulator::device::{
-    DAY, DeviceHandle, LinkProperties, MINUTE, Presence, RelayDefect, SECOND, ShardLoss, Simulation,
+    DAY, DeviceHandle, LinkProperties, MINUTE, Presence, Profile, RelayDefect, RelayLimits, SECOND,
+    ScheduleOptions, ShardLoss, Simulation, run_schedule,
 };
 use sorrel_sync::{BlobState, InboxContent, Rejection, SyncState};
 
@@ -356,7 +357,8 @@ fn restored_sender_causes_a_loss_report_only_if_the_relay_has_lost_its_tokens() 
         // The second wipe repeats no report.
         for _ in 0..2 {
             simulation.wipe_relay();
-            wake_and_converge(&mut simulation);
+            simulation.stop_faults();
+            assert!(simulation.run_until_converged_with_removals());
             let loss_count = count_unsized_losses(&mut simulation, laptop);
             assert_eq!(loss_count, usize::from(has_later_blobs));
         }
@@ -375,10 +377,12 @@ fn backup_of_a_group_of_one_reports_a_loss_and_later_gets_the_blobs() {
     simulation.wipe_relay();
 
     let restored = simulation.restore_backup(&backup);
-    wait_until_synced(&mut simulation, restored);
+    simulation.run_for(MINUTE);
+    assert_waits_for(&simulation, restored, restored);
     assert_eq!(count_unsized_losses(&mut simulation, restored), 1);
 
-    wake_and_converge(&mut simulation);
+    simulation.stop_faults();
+    assert!(simulation.run_until_converged_with_removals());
     assert_eq!(simulation.list_inbox(restored), blobs);
 }
 
@@ -443,9 +447,15 @@ fn sender_that_is_restored_from_a_snapshot_after_a_wipe_causes_a_loss_report() {
     wake_and_converge(&mut simulation);
 }
 
-/// The known issue 20.73: the backup has no member to wait for, and no trace of its removal.
+fn assert_waits_for(simulation: &Simulation, device: DeviceHandle, member: DeviceHandle) {
+    let expected = SyncState::Waiting {
+        missing: 0,
+        silent_members: vec![simulation.get_device_id(member)],
+    };
+    assert_eq!(simulation.get_sync_state(device), expected);
+}
+
 #[test]
-#[should_panic(expected = "synced after removal")]
 fn removed_backup_of_a_group_of_one_is_not_synced() {
     let mut simulation = Simulation::from_seed(11);
     let [phone] = simulation.create_group();
@@ -458,6 +468,213 @@ fn removed_backup_of_a_group_of_one_is_not_synced() {
     simulation.run_for(MINUTE);
     simulation.wipe_relay();
 
+    let restored = simulation.restore_backup(&backup);
+    let blobs = simulation.send_blobs(restored, 1, SMALL_BLOB_BYTES);
+    simulation.run_for(MINUTE);
+    assert_waits_for(&simulation, restored, restored);
+    assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Queued);
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_sync_state(restored), SyncState::Removed);
+}
+
+#[test]
+fn removed_device_is_not_synced_with_an_earlier_backup_of_its_remover() {
+    let mut simulation = Simulation::from_seed(14);
+    let [phone, laptop] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let backup = simulation.take_closed_backup(phone);
+    simulation.force_removal(phone, laptop);
+    simulation.destroy(phone);
+    simulation.run_for(MINUTE);
+    simulation.wipe_relay();
+
+    let restored = simulation.restore_backup(&backup);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_waits_for(&simulation, laptop, restored);
+    assert_waits_for(&simulation, restored, restored);
+}
+
+#[test]
+fn backup_of_a_group_of_one_continues_after_it_removes_its_original_or_adds_a_device() {
+    for should_add in [false, true] {
+        let mut simulation = Simulation::from_seed(15);
+        let [phone] = simulation.create_group();
+        let backup = simulation.take_closed_backup(phone);
+        simulation.destroy(phone);
+        simulation.wipe_relay();
+        let restored = simulation.restore_backup(&backup);
+        simulation.run_for(MINUTE);
+        assert_waits_for(&simulation, restored, restored);
+
+        if should_add {
+            simulation.add_device(restored);
+        } else {
+            simulation.force_removal(restored, phone);
+        }
+        wait_until_synced(&mut simulation, restored);
+        send_until_sent(&mut simulation, restored, 1);
+        let has_same_id = simulation.get_device_id(restored) == simulation.get_device_id(phone);
+        assert_eq!(has_same_id, should_add);
+    }
+}
+
+#[test]
+fn snapshot_is_noticed_after_a_wipe_if_a_peer_has_heard_from_its_original_since() {
+    for is_phone_sender in [false, true] {
+        let mut simulation = Simulation::from_seed(16);
+        let [phone, laptop] = simulation.create_group();
+        simulation.run_until_converged();
+        let backup = simulation.take_closed_backup(phone);
+        let sender = if is_phone_sender { phone } else { laptop };
+        send_until_sent(&mut simulation, sender, 1);
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, Presence::Asleep);
+        send_until_sent(&mut simulation, phone, 2);
+        simulation.destroy(phone);
+        simulation.wipe_relay();
+
+        simulation.restore_snapshot(&backup);
+        simulation.run_for(MINUTE);
+        simulation.stop_faults();
+        assert!(simulation.run_until_converged_with_removals());
+        assert_ne!(count_unsized_losses(&mut simulation, laptop), 0);
+    }
+}
+
+#[test]
+fn backup_that_lacks_acknowledged_blobs_takes_a_new_id_and_gets_those_of_a_former_member() {
+    let mut simulation = Simulation::from_seed(17);
+    let [phone, tablet] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, tablet, 2);
+    simulation.run_until_converged();
+    simulation.remove_device(phone, tablet).unwrap();
+    let (laptop, link_code) = simulation.link_device();
+    let backup = simulation.take_closed_backup(laptop);
+    simulation
+        .request_addition(phone, &link_code, true)
+        .unwrap();
+    simulation.run_for(MINUTE);
+    simulation.destroy(laptop);
+    simulation.wipe_relay();
+
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(restored), blobs);
+    let write_count = simulation.get_relay_traffic().write_requests;
+    simulation.run_for(MINUTE);
+    assert!(simulation.get_relay_traffic().write_requests < write_count + 20);
+
+    simulation.add_device(phone);
+    simulation.run_until_converged();
+    assert_ne!(
+        simulation.get_device_id(restored),
+        simulation.get_device_id(laptop)
+    );
+}
+
+#[test]
+fn loss_report_for_the_branch_of_an_original_names_no_blob_of_its_backup() {
+    let mut simulation = Simulation::from_seed(18);
+    let [phone, laptop, tablet] = simulation.create_group();
+    simulation.run_until_converged();
+    simulation.set_presences(&[phone, laptop, tablet], Presence::Offline);
+    let mut blobs = simulation.send_blobs(phone, 2, SMALL_BLOB_BYTES);
+    let backup = simulation.take_closed_backup(phone);
+    simulation.set_presence(phone, Presence::Online);
+    send_until_sent(&mut simulation, phone, 1);
+    simulation.delete_cells(laptop, 2);
+    send_until_sent(&mut simulation, phone, 1);
+    simulation.destroy(phone);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.wipe_relay();
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    // Its status overtakes its blobs.
+    let restored = simulation.restore_backup(&backup);
+    blobs.extend(simulation.send_blobs(restored, 3, SMALL_BLOB_BYTES));
+    simulation.set_relay_limits(RelayLimits {
+        watermark_cells: 0,
+        ..RelayLimits::default()
+    });
+    simulation.run_for(MINUTE);
+    simulation.stop_faults();
+    assert!(simulation.run_until_converged_with_removals());
+    assert_eq!(simulation.list_inbox(laptop)[..2], blobs[..2]);
+}
+
+#[test]
+fn copies_that_no_member_has_answered_agree_on_the_log_or_report_a_fork() {
+    let mut fork_count = 0;
+    for length in iterate_session_lengths() {
+        let mut simulation = Simulation::from_seed(19);
+        let [phone] = simulation.create_group();
+        let backup = simulation.take_closed_backup(phone);
+        send_until_sent(&mut simulation, phone, 1);
+        let tablet = simulation.add_dormant_device(phone);
+        simulation.destroy(tablet);
+        simulation.destroy(phone);
+        // For some lengths, only the second has read the entry that has added the tablet.
+        for length in [length, length + LinkProperties::default().latency * 2] {
+            let restored = simulation.restore_backup(&backup);
+            run_session(&mut simulation, restored, length);
+        }
+        simulation.wipe_relay();
+
+        simulation.stop_faults();
+        simulation.run_sessions(2 * DAY, 4);
+        let devices = simulation.list_live_devices();
+        if simulation.get_epoch(devices[0]) != simulation.get_epoch(devices[1]) {
+            fork_count += 1;
+            for device in devices {
+                assert_eq!(simulation.get_sync_state(device), SyncState::Forked);
+            }
+        }
+    }
+    assert_ne!(fork_count, 0);
+}
+
+#[test]
+fn backup_that_waits_for_a_dormant_holder_is_not_polled_continuously() {
+    let mut simulation = Simulation::from_seed(20);
+    let [phone, tablet] = simulation.create_group();
+    let (laptop, link_code) = simulation.link_device();
+    let backup = simulation.take_closed_backup(laptop);
+    simulation
+        .request_addition(phone, &link_code, true)
+        .unwrap();
+    send_until_sent(&mut simulation, phone, 2);
+    simulation.run_until_converged();
+    simulation.destroy(laptop);
+    simulation.set_presence(tablet, Presence::Asleep);
+    // It has the acknowledgments of the laptop, and has never had a status from it.
+    let desktop = simulation.add_dormant_device(phone);
+    simulation.set_presence(desktop, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.try_prune(desktop).unwrap();
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+
     simulation.restore_backup(&backup);
     simulation.run_for(MINUTE);
+    let write_count = simulation.get_relay_traffic().write_requests;
+    simulation.run_for(MINUTE);
+    assert!(simulation.get_relay_traffic().write_requests < write_count + 50);
+}
+
+#[test]
+fn passes_the_seeds_of_backups_that_keep_their_id() {
+    for seed in [21382, 32026, 32362, 33862] {
+        run_schedule(ScheduleOptions {
+            seed,
+            profile: Profile::RelayWipe,
+            cluster: None,
+            is_tracing: false,
+        });
+    }
 }

@@ -38,7 +38,7 @@ impl Components {
     ///
     /// The membership component adds it to the roster. It keeps its records, and asks the members for
     /// those that the other copy has taken.
-    pub(super) fn continue_as_copy(&mut self, context: &mut Context) -> StorageResult {
+    pub fn continue_as_copy(&mut self, context: &mut Context) -> StorageResult {
         let previous_id = self.identities.get_current_id();
         self.history.record_pruned_by_original(previous_id);
         self.identities
@@ -52,7 +52,7 @@ impl Components {
         self.recovery
             .set_epoch_unproven(self.repair.is_mailbox_lost());
         self.repair.set_mailbox_lost(false);
-        self.rule_out_restore();
+        self.recovery.restores.continue_as_copy();
         self.recovery.request_entry_check();
         self.reader.clear_checkpoint();
         self.changes.mark_inherited_stale();
@@ -86,6 +86,9 @@ impl Components {
             if !matches!(entry.body.change, Change::Leave) {
                 self.changes.record_entry(entry.body.change_id);
             }
+        }
+        if self.membership.take_won_slot() {
+            self.recovery.record_last_epoch();
         }
         if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
             self.changes.finish_all();

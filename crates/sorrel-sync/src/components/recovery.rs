@@ -1,7 +1,5 @@
 //! What the components do after the relay has lost confirmed writes.
 
-use rand::RngExt;
-
 use super::Components;
 use crate::context::Context;
 use crate::group::Group;
@@ -11,27 +9,6 @@ use crate::reader::{Checkpoint, Source};
 use crate::storage::StorageResult;
 
 impl Components {
-    /// Notices a storage that has been copied since its last commit.
-    pub(super) fn check_instance_id(&mut self, context: &mut Context) {
-        let instance_id = context.database.storage.get_instance_id();
-        if let Some(instance_id) = instance_id
-            && self.recovery.restores.get_instance_id() != Some(instance_id)
-        {
-            self.recovery.restores.record_instance_id(instance_id);
-            // No token of the original is sure to be on the relay.
-            if !self.reader.has_any_token() || self.repair.is_mailbox_lost() {
-                self.assume_restore(context);
-            }
-        }
-    }
-
-    /// The mailboxes are drained, so their tokens would have revealed a restore.
-    pub(super) fn rule_out_restore(&mut self) {
-        if self.recovery.restores.is_unchecked() {
-            self.recovery.restores.finish_check(None);
-        }
-    }
-
     /// Acts on the tokens and the loss notice with which the subscription to `source` has begun.
     pub(super) fn check_relay_loss(&mut self, source: Source, context: &mut Context) {
         let failed_checkpoint = self.reader.take_failed_checkpoint();
@@ -142,16 +119,6 @@ impl Components {
         }
     }
 
-    /// Tells the members of an unchecked restore, for which the relay may have lost the evidence.
-    fn assume_restore(&mut self, context: &mut Context) {
-        if self.recovery.restores.is_unchecked() {
-            let restore_id = context.rng.random();
-            self.recovery.restores.finish_check(Some(restore_id));
-            self.history.record_copy(self.identities.get_current_id());
-            self.recovery.record_untraceable_blobs();
-        }
-    }
-
     /// Returns whether `sender` had built the full `status` after the relay's latest loss. A mailbox that
     /// has survived a loss, wholly or in part, can hold older ones.
     pub(super) fn follows_relay_loss(
@@ -210,6 +177,14 @@ impl Components {
         {
             return Ok(false);
         }
+        if self.iterate_awaited_originals(group).next().is_some() {
+            // No member knows what an original has sent, so that report does not wait for the user.
+            if self.history.has_heads() && self.recovery.has_untraceable_blobs() {
+                (self.history).report_unsized_loss(group.epoch, &mut context.database)?;
+                self.recovery.finish_recovery();
+            }
+            return Ok(false);
+        }
         self.repair.set_mailbox_lost(false);
         let has_answered = |id| self.liveness.get_inventory_epoch(id) == Some(group.epoch);
         let is_complete = has_complete_answer
@@ -234,7 +209,8 @@ impl Components {
         // An imported member of epoch 0 has read that epoch's slot itself.
         let has_checked_entry = (self.is_copy() || self.roster.get_first_epoch() == 0)
             && !self.recovery.should_check_entry()
-            && !self.recovery.is_epoch_unproven();
+            && !self.recovery.is_epoch_unproven()
+            && !self.recovery.restores.awaits_original();
         !self.repair.is_mailbox_lost() && (self.history.has_heads() || has_checked_entry)
     }
 
@@ -272,6 +248,7 @@ impl Components {
         RecoveryTrailer {
             generation: self.recovery.get_generation(),
             restore_id: self.recovery.restores.get_own_id(),
+            awaits_original: self.recovery.restores.awaits_original(),
             is_forked: self.roster.is_forked(),
         }
     }

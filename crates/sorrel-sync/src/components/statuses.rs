@@ -168,13 +168,20 @@ impl Components {
                 self.apply_heads(inventory, source, context)?;
             }
         }
+        if self.is_peer(sender, source) && self.roster.get_epoch() == Some(status.report.epoch) {
+            self.check_own_history(sender, &status.report, context);
+        }
         self.apply_report(sender, &status.report, source, context)?;
         if self.is_peer(sender, source) {
             self.wake_ups.apply_status(sender, &status);
             if status.inventory.is_some() && status.report.epoch == source.epoch {
                 let sources = (&self.roster, &self.history);
-                self.holdings
-                    .apply_status(sender, &status, sources, &mut context.database)?;
+                self.holdings.apply_status(
+                    sender,
+                    (&status, trailer),
+                    sources,
+                    &mut context.database,
+                )?;
                 self.repair.record_new_holdings();
             }
         }
@@ -187,10 +194,12 @@ impl Components {
         }
         let heads_state = status.inventory.as_ref().map(Inventory::decode_heads_state);
         if let Some(state) = heads_state {
-            if follows_loss || !self.repair.is_mailbox_lost() {
+            // A restored peer repeats its original's counters until it has noticed the restore.
+            let is_answer = follows_loss && status.counter > self.exchange.get_seen_counter(sender);
+            if is_answer || !self.repair.is_mailbox_lost() {
                 self.liveness.record_inventory(sender, source.epoch);
             }
-            if follows_loss && self.repair.is_mailbox_lost() {
+            if is_answer && self.repair.is_mailbox_lost() {
                 self.recovery
                     .record_answer(sender, source.epoch, state, trailer.is_some());
             }
@@ -394,8 +403,11 @@ impl Components {
         let branch = &stream.branches[id.index];
         // A blob that is still in the outbox may never be sent, so the peer does not wait for it.
         // A peer that needs the heads does: another copy of this storage may have sent that blob.
-        let own_stream = (id == BranchId::first(group.own_id) && !self.needs_heads(peer_id, group))
-            .then(|| self.outbox.get_current_stream());
+        // So does each peer of a backup that has kept its original's ID.
+        let own_stream = (id == BranchId::first(group.own_id)
+            && !self.needs_heads(peer_id, group)
+            && !self.recovery.restores.awaits_original())
+        .then(|| self.outbox.get_current_stream());
         let seq = own_stream.map_or(branch.head.seq, |own| {
             let prefix = self.releases.get_prefix_release(peer_id);
             let prefix = prefix.filter(|release| release.blob_id.sender == own.sender);
@@ -445,8 +457,9 @@ impl Components {
             .get_listing(peer_id)
             .map_or(0, |listing| listing.first_epoch);
         let needs_heads = self.needs_heads(peer_id, group);
-        // A backup of version 1 keeps its original's ID, and so inherits its acknowledgments.
-        let may_be_backup = needs_heads && self.import.is_converted();
+        // A backup of version 1, or one whose tokens are lost, keeps its original's ID and acknowledgments.
+        let may_be_backup = needs_heads && self.import.is_converted()
+            || (self.holdings.get_peer(peer_id)).is_some_and(|peer| peer.awaits_original);
         let may_be_unknown = |&author: &DeviceId| {
             let end_epoch = self
                 .roster

@@ -47,11 +47,17 @@ impl<S: Storage> Device<S> {
     ///
     /// A device that may not change the roster removes nobody. If `is_forced` and it waits for that member,
     /// it stops waiting, and returns [`DeviceError::NotRemoved`].
+    ///
+    /// A restored device that waits for its original names its own ID as a silent member. The forced removal
+    /// of that ID makes it continue under a new one.
     pub fn remove_device(
         &mut self,
         device_id: DeviceId,
         is_forced: bool,
     ) -> Result<ChangeId, DeviceError> {
+        if is_forced {
+            self.replace_awaited_original(device_id)?;
+        }
         if is_forced && self.abandon_member(device_id)? {
             return Err(DeviceError::NotRemoved { device_id });
         }
@@ -148,6 +154,21 @@ impl<S: Storage> Device<S> {
                 context.handover.record_success();
             }
             Ok(is_safe)
+        })
+    }
+
+    /// Continues as a copy if `device_id` is this device's own ID, and is silent.
+    fn replace_awaited_original(&mut self, device_id: DeviceId) -> Result<(), DeviceError> {
+        self.transact(|components, context| {
+            if device_id == components.identities.get_current_id()
+                && (components.list_silent_members(&mut context.database)?).contains(&device_id)
+            {
+                if !require_membership(components)?.may_change_roster {
+                    components.repair.abandon_peer(device_id);
+                }
+                components.continue_as_copy(context)?;
+            }
+            Ok(())
         })
     }
 

@@ -10,7 +10,7 @@ use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{History, Stream};
 use crate::identity::DeviceId;
-use crate::message::{Lag, Status};
+use crate::message::{Lag, RecoveryTrailer, Status};
 use crate::record::{Position, RecordId};
 use crate::roster::Roster;
 use crate::storage::StorageResult;
@@ -39,6 +39,8 @@ pub(crate) struct PeerHoldings {
     /// The last status of this device that the peer had seen.
     pub seen_counter: u64,
     pub is_handing_over: bool,
+    /// It may be a backup, which lacks blobs that its original has acknowledged.
+    pub awaits_original: bool,
     /// Has the authors of which it has reported a loss or several branches.
     streams: BTreeMap<DeviceId, ReportedStream>,
 }
@@ -124,7 +126,7 @@ impl Holdings {
     pub fn apply_status(
         &mut self,
         sender: DeviceId,
-        status: &Status,
+        (status, trailer): (&Status, Option<RecoveryTrailer>),
         (roster, history): (&Roster, &History),
         database: &mut Database,
     ) -> StorageResult {
@@ -176,6 +178,7 @@ impl Holdings {
             counter,
             seen_counter: status.report.seen_counter,
             is_handing_over,
+            awaits_original: trailer.is_some_and(|trailer| trailer.awaits_original),
             streams: streams.collect(),
         };
         let authors = holdings.streams.keys().copied().collect();

@@ -1,7 +1,8 @@
 //! Restores that no token can reveal, because the relay has lost the tokens.
 //!
-//! A restored device then answers under its original's ID, and knows nothing of the blobs that the
-//! original had sent since the backup. Only the storage's instance ID shows that it may be such a device.
+//! A restored device then answers under its original's ID, and knows nothing of the blobs and the entries
+//! that the original has written since the backup. The storage's instance ID shows that it may be such a
+//! device, and a peer that remembers more of it than its storage does proves that.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,10 @@ pub(crate) struct Restores {
     is_unchecked: bool,
     /// Random. It changes with each restore that the tokens could not rule out.
     own_id: Option<u64>,
+    /// The original of that restore may have ended the epoch.
+    awaits_original: bool,
+    /// A peer has had a status or an acknowledgment from the original that this storage has not sent.
+    is_proven: bool,
     /// The last `own_id` of each peer.
     peer_ids: BTreeMap<DeviceId, u64>,
 }
@@ -37,11 +42,38 @@ impl Restores {
     /// Ends the check. `restore_id` is set if the tokens could not decide it.
     pub fn finish_check(&mut self, restore_id: Option<u64>) {
         self.is_unchecked = false;
+        self.awaits_original |= restore_id.is_some();
         self.own_id = restore_id.or(self.own_id);
     }
 
     pub fn get_own_id(&self) -> Option<u64> {
         self.own_id
+    }
+
+    pub fn awaits_original(&self) -> bool {
+        self.awaits_original
+    }
+
+    pub fn end_wait(&mut self) {
+        self.awaits_original = false;
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.is_proven
+    }
+
+    pub fn record_proof(&mut self) {
+        self.is_proven = true;
+        self.is_unchecked |= !self.awaits_original;
+    }
+
+    /// No other storage has had the device's new ID.
+    pub fn continue_as_copy(&mut self) {
+        *self = Self {
+            instance_id: self.instance_id,
+            peer_ids: std::mem::take(&mut self.peer_ids),
+            ..Self::default()
+        };
     }
 
     /// Returns whether `restore_id` is new for `peer_id`.

@@ -115,6 +115,14 @@ pub async fn explain_missing_blobs(
         0 => "the group's history".into(),
         _ => format!("{missing_count} missing blobs"),
     };
+    let own_id = client.get_device_id();
+    if silent_members.contains(&own_id) {
+        return format!(
+            "waiting for {blobs}; this directory is a copy, and the relay has no record of its original: \
+             sync a device that has joined since the copy was made, or if there is none, run `sorrel \
+             device remove --force {own_id}` to continue under a new ID"
+        );
+    }
     let mut members = Vec::new();
     for &device_id in silent_members {
         members.push(describe_device(client, device_id).await);

@@ -245,7 +245,7 @@ impl Oracle {
     /// dormant one.
     fn find_supplier(&mut self, device: DeviceHandle, blob: BlobId) -> Option<DeviceId> {
         let (own_id, epoch) = (self.get_device_id(device), self.get_epoch(device)?);
-        let mut member_ids = self.log.list_members(epoch);
+        let mut member_ids = self.list_branch_members(device);
         member_ids.retain(|id| *id != own_id && !self.get_app(device).waived_ids.contains(id));
         member_ids.into_iter().find(|member_id| {
             let mut has_holder = false;

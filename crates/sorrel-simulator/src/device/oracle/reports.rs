@@ -47,7 +47,7 @@ impl Oracle {
         if self.has_unreported_relay_loss {
             return Ok(());
         }
-        if let Some(removal) = self.log.get_removal(self.get_device_id(device)) {
+        if let Some(removal) = self.find_own_removal(device) {
             return match removal.returned_before(drain_start) {
                 true => Err(Violation::SyncedAfterRemoval { device }),
                 false => Ok(()),
@@ -85,7 +85,8 @@ impl Oracle {
 
     fn check_sent(&mut self, device: DeviceHandle, blob_id: BlobId) -> Result<(), Violation> {
         let uploader_id = self.get_device_id(device);
-        let is_exempt = self.has_unreported_relay_loss || self.log.is_forked;
+        let is_exempt = self.has_unreported_relay_loss;
+        let removal = self.find_own_removal(device);
         let blob = &mut self.blobs[blob_id.0];
         let time = self.now;
         blob.sent.get_or_insert(SentReport { time, uploader_id });
@@ -93,7 +94,6 @@ impl Oracle {
         // A lower bound for any encoding of a signed record in authenticated cells.
         let required_cells = (blob.blob_bytes + size_of::<Signature>())
             .div_ceil(CELL_BYTES - NONCE_BYTES - TAG_BYTES);
-        let removal = self.log.get_removal(uploader_id);
         if removal.is_some_and(|removal| removal.returned_before(blob.upload.time))
             && blob
                 .sent

@@ -23,12 +23,12 @@ pub struct EpochView {
 }
 
 /// The members of an epoch, with their mailboxes.
-type Roster = BTreeMap<DeviceId, MailboxId>;
+pub(super) type Roster = BTreeMap<DeviceId, MailboxId>;
 
 #[derive(Default)]
 pub(super) struct RosterLog {
     /// Each epoch as the first device to reach it showed it.
-    rosters: BTreeMap<u64, Roster>,
+    pub rosters: BTreeMap<u64, Roster>,
     requests: Vec<Request>,
     removals: BTreeMap<DeviceId, Removal>,
     /// The newest epoch whose change an app was told is committed.
@@ -52,7 +52,7 @@ pub(super) struct Removal {
     /// No installation of the device was running.
     pub was_abandoned: bool,
     /// The first epoch without it. A device that leaves finishes before any member shows that epoch.
-    epoch: Option<u64>,
+    pub epoch: Option<u64>,
     returned_at: Option<Duration>,
 }
 

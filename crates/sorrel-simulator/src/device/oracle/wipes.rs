@@ -1,37 +1,80 @@
-//! The end of a group whose log has forked after the relay lost a slot.
+//! A group whose log has forked after the relay lost a slot. Each device is checked against its branch.
 
 use std::collections::BTreeMap;
 
-use sorrel_sync::SyncState;
+use sorrel_sync::{DeviceId, SyncState};
 
+use super::roster::{Removal, Roster};
 use super::{DeviceHandle, Oracle, Violation};
 
+/// The epochs that one device knows.
+pub(super) type Branch = BTreeMap<u64, Roster>;
+
 impl Oracle {
-    /// Requires that all devices in the group report the fork, unless only one branch is left and none
-    /// does. `states` has the state of every running process.
+    /// Requires that each device reports the fork if one of its members reports it or is on another branch.
+    /// `states` has the state of every running process.
     pub fn check_fork_reports(
         &mut self,
         states: &[(DeviceHandle, SyncState)],
     ) -> Result<(), Violation> {
-        let is_in_group = |(_, state): &&(DeviceHandle, SyncState)| {
-            !matches!(state, SyncState::Removed | SyncState::NotInGroup)
-        };
-        let (mut mailbox_ids, mut has_evidence) = (BTreeMap::new(), false);
-        for (device, state) in states.iter().filter(is_in_group) {
-            has_evidence |= *state == SyncState::Forked;
-            let mailboxes = self.inspect(*device).list_mailbox_ids();
-            for (epoch, owner_id, mailbox_id) in mailboxes.expect("the disk is intact") {
-                let previous_id = mailbox_ids.insert((epoch, owner_id), mailbox_id);
-                has_evidence |= previous_id.is_some_and(|id| id != mailbox_id);
+        let mut devices = Vec::new();
+        for (device, state) in states {
+            if !matches!(state, SyncState::Removed | SyncState::NotInGroup) {
+                devices.push((*device, state, self.read_branch(*device)));
             }
         }
-        let mut states = states.iter().filter(is_in_group);
-        match states.find(|(_, state)| has_evidence && *state != SyncState::Forked) {
-            Some((device, state)) => Err(Violation::Unsettled {
-                device: *device,
-                state: format!("{state:?} on a forked log"),
-            }),
-            None => Ok(()),
+        for (device, state, branch) in &devices {
+            let has_evidence = devices.iter().any(|(other, other_state, other_branch)| {
+                let other_id = self.get_device_id(*other);
+                (branch.values().next_back()).is_some_and(|roster| roster.contains_key(&other_id))
+                    && other_id != self.get_device_id(*device)
+                    && (**other_state == SyncState::Forked
+                        || find_divergence(branch, other_branch).is_some())
+            });
+            if has_evidence && **state != SyncState::Forked {
+                return Err(Violation::Unsettled {
+                    device: *device,
+                    state: format!("{state:?} on a forked log"),
+                });
+            }
         }
+        Ok(())
     }
+
+    /// Returns the removal of `device`, unless that is on another branch.
+    pub(super) fn find_own_removal(&mut self, device: DeviceHandle) -> Option<Removal> {
+        let removal = self.log.get_removal(self.get_device_id(device))?;
+        let divergence = find_divergence(&self.read_branch(device), &self.log.rosters);
+        let is_on_other_branch =
+            divergence.is_some_and(|first| removal.epoch.is_none_or(|epoch| first <= epoch));
+        (!is_on_other_branch).then_some(removal)
+    }
+
+    /// Returns the members of the epoch of `device`, on its branch.
+    pub(super) fn list_branch_members(&mut self, device: DeviceHandle) -> Vec<DeviceId> {
+        if !self.log.is_forked {
+            return self.list_roster(device);
+        }
+        let (_, roster) = self.read_branch(device).pop_last().unwrap_or_default();
+        roster.into_keys().collect()
+    }
+
+    fn read_branch(&mut self, device: DeviceHandle) -> Branch {
+        let (mailboxes, mut branch) = (self.inspect(device).list_mailbox_ids(), Branch::new());
+        for (epoch, owner_id, mailbox_id) in mailboxes.expect("the disk is intact") {
+            branch
+                .entry(epoch)
+                .or_default()
+                .insert(owner_id, mailbox_id);
+        }
+        branch
+    }
+}
+
+/// Returns the first epoch that `left` and `right` both have, with different mailboxes.
+fn find_divergence(left: &Branch, right: &Branch) -> Option<u64> {
+    let mut epochs = left.iter();
+    let (epoch, _) =
+        epochs.find(|(epoch, roster)| right.get(epoch).is_some_and(|other| other != *roster))?;
+    Some(*epoch)
 }
