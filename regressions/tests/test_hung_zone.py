@@ -1,13 +1,11 @@
 """Nodes whose disks hang together give up their subscriptions if other replicas can serve them."""
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_groups
 from harness.faults import stall_fsync
 from harness.processes import map_in_parallel, require, wait_until
 
 
-@pytest.mark.known_issue("20.62")
 def test_devices_leave_a_zone_whose_storage_hangs(root, has_trigger, timeout_s):
     """Zone a has one replica of each shard. Without the trigger, only one of its nodes hangs."""
     cluster = Cluster(root, "aaabc", ["--shards", "16"]).start_all()

@@ -167,3 +167,32 @@ fn no_subscription_moves_if_all_stores_stall_within_seconds() {
         assert_eq!(tags.map(|tag| has_failed(&cluster, tag)), [false; 3]);
     }
 }
+
+#[test]
+fn stalled_zone_gives_up_its_subscriptions_although_it_has_most_nodes() {
+    let members = (0..).zip(["a", "a", "a", "b", "c"]);
+    let config = ClusterConfig {
+        nodes: members
+            .map(|(index, zone)| build_member(index, zone))
+            .collect(),
+        ..build_config(5, 3, 8)
+    };
+    for set_fault in STORE_FAULTS {
+        let mut cluster = Cluster::start(&config, |_| {});
+        let tags = [0, 1, 2].map(|index| {
+            let map = &cluster.map;
+            let is_held = |id: &_| {
+                map.get_shard(map.get_layout().get_shard(id))
+                    .is_holder(NodeId(index))
+            };
+            let mailbox_id = (0..).map(build_mailbox_id).find(is_held).unwrap();
+            let tag = cluster.subscribe(index, mailbox_id, MAX_CREDIT_CELLS);
+            cluster.wait_until(|cluster| cluster.is_caught_up(tag));
+            set_fault(cluster.get_node(index).get_store_mut(), true);
+            assert!(is_confirmed(&cluster.append(3, mailbox_id, 0..1)));
+            tag
+        });
+        cluster.run_for(6 * SECOND);
+        assert_eq!(tags.map(|tag| has_failed(&cluster, tag)), [true; 3]);
+    }
+}

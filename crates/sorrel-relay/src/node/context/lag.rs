@@ -104,9 +104,9 @@ impl Lag {
         self.is_lagging
     }
 
-    /// Returns how many of `subscription_count` subscriptions to end in this tick.
+    /// Returns how many of `subscription_count` subscriptions may end in this tick.
     pub fn count_surplus(&self, subscription_count: usize) -> usize {
-        if !self.is_lagging {
+        if !self.is_lagging && !self.is_store_stalled() {
             return 0;
         }
         let share = self.get_backlog().div_duration_f64(FULL_SHEDDING_BACKLOG);
@@ -186,12 +186,21 @@ impl Context {
     }
 
     /// Returns whether this node lags, and another replica of `shard` can push its cells sooner.
+    ///
+    /// A stalled store lags in a shard whose majority proceeds without it, however many other nodes stall.
     pub fn is_lagging_in(&self, shard: ShardId) -> bool {
-        self.lag.is_lagging
-            && self.list_live_voters(shard).any(|node_id| {
-                let link = self.peers.find_probes(node_id);
-                link.and_then(|link| link.is_peer_ahead(self.lag.get_backlog())) == Some(true)
-            })
+        let required_count = if self.lag.is_lagging {
+            1
+        } else if self.lag.is_store_stalled() {
+            self.map.get_shard(shard).get_quorum_size()
+        } else {
+            return false;
+        };
+        let ahead_ids = self.list_live_voters(shard).filter(|node_id| {
+            let link = self.peers.find_probes(*node_id);
+            link.and_then(|link| link.is_peer_ahead(self.lag.get_backlog())) == Some(true)
+        });
+        ahead_ids.count() >= required_count
     }
 
     /// Tells a gateway that has sent a request to prefer other nodes, once per tick. Its own pings

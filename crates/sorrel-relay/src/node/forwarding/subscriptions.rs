@@ -29,7 +29,11 @@ const MIN_EVACUATION_COUNT: usize = 64;
 impl Forwarder {
     /// Ends some subscriptions of unresponsive peers, and some of any peer while this node lags.
     pub fn shed_subscriptions(&mut self, context: &mut Context) {
-        let surplus_count = context.lag.count_surplus(self.subscriptions.len());
+        // Forwarding needs no store, so a stall that most nodes share is no reason to move them.
+        let surplus_count = match context.lag.is_lagging() {
+            true => context.lag.count_surplus(self.subscriptions.len()),
+            false => 0,
+        };
         context.counters.shed_subscriptions += surplus_count as u64;
         let mut ids = Vec::from_iter(self.subscriptions.keys().copied().take(surplus_count));
         for tunnel in (self.tunnels.values()).filter(|tunnel| tunnel.is_unresponsive(context.now)) {
