@@ -2,13 +2,11 @@
 
 import signal
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group
 from harness.processes import require_condition
 
 
-@pytest.mark.known_issue("20.66")
 def test_four_nodes_with_a_drained_one_restart_without_one_witness(root, has_trigger, timeout_s):
     cluster = Cluster(root, "abca").start_all()
     phone, _ = create_group(cluster, "phone laptop")

@@ -7,6 +7,7 @@ use sorrel_store_fakes::MemoryStore;
 use sorrel_wire::frame::NodeId;
 
 use crate::cluster::*;
+use crate::membership::start_move;
 
 /// The step of [`roll_back_behind_node_2`] before which node 2 goes down.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -279,4 +280,71 @@ fn unconfirmed_start_finishes_no_join() {
     assert!(!cluster.map.get_shard(SHARD).is_stable());
     cluster.drop_filter = |_| false;
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn node_without_shards_is_a_third_witness() {
+    for node_count in 4..=10 {
+        for down_index in 0..3 {
+            let mut cluster = start_settled(3, 1);
+            for index in 3..node_count {
+                cluster.add_node(index);
+                for (from, to) in [(2, index), (index, 2)] {
+                    start_move(&mut cluster, from, to);
+                    cluster.wait_until_healthy();
+                }
+            }
+            cluster.run_for(10 * SECOND);
+            let stores = Vec::from_iter((0..node_count).map(|index| cluster.kill_node(index)));
+            for (index, store) in (0..).zip(stores).filter(|(index, _)| *index != down_index) {
+                cluster.start_node(index, store);
+            }
+            cluster.run_for(5 * SECOND);
+            for index in (0..3).filter(|index| *index != down_index) {
+                assert!(
+                    is_voting(&cluster, index),
+                    "node_count={node_count} down_index={down_index} index={index}"
+                );
+            }
+        }
+    }
+}
+
+/// Node 1 is the one whose ring neighbors are its other replicas, so node 3 is its third witness.
+#[test]
+fn third_witness_admits_no_disk_of_an_earlier_start() {
+    for is_third_witness_down in [false, true] {
+        for is_snapshot_before_addition in [false, true] {
+            let mut cluster = start_settled(3, 1);
+            let mut snapshot = take_snapshot(&mut cluster, 1);
+            cluster.add_node(3);
+            cluster.run_for(10 * SECOND);
+            if !is_snapshot_before_addition {
+                snapshot = take_snapshot(&mut cluster, 1);
+            }
+            let store_2 = cluster.kill_node(2);
+            cluster.run_for(5 * SECOND);
+            restart_node(&mut cluster, 1);
+            cluster.store_cells(0, MAILBOX, 0..10);
+
+            let [store_0, _, store_3] = [0, 1, 3].map(|index| cluster.kill_node(index));
+            cluster.start_node(1, snapshot);
+            cluster.start_node(2, store_2);
+            cluster.start_node(3, store_3);
+            if is_third_witness_down {
+                cluster.isolate_node(3);
+            }
+            cluster.run_for(10 * SECOND);
+            let tags = [1, 2].map(|index| cluster.subscribe(index, MAILBOX, 100));
+            cluster.run_for(5 * SECOND);
+            assert!(!is_voting(&cluster, 1));
+            assert!(!tags.iter().any(|tag| cluster.is_caught_up(*tag)));
+
+            cluster.blocked.clear();
+            cluster.start_node(0, store_0);
+            cluster.wait_until_healthy();
+            assert_ne!(cluster.get_status(1).incarnation, Incarnation::INITIAL);
+            assert_eq!(cluster.read_mailbox(1), build_ids(0..10));
+        }
+    }
 }

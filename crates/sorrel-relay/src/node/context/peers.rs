@@ -306,6 +306,34 @@ fn list_ring_neighbors(map: &ClusterMap, own_id: NodeId) -> BTreeSet<NodeId> {
     }
     let ring: Vec<_> = map.list_nodes().map(|(node_id, _)| node_id).collect();
     let index = ring.binary_search(&own_id).unwrap_or(0);
+    let mut node_ids = select_by_ring_distance(&ring, index);
+    // Of two witnesses a start can spare none, so such a node gets the one at distance 2 too.
+    let previous_index = (index + 2 * ring.len() - 2) % ring.len();
+    if needs_third_neighbor(map, &ring, index) {
+        node_ids.insert(ring[(index + 2) % ring.len()]);
+    }
+    if needs_third_neighbor(map, &ring, previous_index) {
+        node_ids.insert(ring[previous_index]);
+    }
+    node_ids
+}
+
+/// Returns whether `ring[index]` holds shards, and would have at most two neighbors.
+fn needs_third_neighbor(map: &ClusterMap, ring: &[NodeId], index: usize) -> bool {
+    let node_ids = select_by_ring_distance(ring, index);
+    let shards = map
+        .list_shards()
+        .filter(|(_, entry)| entry.is_holder(ring[index]));
+    let mut holder_ids = shards
+        .flat_map(|(_, entry)| entry.list_holders())
+        .peekable();
+    node_ids.len() <= 3
+        && holder_ids.peek().is_some()
+        && holder_ids.all(|id| node_ids.contains(&id))
+}
+
+/// The result includes `ring[index]`.
+fn select_by_ring_distance(ring: &[NodeId], index: usize) -> BTreeSet<NodeId> {
     std::iter::successors(Some(1), |distance| Some(distance * RING_DISTANCE_FACTOR))
         .take_while(|distance| *distance < ring.len())
         .flat_map(|distance| [distance, ring.len() - distance])
