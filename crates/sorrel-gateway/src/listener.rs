@@ -23,9 +23,9 @@ use crate::worker::Admitted;
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ADDRESS_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Above the 5 s after which a device starts a handshake with another gateway, and below the 20 s
-/// after which it gives up this one.
-const MINORITY_DELAY: Duration = Duration::from_secs(6);
+/// Above the 8.75 s after which a device starts a handshake with its fourth gateway, and below the 15 s
+/// after which a command gives up.
+const MINORITY_DELAY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Listener {
     pub reachability: watch::Receiver<Reachability>,

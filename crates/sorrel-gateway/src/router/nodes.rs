@@ -41,6 +41,8 @@ pub(super) struct Node {
     ack_deadline: Option<Instant>,
     /// It has not been ready since it was last lagging, unresponsive or disconnected.
     is_absent: bool,
+    /// For how long it has been unresponsive or disconnected.
+    outage_duration: Duration,
     pub round_trip: RoundTrip,
     pub write_count: usize,
     pub subscription_count: usize,
@@ -65,6 +67,7 @@ impl NodeTable {
                 avoided_until: None,
                 ack_deadline: None,
                 is_absent: true,
+                outage_duration: Duration::ZERO,
                 round_trip: RoundTrip::default(),
                 write_count: 0,
                 subscription_count: 0,
@@ -121,6 +124,11 @@ impl NodeTable {
     /// Returns whether the node has a link, and has not been silent for `timeouts.unresponsive`.
     pub fn is_reachable(&self, id: NodeId) -> bool {
         self.get_liveness(id) < Liveness::Unresponsive
+    }
+
+    /// Returns for how long `id` has not been reachable.
+    pub fn get_outage_duration(&self, id: NodeId) -> Duration {
+        (self.find_index(id)).map_or(Duration::ZERO, |index| self.nodes[index].outage_duration)
     }
 
     pub fn count_reachable_nodes(&self) -> usize {
@@ -338,6 +346,9 @@ impl Node {
         if self.get_liveness() >= Liveness::Unresponsive {
             // When it returns, it first has to link to its peers or work through what they have sent.
             self.start_avoidance(now);
+            self.outage_duration += elapsed;
+        } else {
+            self.outage_duration = Duration::ZERO;
         }
         self.avoided_until.take_if(|deadline| *deadline <= now);
         let Some((sender, detector)) = &mut self.link else {

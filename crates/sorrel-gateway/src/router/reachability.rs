@@ -36,6 +36,16 @@ const MINORITY_PERCENT: usize = 40;
 const MIN_CONNECTION_AGE: Duration = Duration::from_secs(20);
 const MAX_CLOSES_PER_S: f64 = 200.0;
 
+/// Replaces [`MIN_CONNECTION_AGE`] for a device whose own shard is unreachable.
+const MIN_UNSERVED_CONNECTION_AGE: Duration = Duration::from_secs(1);
+
+/// A shard is *unreachable* if a redirect names this many replicas, and none is reachable. That is
+/// more likely a fault of the gateway's network than of all those nodes.
+const MIN_UNREACHABLE_REPLICA_COUNT: usize = 3;
+
+/// Each must have been unreachable for this long, because overloaded nodes miss pings too.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+
 /// Which mailboxes a worker can serve, compared with other gateways.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Reachability {
@@ -44,7 +54,8 @@ pub enum Reachability {
     Full,
     /// Not all, and it lacks a link. A device whose request fails is told to reconnect.
     Partial,
-    /// A minority. New devices are also delayed, so that they prefer any gateway that is not.
+    /// A minority, or a shard and half of the nodes are unreachable. New devices are also delayed,
+    /// so that they prefer any other gateway.
     Minority,
     /// None, and it lacks a link. It refuses and disconnects devices.
     Isolated,
@@ -60,6 +71,8 @@ pub(super) struct ReachabilityProbes {
     round_started_at: Instant,
     /// A device's request has failed since then.
     has_failure: bool,
+    /// The rounds that have ended since a probe last found a shard unreachable.
+    rounds_since_unreachable_shard: usize,
     close_budget: TokenBucket,
 }
 
@@ -77,6 +90,7 @@ impl ReachabilityProbes {
             served_counts: VecDeque::new(),
             round_started_at: now,
             has_failure: false,
+            rounds_since_unreachable_shard: usize::MAX,
             close_budget: TokenBucket::new(MAX_CLOSES_PER_S, MAX_CLOSES_PER_S, now),
         }
     }
@@ -107,10 +121,12 @@ impl Router {
             < MINORITY_PERCENT * DECISION_ROUND_COUNT * PROBES_PER_ROUND
             && 2 * self.probes.served_counts[0] < PROBES_PER_ROUND;
         let lacks_link = self.nodes.count_reachable_nodes() < self.nodes.count_nodes();
+        let is_cut_off = self.lacks_node_majority()
+            && self.probes.rounds_since_unreachable_shard <= DECISION_ROUND_COUNT;
         match served_count {
             0 if lacks_link => Reachability::Isolated,
             // With all links, its pod is cut off from the other pods.
-            1.. if is_minority => Reachability::Minority,
+            1.. if is_minority || is_cut_off => Reachability::Minority,
             _ if lacks_link => Reachability::Partial,
             _ => Reachability::Full,
         }
@@ -124,7 +140,7 @@ impl Router {
         }
         let is_suspected = self.probes.has_failure
             || !self.probes.served_counts.is_empty()
-            || 2 * self.nodes.count_reachable_nodes() <= self.nodes.count_nodes();
+            || self.lacks_node_majority();
         if is_due && is_suspected {
             self.start_probe_round(now);
         }
@@ -134,11 +150,33 @@ impl Router {
     /// another gateway may serve the request.
     pub(super) fn record_unavailable_request(&mut self, id: ConnectionId, now: Instant) {
         self.probes.has_failure = true;
-        let reachability = self.get_reachability();
+        if let Reachability::Partial | Reachability::Minority = self.get_reachability() {
+            self.close_failing_connection(id, MIN_CONNECTION_AGE, now);
+        }
+    }
+
+    /// Closes connection `id` if its subscription was redirected to an unreachable shard. Probes would
+    /// miss a small share of the mailboxes.
+    pub(super) fn record_redirect(&mut self, id: ConnectionId, replicas: &[NodeId], now: Instant) {
+        if self.is_shard_unreachable(replicas) {
+            self.close_failing_connection(id, MIN_UNSERVED_CONNECTION_AGE, now);
+        }
+    }
+
+    fn is_shard_unreachable(&self, replicas: &[NodeId]) -> bool {
+        replicas.len() >= MIN_UNREACHABLE_REPLICA_COUNT
+            && (replicas.iter())
+                .all(|id| self.nodes.get_outage_duration(*id) >= MIN_OUTAGE_DURATION)
+    }
+
+    fn lacks_node_majority(&self) -> bool {
+        2 * self.nodes.count_reachable_nodes() <= self.nodes.count_nodes()
+    }
+
+    fn close_failing_connection(&mut self, id: ConnectionId, min_age: Duration, now: Instant) {
         let connection = self.connections.get_mut(id);
-        if matches!(reachability, Reachability::Partial | Reachability::Minority)
-            && !connection.is_closing()
-            && now - connection.opened_at >= MIN_CONNECTION_AGE
+        if !connection.is_closing()
+            && now - connection.opened_at >= min_age
             && self.probes.close_budget.try_take(1.0, now)
         {
             self.connections.close(id, CloseReason::Rebalance);
@@ -148,6 +186,9 @@ impl Router {
     /// Sends the probe with `tag`, if there is one, to one of `replicas`, or to any node if that is empty.
     pub(super) fn retry_probe(&mut self, tag: Tag, replicas: &[NodeId]) {
         if let Some(probe) = self.probes.open_probes.remove(&tag) {
+            if self.is_shard_unreachable(replicas) {
+                self.probes.rounds_since_unreachable_shard = 0;
+            }
             self.send_probe(probe, replicas);
         }
     }
@@ -210,6 +251,8 @@ impl Router {
             Some(PROBES_PER_ROUND) => self.probes.served_counts.clear(),
             Some(served_count) => self.probes.served_counts.push_front(served_count),
         }
+        let round_count = &mut self.probes.rounds_since_unreachable_shard;
+        *round_count = round_count.saturating_add(1);
         self.probes.served_counts.truncate(EVICTION_ROUND_COUNT);
         if self.probes.sum_served_counts(EVICTION_ROUND_COUNT) == Some(0)
             && self.get_reachability() == Reachability::Isolated

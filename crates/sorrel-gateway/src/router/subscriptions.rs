@@ -141,6 +141,7 @@ impl Router {
             request.home_id = home_ids.find(|id| self.nodes.is_absent(*id));
         }
         self.attempt_subscription(origin, request, node_ids, now);
+        self.record_redirect(origin.connection_id, node_ids, now);
     }
 
     /// Returns the subscriptions that `node_id` serves, the most recently active last.

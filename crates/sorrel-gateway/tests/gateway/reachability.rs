@@ -29,6 +29,8 @@ struct PartitionHarness {
     connection_ids: [ConnectionId; 2],
     has_failing_writes: bool,
     answers_pings: bool,
+    /// Unless it is empty, every subscription is redirected to these nodes.
+    redirect_ids: Vec<NodeId>,
     probe_count: usize,
     coordinator_indexes: BTreeSet<usize>,
     write_count: u64,
@@ -55,6 +57,7 @@ impl PartitionHarness {
             links,
             has_failing_writes: true,
             answers_pings: true,
+            redirect_ids: Vec::new(),
             probe_count: 0,
             coordinator_indexes: BTreeSet::new(),
             write_count: 0,
@@ -83,6 +86,13 @@ impl PartitionHarness {
         for frame in messages.iter().flat_map(|message| decode_frames(message)) {
             let answer = match frame.unwrap() {
                 GatewayLinkFrame::Ping => self.answers_pings.then_some(NodeLinkFrame::Pong),
+                GatewayLinkFrame::Forward(UpstreamFrame {
+                    tag,
+                    body: UpstreamBody::Subscribe(..),
+                }) if !self.redirect_ids.is_empty() => {
+                    let node_ids = self.redirect_ids.clone();
+                    Some(NodeLinkFrame::Redirect { tag, node_ids })
+                }
                 GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
                     self.probe_count += usize::from(matches!(body, UpstreamBody::Subscribe(..)));
                     if let UpstreamBody::Write(..) = body {
@@ -184,6 +194,20 @@ async fn closes_only_failing_connections_while_it_serves_some_mailboxes() {
         harness.assert_state(expected, [false, false]);
         harness.run_seconds(15, respond);
         harness.assert_state(expected, [true, false]);
+    }
+}
+
+#[tokio::test]
+async fn closes_a_young_connection_once_its_shard_has_been_unreachable_for_seconds() {
+    let mut harness = PartitionHarness::start(1).await;
+    harness.has_failing_writes = false;
+    harness.redirect_ids = [1, 2, 3].map(NodeId).into();
+    for (tag, is_close_expected) in [(1, false), (2, true)] {
+        harness.run_seconds(2, SERVE_ALL);
+        let message = encode_request(tag, create_subscribe(0));
+        (harness.router).handle_device_message(harness.connection_ids[0], &message, harness.now);
+        harness.run_seconds(1, SERVE_ALL);
+        assert_eq!(harness.list_closed(), [is_close_expected, false]);
     }
 }
 

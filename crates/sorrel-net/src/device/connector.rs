@@ -19,7 +19,8 @@ use super::proxy::{Proxy, Route};
 use crate::relay_url::RelayUrl;
 use crate::tls;
 
-/// A handshake counts as slow after this fraction of the timeout plus this many round trips.
+/// A handshake counts as slow after this fraction of the timeout plus this many round trips. Each
+/// earlier one that is still open halves the fraction.
 const FALLBACK_DELAY_DIVISOR: u32 = 4;
 const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 
@@ -196,7 +197,7 @@ async fn run_handshakes(
             dialed = dial, if remaining_count > 0 => match dialed {
                 Some(dialed) => {
                     remaining_count -= 1;
-                    fallback_delay = handshake.step_timeout / FALLBACK_DELAY_DIVISOR
+                    fallback_delay = handshake.step_timeout / (FALLBACK_DELAY_DIVISOR << handshakes.len())
                         + dialed.round_trip * HANDSHAKE_ROUND_TRIP_COUNT;
                     handshakes.push(handshake.run(dialed));
                 }
