@@ -14,6 +14,7 @@ use crate::options::{ClientOptions, DeviceConfig, convert_options, find_credit_s
 use crate::push::PushEndpoint;
 use crate::streams::{EventStream, ProgressWatcher};
 use crate::sync_state::SyncOutcome;
+use crate::timer_runtime::run_timed_call;
 use crate::types::{InboxEntry, OutgoingBlob, RejectedChange, SendResults, Status};
 use crate::wake_barrier::run_call;
 
@@ -241,18 +242,18 @@ impl Client {
 
 // Only these calls use a timer. The others run on the foreign executor alone. A call that exceeds
 // its optional `time_limit` fails with `ErrorKind::TimedOut`.
-#[uniffi::export(async_runtime = "tokio")]
+#[uniffi::export]
 impl Client {
     /// Syncs until nothing is left to do or `time_limit` has passed, as in a phone's background
     /// task. An offline client connects for the duration of the call.
     pub async fn sync_once(&self, time_limit: Duration) -> Result<SyncOutcome, SorrelError> {
-        Ok(run_call(self.0.sync_once(time_limit)).await?.into())
+        Ok(run_timed_call(self.0.sync_once(time_limit)).await?.into())
     }
 
     /// Waits until the mailbox is drained and the relay has confirmed or refused every upload.
     #[uniffi::method(default(time_limit = None))]
     pub async fn flush(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
-        Ok(run_call(self.limit_time(time_limit).flush()).await?)
+        run_timed_call(self.limit_time(time_limit).flush()).await
     }
 
     /// Adds the device that shows `link_code` to this group, through the relay. Adding a member again
@@ -266,8 +267,8 @@ impl Client {
     ) -> Result<DeviceId, SorrelError> {
         let client = self.limit_time(time_limit);
         Ok(match may_change_roster {
-            true => run_call(client.add_device(link_code)).await?,
-            false => run_call(client.add_restricted_device(link_code)).await?,
+            true => run_timed_call(client.add_device(link_code)).await?,
+            false => run_timed_call(client.add_restricted_device(link_code)).await?,
         })
     }
 
@@ -280,10 +281,10 @@ impl Client {
         time_limit: Option<Duration>,
     ) -> Result<(), SorrelError> {
         let client = self.limit_time(time_limit);
-        Ok(match force {
-            true => run_call(client.force_remove_device(device_id)).await,
-            false => run_call(client.remove_device(device_id)).await,
-        }?)
+        match force {
+            true => run_timed_call(client.force_remove_device(device_id)).await,
+            false => run_timed_call(client.remove_device(device_id)).await,
+        }
     }
 
     /// Removes this device from its group. Without `force` it fails while this device holds blobs
@@ -295,10 +296,10 @@ impl Client {
         time_limit: Option<Duration>,
     ) -> Result<(), SorrelError> {
         let client = self.limit_time(time_limit);
-        Ok(match force {
-            true => run_call(client.force_leave_group()).await,
-            false => run_call(client.leave_group()).await,
-        }?)
+        match force {
+            true => run_timed_call(client.force_leave_group()).await,
+            false => run_timed_call(client.leave_group()).await,
+        }
     }
 
     /// Waits until this device is synced, and `successor`, or else any member, has each blob that it
@@ -309,11 +310,11 @@ impl Client {
         successor: Option<DeviceId>,
         time_limit: Option<Duration>,
     ) -> Result<(), SorrelError> {
-        Ok(run_call(
+        run_timed_call(
             self.limit_time(time_limit)
                 .wait_until_safe_to_wipe(successor),
         )
-        .await?)
+        .await
     }
 
     /// Waits until the notifier has the last change of the push endpoint, and every member's mailbox
@@ -323,13 +324,13 @@ impl Client {
         &self,
         time_limit: Option<Duration>,
     ) -> Result<(), SorrelError> {
-        Ok(run_call(self.limit_time(time_limit).wait_until_push_updated()).await?)
+        run_timed_call(self.limit_time(time_limit).wait_until_push_updated()).await
     }
 
     /// Waits until a member has added this device.
     #[uniffi::method(default(time_limit = None))]
     pub async fn wait_until_added(&self, time_limit: Option<Duration>) -> Result<(), SorrelError> {
-        Ok(run_call(self.limit_time(time_limit).wait_until_added()).await?)
+        run_timed_call(self.limit_time(time_limit).wait_until_added()).await
     }
 
     /// Waits until blob `seq` is sent. Fails once only refused copies remain. `sender` is as in `get_blob_state`.
@@ -341,7 +342,7 @@ impl Client {
         sender: Option<DeviceId>,
     ) -> Result<(), SorrelError> {
         let blob = BlobSelector { sender, seq };
-        Ok(run_call(self.limit_time(time_limit).wait_until_sent(blob)).await?)
+        run_timed_call(self.limit_time(time_limit).wait_until_sent(blob)).await
     }
 
     /// Waits until every recipient has acknowledged blob `seq`. `sender` is as in `get_blob_state`.
@@ -353,7 +354,7 @@ impl Client {
         sender: Option<DeviceId>,
     ) -> Result<(), SorrelError> {
         let blob = BlobSelector { sender, seq };
-        Ok(run_call(self.limit_time(time_limit).wait_until_delivered(blob)).await?)
+        run_timed_call(self.limit_time(time_limit).wait_until_delivered(blob)).await
     }
 }
 

@@ -11,6 +11,7 @@ mod options;
 mod push;
 mod streams;
 mod sync_state;
+mod timer_runtime;
 mod types;
 mod wake_barrier;
 

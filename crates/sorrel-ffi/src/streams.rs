@@ -12,7 +12,7 @@ use tokio::sync::{Mutex as AsyncMutex, watch};
 use crate::error::{ErrorKind, SorrelError};
 use crate::event::Event;
 use crate::sync_state::Progress;
-use crate::wake_barrier::run_call;
+use crate::timer_runtime::run_timed_call;
 
 /// Most events that one wait moves out of the subscriber's queue.
 const MAX_BATCH_EVENTS: usize = 1024;
@@ -31,7 +31,7 @@ struct EventBatch {
     end: Option<EventStreamError>,
 }
 
-#[uniffi::export(async_runtime = "tokio")]
+#[uniffi::export]
 impl EventStream {
     /// Waits until `take_events` has a result. Cancelling it loses no event.
     #[uniffi::method(default(time_limit = None))]
@@ -79,7 +79,7 @@ impl EventStream {
 #[derive(uniffi::Object)]
 pub struct ProgressWatcher(Mutex<watch::Receiver<sorrel_client::Progress>>);
 
-#[uniffi::export(async_runtime = "tokio")]
+#[uniffi::export]
 impl ProgressWatcher {
     /// Returns the latest progress.
     pub fn get_progress(&self) -> Progress {
@@ -110,9 +110,12 @@ async fn run_wait(
     wait: impl Future<Output = Result<(), SorrelError>>,
 ) -> Result<(), SorrelError> {
     let time_limit = time_limit.unwrap_or(Duration::MAX);
-    let result = run_call(tokio::time::timeout(time_limit, wait)).await;
-    result.map_err(|_| SorrelError::Retryable {
-        kind: ErrorKind::TimedOut,
-        detail: format!("timeout after time_limit={time_limit:?}"),
-    })?
+    run_timed_call(async {
+        let result = tokio::time::timeout(time_limit, wait).await;
+        result.map_err(|_| SorrelError::Retryable {
+            kind: ErrorKind::TimedOut,
+            detail: format!("timeout after time_limit={time_limit:?}"),
+        })?
+    })
+    .await
 }

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import multiprocessing
 import os
 import shutil
 import subprocess
@@ -469,3 +470,24 @@ async def test_wakes_offline_device_at_its_push_endpoint(tmp_path):
         await laptop.set_push_endpoint(None)
         await laptop.wait_until_push_updated()
         assert laptop.watch_progress().get_progress().push_state == PushState.UNSET
+
+
+def test_time_limits_expire_in_a_forked_process(tmp_path):
+    @run_async
+    async def exceed_time_limits(name):
+        config = DeviceConfig(name=name)
+        client = await Client.link(str(tmp_path / name), RELAY_URL, config, OFFLINE)
+        events = await client.subscribe_events()
+        for wait in [client.wait_until_added, events.wait_for_events]:
+            call = wait(timedelta(milliseconds=50))
+            await assert_fails(call, SorrelError.Retryable, ErrorKind.TIMED_OUT)
+        await client.shutdown()
+
+    exceed_time_limits(name="parent")
+    context = multiprocessing.get_context("fork")
+    worker = context.Process(target=exceed_time_limits, kwargs={"name": "worker"}, daemon=True)
+
+    worker.start()
+    worker.join(TIMEOUT.total_seconds())
+
+    assert worker.exitcode == 0
