@@ -1,6 +1,7 @@
 //! A device's durable state: one SQLite database that several processes may share.
 
 mod cipher;
+mod commit;
 mod commit_id;
 mod commit_watcher;
 mod files;
@@ -321,11 +322,10 @@ impl SqliteStorage {
         write: impl FnOnce() -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         self.begin_write(None).map_err(convert_error)?;
-        let result = (self.prepare_write())
-            .and_then(|()| write())
-            .and_then(|()| self.execute("COMMIT", ()));
+        let result = self.prepare_write().and_then(|()| write());
         self.is_write_prepared.set(false);
-        result.inspect_err(|_| drop(self.execute("ROLLBACK", ())))
+        result.inspect_err(|_| drop(self.execute("ROLLBACK", ())))?;
+        self.commit_transaction()
     }
 
     fn encode_value(&self, key: &[u8], value: Bytes) -> Bytes {
@@ -369,7 +369,7 @@ impl Storage for SqliteStorage {
     fn commit(&mut self) -> Result<(), StorageError> {
         self.is_read_only.set(false);
         self.is_write_prepared.set(false);
-        (self.execute("COMMIT", ())).inspect_err(|_| self.rollback())?;
+        self.commit_transaction()?;
         let change_count = self.connection.total_changes();
         if std::mem::replace(&mut self.announced_change_count, change_count) != change_count {
             self.write_lock.announce_commit();
