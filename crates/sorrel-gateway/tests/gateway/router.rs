@@ -1,5 +1,6 @@
 //! The router's delays and choices, in virtual time.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sorrel_gateway::{ConnectionId, Directive, LINK_QUEUE_BYTES, Router, TICK_INTERVAL};
+use sorrel_net::AccessToken;
 use sorrel_net::device::CloseReason;
 use sorrel_net::link::{LinkOutput, LinkSender};
 use sorrel_wire::frame::*;
@@ -20,6 +22,7 @@ const NODE_ID: NodeId = NodeId(0);
 struct RouterHarness {
     router: Router,
     connection_id: ConnectionId,
+    access_token: AccessToken,
     link: LinkOutput,
     now: Instant,
 }
@@ -33,7 +36,13 @@ impl RouterHarness {
         router.handle_link_opened(NODE_ID, sender);
         let access_token = config.access_tokens[0].clone();
         Self {
-            connection_id: router.add_connection(access_token, Default::default(), None, now),
+            connection_id: router.add_connection(
+                access_token.clone(),
+                Default::default(),
+                None,
+                now,
+            ),
+            access_token,
             router,
             link,
             now,
@@ -140,4 +149,81 @@ async fn sheds_a_connection_only_without_an_open_write() {
         directive,
         Directive::Close(CloseReason::Rebalance)
     ));
+}
+
+const GREEDY_CONNECTION_COUNT: usize = 24;
+const OPEN_WRITES_PER_CONNECTION: usize = 60;
+const OPEN_WRITE_COUNT: usize = GREEDY_CONNECTION_COUNT * OPEN_WRITES_PER_CONNECTION;
+
+/// One cell and the most release keys.
+const GREEDY_WRITE_BYTES: usize = 33 << 10;
+
+/// Takes the answers that the router has queued for the connection `id`.
+fn take_answers(harness: &mut RouterHarness, id: ConnectionId) -> Vec<DownstreamBody> {
+    let mut answers = Vec::new();
+    while let Some(message) = harness.router.pop_message(id, harness.now) {
+        answers.extend(
+            decode_frames(&message).filter_map(|frame| match frame.unwrap() {
+                GatewayFrame::Forward(frame) => Some(frame.body),
+                _ => None,
+            }),
+        );
+    }
+    answers
+}
+
+/// Returns how many greedy writes are answered during each of 21 short writes. The node serves
+/// `writes_per_tick` writes in arrival order.
+async fn count_preceding_writes(writes_per_tick: usize) -> Vec<usize> {
+    let mut harness = RouterHarness::start().await;
+    let mut open_counts = [(); GREEDY_CONNECTION_COUNT].map(|()| {
+        let access_token = harness.access_token.clone();
+        let id =
+            (harness.router).add_connection(access_token, Default::default(), None, harness.now);
+        (id, 0)
+    });
+    let (mut node_queue, mut preceding_counts) = (VecDeque::new(), Vec::new());
+    let (mut next_tag, mut answered_count, mut count_before) = (0, 0, None);
+    while preceding_counts.len() < 21 {
+        for (id, open_count) in &mut open_counts {
+            while *open_count < OPEN_WRITES_PER_CONNECTION {
+                let message = encode_request(next_tag, create_write(0, GREEDY_WRITE_BYTES));
+                (harness.router).handle_device_message(*id, &message, harness.now);
+                (next_tag, *open_count) = (next_tag + 1, *open_count + 1);
+            }
+            node_queue.extend(harness.take_requests().iter().map(|request| request.tag));
+        }
+        if count_before.is_none() && answered_count >= 2 * OPEN_WRITE_COUNT {
+            harness.send(preceding_counts.len() as u64, create_write(0, CELL_BYTES));
+            count_before = Some(answered_count);
+        }
+        node_queue.extend(harness.take_requests().iter().map(|request| request.tag));
+        harness.run_ticks(1);
+        for tag in node_queue.drain(..writes_per_tick.min(node_queue.len())) {
+            let body = create_response(1);
+            harness.receive(&NodeLinkFrame::Forward(DownstreamFrame { tag, body }));
+            answered_count += 1;
+        }
+        for (id, open_count) in &mut open_counts {
+            *open_count -= take_answers(&mut harness, *id).len();
+        }
+        let id = harness.connection_id;
+        if let Some(answer) = take_answers(&mut harness, id).pop() {
+            assert_eq!(answer, create_response(1));
+            preceding_counts.push(answered_count - count_before.take().unwrap());
+        }
+    }
+    preceding_counts
+}
+
+#[tokio::test]
+async fn confirms_short_writes_ahead_of_greedy_connections() {
+    for writes_per_tick in [5, 10, 20, 50] {
+        let preceding_counts = count_preceding_writes(writes_per_tick).await;
+        // In arrival order, a write would wait for all open writes.
+        assert!(
+            (preceding_counts.iter()).all(|&count| count < OPEN_WRITE_COUNT / 2),
+            "writes_per_tick={writes_per_tick} preceding_counts={preceding_counts:?}"
+        );
+    }
 }
