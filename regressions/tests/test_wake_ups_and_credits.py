@@ -128,3 +128,72 @@ def test_leave_wakes_the_offline_members(root, has_trigger, timeout_s):
         laptop.remove_device(tablet.get_id())
 
     assert wait_until(lambda: service.paths, timeout_s)
+
+
+def measure_credit_bytes_per_sync(cluster, device, option):
+    """Returns the mean credit that 20 runs of `recv` redeem."""
+    initial_bytes = cluster.get_metric("gateway-0", "granted_credit_bytes_total")
+    for _ in range(20):
+        device.run_command("recv", "--timeout=120s", option)
+    granted_bytes = cluster.get_metric("gateway-0", "granted_credit_bytes_total")
+    require(0 < initial_bytes <= granted_bytes, "the gateway has not reported its metric")
+    return (granted_bytes - initial_bytes) / 20
+
+
+def test_retry_of_a_refused_copy_costs_one_cell(root, has_trigger, timeout_s):
+    cluster = Cluster(root, options=[f"--mailbox-quota={1 if has_trigger else 64}MiB"])
+    option = CreditBackend(cluster, token_count=2).build_option()
+    laptop, phone = create_group(cluster.start_all(), "laptop phone")
+    blobs = [os.urandom(500_000) for _ in range(6)]
+    with Session(laptop, option) as session:
+        keys = [session.send_blob(blob) for blob in blobs]
+        session.require_event("queued" if has_trigger else "sent", key=keys[-1])
+        if has_trigger:
+            session.require_event("refused")
+
+    assert measure_credit_bytes_per_sync(cluster, laptop, option) < 2048
+
+    with Session(laptop, option), Session(phone) as recipient:
+        assert wait_until(lambda: recipient.list_blobs() == blobs, timeout_s)
+
+
+def test_retry_of_a_refused_repair_costs_one_cell(root, has_trigger, timeout_s):
+    cluster = Cluster(root, options=[f"--mailbox-quota={1 if has_trigger else 64}MiB"])
+    option = CreditBackend(cluster, token_count=8).build_option()
+    (laptop,) = create_group(cluster.start_all(), "laptop")
+    blob = os.urandom(3 * MIB)
+    laptop.run_command("send", "--timeout=120s", option, data=blob)
+    phone = laptop.add_device("phone")
+    for _ in range(2):
+        with Session(phone) as recipient:
+            wait_until(recipient.get_sync_state, timeout_s)
+        laptop.run_command("recv", "--timeout=120s", option)
+
+    assert measure_credit_bytes_per_sync(cluster, laptop, option) < 2048
+
+    with Session(laptop, option), Session(phone) as recipient:
+        assert wait_until(lambda: recipient.list_blobs() == [blob], timeout_s)
+
+
+@pytest.mark.parametrize("change", ["removal", "endpoint"])
+def test_restored_device_wakes_a_peer_whose_ticket_was_revoked(
+    root, change, has_trigger, timeout_s
+):
+    cluster, service = start_cluster_with_notifier(root)
+    laptop, phone, tablet = create_group(cluster, "laptop phone tablet")
+    register_phone(service, laptop, phone)
+    backup = laptop.copy_directory("backup")
+    path = "/phone"
+    if has_trigger and change == "removal":
+        laptop.remove_device(tablet.get_id())
+    elif has_trigger:
+        for path in ["/second", "/third"]:
+            phone.run_command("set-push", "--web-push", service.origin + path, "--timeout=120s")
+    sync_devices([phone, laptop], 2)
+    # Earlier pushes may be merged for up to 30 s.
+    time.sleep(35)
+    service.paths.clear()
+
+    backup.run_command("send", "--timeout=120s", data=b"note")
+    with Session(backup):
+        assert wait_until(lambda: path in service.paths, timeout_s)

@@ -228,7 +228,7 @@ impl Components {
                 self.send_copies(&group, context)?;
             }
             self.reader.send_token(&group, context)?;
-            self.drive_wake_ups(&group, is_drained, context);
+            self.drive_wake_ups(&group, is_drained, context)?;
         } else if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
             self.end_wake_ups(context)?;
         }

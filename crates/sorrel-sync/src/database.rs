@@ -84,6 +84,7 @@ pub(crate) enum Singleton {
     WakeUps = 26,
     UnreportedRestores = 27,
     Wallet = 30,
+    TransferRefusals = 200,
     HeadRequests = 40,
     Predecessors = 60,
     CommonSeqs = 61,

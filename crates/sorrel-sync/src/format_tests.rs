@@ -70,6 +70,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         ReadPosition,
         ProbedPeers,
         PartialMessages,
+        TransferRefusals,
         SlowLink,
         RewoundSeqs,
         SparedCopies,
@@ -157,6 +158,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::ProbedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::PartialMessages => Fixtures::assert_samples::<transfers::PartialMessages>,
+        Singleton::TransferRefusals => {
+            Fixtures::assert_samples::<ByDevice<sorrel_wire::mailbox::RefusalReason>>
+        }
         Singleton::SlowLink => Fixtures::assert_samples::<session::SlowLink>,
         Singleton::RewoundSeqs => Fixtures::assert_samples::<ByDevice<Vec<u64>>>,
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
@@ -246,6 +250,7 @@ fn decodes_version_2_messages_and_slot_values() {
     fixtures.assert_samples::<Entry>("entry.txt");
     fixtures.assert_samples::<(import::FirstEntry, Signature)>("first-entry.txt");
     fixtures.assert_samples::<GroupId>("reservation.txt");
+    fixtures.assert_samples::<WakeTicket>("published-ticket.txt");
     fixtures.assert_samples::<SealedWelcome>("sealed-welcome.txt");
     fixtures.assert_samples::<import::SignedWelcome>("signed-welcome.txt");
     fixtures.assert_samples::<Signature>("removal-notice.txt");

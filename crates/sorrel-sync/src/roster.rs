@@ -391,6 +391,10 @@ impl Epoch {
         Slot::for_entry(&self.secret, attempt)
     }
 
+    pub fn get_ticket_slot(&self, owner_id: DeviceId, index: u32) -> Slot {
+        Slot::for_ticket(&self.secret, owner_id, index)
+    }
+
     pub fn prove_ownership(&self, identity: &Identity) -> ReadProof {
         let (blinding, write_secret) = self.derive_mailbox_secrets(identity.device_id);
         identity.prove_ownership(&blinding, write_secret)

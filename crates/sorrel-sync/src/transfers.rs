@@ -39,6 +39,8 @@ pub(crate) struct Transfers {
     pressured_owners: Cached<BTreeSet<DeviceId>>,
     /// Those of them for which this process has made a status due, to learn whether it lasts.
     probed_ids: BTreeSet<DeviceId>,
+    /// By recipient: the refusal of the last attempt, after which a new process starts with one cell.
+    refusals: Cached<BTreeMap<DeviceId, RefusalReason>>,
     uploads: BTreeMap<DeviceId, Upload<Label>>,
     /// The last [`Self::send_records`] has left a blob that is too large for this process.
     has_deferred: bool,
@@ -120,6 +122,8 @@ impl Transfers {
             .transfer(database, Singleton::PartialMessages, direction)?;
         self.pressured_owners
             .transfer(database, Singleton::PressuredOwners, direction)?;
+        self.refusals
+            .transfer(database, Singleton::TransferRefusals, direction)?;
         self.stored
             .transfer(database, Singleton::Transfers, direction)
     }
@@ -319,6 +323,7 @@ impl Transfers {
 
     pub fn apply_replies(&mut self, context: &mut Context) {
         for (&peer_id, upload) in &mut self.uploads {
+            let previous_refusal = upload.get_last_refusal();
             context.counters.request_steps += u64::from(upload.apply_replies(context));
             while let Some(label) = upload.pop_confirmed() {
                 match label {
@@ -333,6 +338,12 @@ impl Transfers {
                         }
                     }
                 }
+            }
+            // Only a change is stored, so that two processes do not keep overwriting each other's value.
+            match upload.get_last_refusal() {
+                refusal if refusal == previous_refusal => {}
+                Some(refusal) => drop(self.refusals.insert(peer_id, refusal)),
+                None => drop(self.refusals.remove(&peer_id)),
             }
             if let Some(progress) = upload.take_progress() {
                 match upload.get_first_keys() {
@@ -353,6 +364,9 @@ impl Transfers {
         self.has_deferred = false;
         self.record_pressure(inputs.group, context);
         let due_ids = BTreeSet::from_iter(self.iterate_ids().map(TransferId::get_peer_id));
+        if self.refusals.keys().any(|id| !due_ids.contains(id)) {
+            self.refusals.retain(|id, _| due_ids.contains(id));
+        }
         let max_queued_bytes = context.max_blob_bytes.saturating_mul(MAX_QUEUED_BLOB_COUNT);
         if self.count_queued_bytes() >= max_queued_bytes {
             let paused = self
@@ -365,7 +379,7 @@ impl Transfers {
             let mut upload = self
                 .uploads
                 .remove(&peer_id)
-                .unwrap_or_else(|| Upload::new(None));
+                .unwrap_or_else(|| Upload::new(self.refusals.get(&peer_id).copied()));
             let (mut sealer, other_bytes) = (None, self.count_queued_bytes());
             let may_load = |upload: &Upload<Label>, context: &Context| {
                 other_bytes + upload.count_queued_bytes() < max_queued_bytes

@@ -269,7 +269,13 @@ impl<Label> Upload<Label> {
                 .collect();
             WriteOperation::Probe { cell_ids }
         };
-        batch.state = BatchState::Open(context.send_write(address, operation, WriteClass::Data));
+        let tag = context.send_write(address, operation, WriteClass::Data);
+        batch.state = BatchState::Open(tag);
+        if self.get_last_refusal().is_some()
+            && let Some(credit) = context.session.get_credit_mut()
+        {
+            credit.mark_retry(tag);
+        }
     }
 
     fn apply_reply(&mut self, index: usize, reply: Reply, context: &mut Context) {

@@ -8,9 +8,10 @@
 
 mod call;
 mod registration;
+mod ticket_slots;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub use self::registration::PushState;
 pub(crate) use self::registration::Registration;
 #[cfg(test)]
 pub(crate) use self::registration::StoredRegistration;
+use self::ticket_slots::Lookup;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::group::Group;
@@ -75,6 +77,8 @@ struct Attempt {
     due_since: Instant,
     /// With the `change_count` that it reports.
     call: Option<(Call, u64)>,
+    /// A copy's search for the successor of a rejected ticket.
+    lookup: Option<Box<Lookup>>,
     next_request_at: Instant,
     backoff: Backoff,
     is_waiting_for_peer: bool,
@@ -118,6 +122,7 @@ impl WakeUps {
         self.attempts.iter().filter_map(|(&peer_id, attempt)| {
             let peer = self.peers.get(&peer_id)?;
             let is_busy = !attempt.backoff.has_failed()
+                && !attempt.lookup.as_deref().is_some_and(Lookup::has_failed)
                 && (attempt.call.is_some()
                     || peer.is_due() && !(attempt.is_waiting_for_peer && context.is_listening));
             is_busy.then_some((peer_id, peer.reported_count..peer.change_count))
@@ -185,10 +190,17 @@ impl WakeUps {
     }
 
     /// Requests the wake-ups that are due. `get_heard_at` returns when a peer's last cell arrived.
-    pub fn drive(&mut self, get_heard_at: impl Fn(DeviceId) -> Instant, context: &mut Context) {
+    /// The successor of a rejected ticket is searched in the slots of `lookup_epochs`.
+    pub fn drive(
+        &mut self,
+        get_heard_at: impl Fn(DeviceId) -> Instant,
+        lookup_epochs: Option<RangeInclusive<u64>>,
+        context: &mut Context,
+    ) -> StorageResult {
         let now = context.timers.get_now();
         for peer_id in Vec::from_iter(self.attempts.keys().copied()) {
-            self.poll_call(peer_id, context);
+            self.poll_call(peer_id, lookup_epochs.as_ref(), context)?;
+            self.poll_lookup(peer_id, context)?;
         }
         self.attempts.retain(|id, _| self.tickets.contains_key(id));
         for peer_id in self.list_peer_ids() {
@@ -208,6 +220,7 @@ impl WakeUps {
                 self.attempts.remove(&peer_id);
             }
         }
+        Ok(())
     }
 
     /// Keeps a will on the connection while a peer expects this device to be listening. With
@@ -240,6 +253,7 @@ impl WakeUps {
         let attempt = self.attempts.entry(peer_id).or_insert(Attempt {
             due_since: now,
             call: None,
+            lookup: None,
             next_request_at: now,
             backoff: Backoff::default(),
             is_waiting_for_peer: false,
@@ -260,7 +274,10 @@ impl WakeUps {
             context
                 .timers
                 .start_at(Timer::WakeUp, attempt.next_request_at);
-        } else if attempt.call.is_none() && context.session.can_call_notifier() {
+        } else if attempt.call.is_none()
+            && attempt.lookup.is_none()
+            && context.session.can_call_notifier()
+        {
             let ticket = &self.tickets[&peer_id];
             let operation = NotifierOperation::Wake(ticket.ciphertext.clone());
             let call = Call::start(&ticket.notifier_key, &operation, context);
@@ -274,14 +291,19 @@ impl WakeUps {
         }
     }
 
-    fn poll_call(&mut self, peer_id: DeviceId, context: &mut Context) {
+    fn poll_call(
+        &mut self,
+        peer_id: DeviceId,
+        lookup_epochs: Option<&RangeInclusive<u64>>,
+        context: &mut Context,
+    ) -> StorageResult {
         let Some(attempt) = self.attempts.get_mut(&peer_id) else {
-            return;
+            return Ok(());
         };
         let Some((outcome, change_count)) = (attempt.call.as_ref())
             .and_then(|(call, change_count)| Some((call.poll(context)?, *change_count)))
         else {
-            return;
+            return Ok(());
         };
         attempt.call = None;
         if outcome.is_retryable() {
@@ -289,19 +311,47 @@ impl WakeUps {
                 .backoff
                 .draw_delay(NOTIFIER_BACKOFF, &mut context.rng);
             attempt.next_request_at = context.timers.get_now() + delay;
-            return;
+            return Ok(());
         }
         attempt.backoff = Backoff::default();
         let Some(peer) = self.peers.get_mut(&peer_id) else {
-            return;
+            return Ok(());
         };
         if outcome.is_ticket_invalid() && change_count == peer.change_count {
+            if let Some((epochs, ticket)) = lookup_epochs.zip(self.tickets.get(&peer_id)) {
+                attempt.lookup =
+                    Some(Lookup::new(peer_id, epochs, ticket.clone(), context)?.into());
+                return Ok(());
+            }
             self.tickets.remove(&peer_id);
         }
         let is_first = change_count > peer.reported_count;
         peer.reported_count = peer.reported_count.max(change_count);
         peer.repeat_at = (is_first && outcome.is_accepted())
             .then(|| context.timers.get_now() + WAKE_REPEAT_DELAY);
+        Ok(())
+    }
+
+    /// Replaces or deletes the rejected ticket once the lookup has ended. The wake-up stays due.
+    fn poll_lookup(&mut self, peer_id: DeviceId, context: &mut Context) -> StorageResult {
+        let Some(attempt) = self.attempts.get_mut(&peer_id) else {
+            return Ok(());
+        };
+        // A status or another process may have replaced the ticket.
+        let Some(mut lookup) = (attempt.lookup.take())
+            .filter(|lookup| Some(&lookup.invalid_ticket) == self.tickets.get(&peer_id))
+        else {
+            return Ok(());
+        };
+        if !lookup.poll(context)? {
+            attempt.lookup = Some(lookup);
+            return Ok(());
+        }
+        match (lookup.found_ticket).filter(|ticket| *ticket != lookup.invalid_ticket) {
+            Some(ticket) => self.tickets.insert(peer_id, ticket),
+            None => self.tickets.remove(&peer_id),
+        };
+        Ok(())
     }
 }
 

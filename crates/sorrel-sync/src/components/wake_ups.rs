@@ -46,13 +46,16 @@ impl Components {
         group: &Group,
         is_drained: bool,
         context: &mut Context,
-    ) {
+    ) -> StorageResult {
         context.timers.stop(Timer::WakeUp);
         for peer_id in self.wake_ups.list_peer_ids() {
             self.record_causes(peer_id, group, is_drained, &context.timers);
         }
-        self.wake_ups
-            .drive(|peer_id| self.liveness.get_heard_at(peer_id), context);
+        let is_copy = group.own_id != group.own_holder_id;
+        let lookup_epochs = is_copy.then(|| self.roster.get_first_epoch()..=group.epoch);
+        let get_heard_at = |peer_id| self.liveness.get_heard_at(peer_id);
+        self.wake_ups.drive(get_heard_at, lookup_epochs, context)?;
+        self.registration.publish_ticket(group, context)?;
         let is_announcing = (self.registration.get_ticket().is_some()
             || self.registration.has_obsolete_ticket()
             || context.session.has_will())
@@ -62,6 +65,7 @@ impl Components {
         }
         self.wake_ups
             .update_will(self.registration.get_ticket(), is_announcing, context);
+        Ok(())
     }
 
     /// A removed device revokes its ticket, since nothing can wait for it any more. One that has left
@@ -72,7 +76,7 @@ impl Components {
             for peer_id in self.wake_ups.list_peer_ids() {
                 (self.wake_ups).record_cause(peer_id, Cause::RosterChange, Some(epoch));
             }
-            self.wake_ups.drive(|_| Instant::default(), context);
+            self.wake_ups.drive(|_| Instant::default(), None, context)?;
         }
         if self.registration.has_endpoint() {
             self.registration.set_endpoint(None);

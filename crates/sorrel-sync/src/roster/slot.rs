@@ -103,6 +103,13 @@ impl Slot {
         Self(epoch_secret.derive("entry slot", &attempt.to_be_bytes()))
     }
 
+    /// Returns the slot for the wake ticket of `owner_id` that follows `index` others in the epoch of
+    /// `epoch_secret`.
+    pub fn for_ticket(epoch_secret: &Secret, owner_id: DeviceId, index: u32) -> Self {
+        let input = [&owner_id.0[..], &index.to_be_bytes()].concat();
+        Self(epoch_secret.derive("ticket slot", &input))
+    }
+
     /// Returns the slot that names the one group which may add the owner of `public_identity`.
     pub fn for_reservation(public_identity: &PublicIdentity) -> Self {
         Self(

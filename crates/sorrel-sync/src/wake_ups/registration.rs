@@ -3,13 +3,16 @@
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::notifier::{
-    NotifierOperation, NotifierOutcome, PushEndpoint, PushRejection, TicketId, WakeTicket,
+    MAX_TICKET_BYTES, NotifierOperation, NotifierOutcome, PushEndpoint, PushRejection, TicketId,
+    WakeTicket,
 };
 use sorrel_wire::relay_key::RelayPublicKey;
 
 use super::call::{Call, CallResult};
+use super::ticket_slots::Publication;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
+use crate::group::Group;
 use crate::storage::StorageResult;
 use crate::time::{Backoff, Instant};
 use crate::timers::Timer;
@@ -34,6 +37,7 @@ pub(crate) struct Registration {
     stored: Cached<StoredRegistration>,
     /// Boxed, because most devices never have one.
     call: Option<Box<(Call, Step)>>,
+    publication: Option<Box<Publication>>,
     backoff: Backoff,
 }
 
@@ -97,7 +101,21 @@ impl Registration {
 
     /// Returns whether a request is in flight, and is no retry.
     pub fn is_busy(&self) -> bool {
-        self.call.is_some() && !self.backoff.has_failed()
+        self.call.is_some() && !self.backoff.has_failed() || self.is_publishing()
+    }
+
+    /// Publishes the current ticket for restored peers, if an earlier one is to be revoked.
+    pub fn publish_ticket(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        let Some(ticket) = self.find_successor_ticket() else {
+            self.publication = None;
+            return Ok(());
+        };
+        let ticket = ticket.clone();
+        let publication = match self.publication.take() {
+            Some(publication) if publication.ticket == ticket => publication,
+            _ => Publication::new(group.own_id, group.epoch, ticket, context)?.into(),
+        };
+        self.publication.insert(publication).poll(context)
     }
 
     pub fn set_endpoint(&mut self, endpoint: Option<PushEndpoint>) {
@@ -139,7 +157,7 @@ impl Registration {
     }
 
     /// Sends the request that is due. A ticket is revoked only if `has_announced` says that its
-    /// successor is in the peers' mailboxes.
+    /// successor is in the peers' mailboxes, and after one attempt of [`Self::publish_ticket`].
     pub fn send_request(&mut self, has_announced: bool, context: &mut Context) {
         if let Some(active) = &self.stored.active
             && active.renew_at > context.timers.get_now()
@@ -154,12 +172,26 @@ impl Registration {
         }
         if let Some(&(key, id)) = self.stored.obsolete.first()
             && has_announced
+            && !self.is_publishing()
         {
             let call = Call::start(&key, &NotifierOperation::Revoke(id), context);
             self.call = call.map(|call| Box::new((call, Step::Revoke(id))));
         } else if self.find_due_endpoint(context).is_some() {
             self.call = Some(Box::new((Call::request_key(context), Step::GetKey)));
         }
+    }
+
+    /// Returns the current ticket while an earlier one is not yet revoked.
+    fn find_successor_ticket(&self) -> Option<&WakeTicket> {
+        self.get_ticket().filter(|ticket| {
+            self.has_obsolete_ticket() && ticket.ciphertext.len() <= MAX_TICKET_BYTES
+        })
+    }
+
+    fn is_publishing(&self) -> bool {
+        self.publication.as_ref().is_some_and(|publication| {
+            publication.is_busy() && Some(&publication.ticket) == self.find_successor_ticket()
+        })
     }
 
     /// Returns `None` after a failure.
