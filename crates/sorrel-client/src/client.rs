@@ -25,7 +25,6 @@ pub use self::blob_selector::BlobSelector;
 pub(crate) use self::blob_selector::ReceiptSenders;
 pub use self::startup::ClientOptions;
 pub use self::syncing::SyncOutcome;
-use crate::driver::MAX_CREDIT_WAIT;
 use crate::events::Subscriber;
 use crate::worker::{BatchError, Call, Control, SendReply, Worker, Write};
 use crate::{ClientError, EventStream, Progress, SqliteStorage};
@@ -249,9 +248,11 @@ impl Client {
     /// An open call of the credit source first gets up to 10 s from its start, to keep its tokens.
     pub async fn close(&self) {
         self.resume().await;
-        let credit_call = self.wait_for_progress(|progress| !progress.has_recent_credit_call);
-        // Another process's write lock can keep the tokens from being stored.
-        let _ = tokio::time::timeout(MAX_CREDIT_WAIT, credit_call).await;
+        // The worker has the timer, so that this call needs no Tokio runtime.
+        let is_finished = |progress: &Progress| {
+            !progress.has_recent_credit_call || progress.storage_error.is_some()
+        };
+        let _ = self.wait_for_progress(is_finished).await;
         let _ = self.submit_call(Call::Close).await;
         let _ = self.termination.clone().changed().await;
     }

@@ -19,7 +19,6 @@ use sorrel_sync::{
 };
 use tokio::time::{Instant, sleep_until};
 
-pub(crate) use self::refill::MAX_WAIT as MAX_CREDIT_WAIT;
 use self::refill::Refill;
 pub use self::refill::{CreditError, CreditSource};
 use self::transfer_monitor::TransferMonitor;

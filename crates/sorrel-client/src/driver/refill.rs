@@ -17,7 +17,7 @@ const BATCH_TOKEN_COUNT: usize = 4;
 
 /// Copies wait this long for the callback, and are then refused. The device would drop a connection
 /// whose writes stay open for twice as long.
-pub(crate) const MAX_WAIT: Duration = Duration::from_secs(10);
+const MAX_WAIT: Duration = Duration::from_secs(10);
 
 /// The callback is cancelled after this time.
 const CALLBACK_TIMEOUT: Duration = Duration::from_secs(120);
