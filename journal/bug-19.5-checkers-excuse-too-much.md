@@ -51,6 +51,8 @@ key there. Raft is outside every deterministic test. The next section has smalle
 - The removal began before the remover joined, and is committed or pending. No member list may ever have both devices, and the final one
   must lack the target.
 
+The oracle is stricter than the protocol in one case: it judges a skip by the skipped blob's author, not by that of the waiting blob.
+
 These remain loose:
 - `find_holder_loss` needs the failure of one holder, not of all. `find_supplier` and `check_departures` check the others.
 - `check_status` asks whether the other holder has received the blob, not whether it keeps it for each member. It checks only a count of 0,

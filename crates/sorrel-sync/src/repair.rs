@@ -45,6 +45,8 @@ pub(crate) struct Repair {
     /// Exists while records are missing.
     episode: Option<Episode>,
     has_new_answer: bool,
+    /// The skip's delay has expired, and a ping shows whether records are still queued on the link.
+    has_sent_skip_ping: bool,
     /// See [`Self::count_state_step`].
     minimum_wait_counts: Option<[u64; 2]>,
 }

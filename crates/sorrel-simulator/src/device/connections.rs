@@ -60,6 +60,14 @@ impl Simulation {
         self.step_process(process_id);
     }
 
+    /// Makes the open connections of `device` drop every message, without closing them.
+    pub fn stall_connections(&mut self, device: super::DeviceHandle) {
+        self.log("net", format_args!("{device:?} connections stalled"));
+        for connection in self.connections.values_mut() {
+            connection.is_stalled |= connection.process_id.device == device;
+        }
+    }
+
     /// Closes a connection, if it is open, and tells its device.
     pub(super) fn reset_connection(&mut self, connection_id: ConnectionId) {
         if let Some(process_id) = self.close_connection(connection_id) {

@@ -186,3 +186,20 @@ fn delivers_later_blobs_of_an_author_that_has_left() {
         [later_blobs, history].concat()
     );
 }
+
+#[test]
+fn keeps_the_order_if_a_stalled_connection_delays_an_online_holder() {
+    let (mut simulation, [author, holder, new_device], history) = create_pruned_history(9);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(5 * SECOND);
+
+    simulation.stall_connections(new_device);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_until_converged();
+
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [history, later_blobs].concat()
+    );
+}

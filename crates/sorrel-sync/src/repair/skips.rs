@@ -12,7 +12,8 @@ use crate::timers::Timer;
 use crate::timing::HISTORY_SKIP_DELAY;
 
 impl Repair {
-    /// Skips the gaps that qualify, once no holder has sent records for [`HISTORY_SKIP_DELAY`].
+    /// Skips the gaps that qualify, once no holder has sent records for [`HISTORY_SKIP_DELAY`] and a
+    /// round trip.
     pub(super) fn skip_history(
         &mut self,
         inputs: &mut RepairInputs,
@@ -21,11 +22,19 @@ impl Repair {
         while let Some(last) = self.find_skippable_gap(inputs, context)? {
             context.timers.start(Timer::HistorySkip, HISTORY_SKIP_DELAY);
             if !context.timers.is_expired(Timer::HistorySkip) {
+                self.has_sent_skip_ping = false;
+                return Ok(());
+            }
+            if !std::mem::replace(&mut self.has_sent_skip_ping, true) {
+                context.session.send_ping();
+            }
+            if context.session.is_ping_open() {
                 return Ok(());
             }
             self.report_loss(last, inputs, context)?;
             self.report_losses(inputs, context)?;
         }
+        self.has_sent_skip_ping = false;
         context.timers.stop(Timer::HistorySkip);
         Ok(())
     }
