@@ -321,3 +321,86 @@ def test_backup_from_before_the_first_addition_reports_unreadable_blobs(
     cluster.upgrade_program()
 
     assert_complete_or_told(backup if has_trigger else phone, NOTES)
+
+
+@pytest.mark.parametrize(
+    "variant",
+    [
+        "direct",
+        pytest.param("pruned", marks=pytest.mark.known_issue("20.186")),
+        pytest.param("previous_release", marks=pytest.mark.known_issue("20.186")),
+    ],
+)
+def test_blobs_of_imported_headers_are_recovered(
+    root, first_release, previous_release, variant, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet = create_group(cluster, "phone tablet")
+    phone.send_blobs(NOTES)
+    sync_devices([tablet, phone], 2)
+    if has_trigger:
+        phone.prune_inbox()
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone], 3)
+    phone.send_blobs([b"later"])
+    sync_devices([laptop, tablet, phone], 3)
+    blobs = decode_blobs(laptop.receive_inbox()[1])
+    if variant == "pruned":
+        laptop.prune_inbox()
+    elif variant == "previous_release":
+        cluster.stop_processes(*cluster.nodes, *cluster.gateways)
+        cluster.program = previous_release
+        cluster.start_all()
+        sync_devices([phone, tablet, laptop], 2)
+
+    cluster.upgrade_program()
+    session, _, _ = map(Session, (laptop, phone, tablet))
+
+    assert wait_until(lambda: {*blobs, *session.list_blobs()} == {*NOTES, b"later"}, timeout_s)
+
+
+def test_backup_is_not_confirmed_by_a_device_that_it_has_added(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    tablet, phone = create_group(cluster, "tablet phone")
+    backup = phone.copy_directory("backup") if has_trigger else phone
+    tablet.send_blobs(NOTES)
+    sync_devices([phone, tablet, phone], 2)
+    laptop = backup.add_device("laptop")
+    sync_devices([backup, laptop], 2)
+
+    cluster.upgrade_program()
+    sync_devices([backup, laptop], 2)
+
+    assert_complete_or_told(backup, NOTES)
+    assert_complete_or_told(laptop, NOTES)
+    with Session(tablet), Session(backup) as session:
+        assert session.wait_for_event("synced", timeout_s) and session.list_blobs() == NOTES
+
+
+def test_two_upgraded_members_are_synced_beside_a_dormant_one(root, first_release, timeout_s):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet, _ = create_group(cluster, "phone tablet laptop")
+
+    cluster.upgrade_program()
+
+    sessions = [Session(phone), Session(tablet)]
+    assert all(session.wait_for_event("synced", timeout_s) for session in sessions)
+
+
+@pytest.mark.known_issue("20.183")
+def test_backup_repeats_a_key_that_its_original_used_before_the_upgrade(
+    root, previous_release, has_trigger
+):
+    cluster = Cluster(root, program=previous_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    backup = phone.copy_directory("backup")
+    if not has_trigger:
+        cluster.upgrade_program()
+    phone.run_command("send", "--key=note-1", "--timeout=120s", data=b"note")
+
+    cluster.upgrade_program()
+    backup.run_command("send", "--key=note-1", "--timeout=120s", data=b"note")
+
+    assert decode_blobs(laptop.receive_inbox()[1]) == [b"note"]

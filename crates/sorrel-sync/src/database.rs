@@ -93,6 +93,8 @@ pub(crate) enum Singleton {
     ExcludedSenders = 111,
     FirstEpochReplay = 112,
     JoinRequests = 113,
+    HeardPeers = 114,
+    HistorySeqs = 115,
     Holdings = 50,
     ReadPosition = 70,
     ProbedPeers = 71,

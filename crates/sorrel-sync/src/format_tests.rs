@@ -63,6 +63,8 @@ const ALL_SINGLETONS: &[Singleton] = {
         CommonSeqs,
         UnconfirmedRejection,
         AwaitedConfirmations,
+        HeardPeers,
+        HistorySeqs,
         ExcludedSenders,
         FirstEpochReplay,
         JoinRequests,
@@ -162,7 +164,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<ByDevice<sorrel_wire::mailbox::RefusalReason>>
         }
         Singleton::SlowLink => Fixtures::assert_samples::<session::SlowLink>,
-        Singleton::RewoundSeqs => Fixtures::assert_samples::<ByDevice<Vec<u64>>>,
+        Singleton::RewoundSeqs | Singleton::HistorySeqs => {
+            Fixtures::assert_samples::<ByDevice<Vec<u64>>>
+        }
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,
@@ -182,7 +186,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Import => Fixtures::assert_samples::<import::StoredImport>,
         Singleton::JoinRequests => Fixtures::assert_samples::<Option<BTreeSet<DeviceId>>>,
         Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
-        Singleton::AwaitedConfirmations | Singleton::ExcludedSenders => {
+        Singleton::AwaitedConfirmations | Singleton::ExcludedSenders | Singleton::HeardPeers => {
             Fixtures::assert_samples::<BTreeSet<DeviceId>>
         }
         Singleton::PushRegistration => Fixtures::assert_samples::<wake_ups::StoredRegistration>,

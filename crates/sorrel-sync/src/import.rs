@@ -13,6 +13,7 @@ mod endorsement;
 mod first_entry;
 mod first_epoch_replay;
 mod formats;
+mod headers;
 mod join_requests;
 mod notices;
 mod omissions;
@@ -61,6 +62,8 @@ pub(crate) struct Import {
     is_converted: bool,
     /// While the imported heads are unconfirmed: the peers of version 1 that have not answered.
     awaited_ids: Cached<BTreeSet<DeviceId>>,
+    /// The peers from which this storage has had a status in version 1, or that joined after it.
+    heard_ids: Cached<BTreeSet<DeviceId>>,
     /// See [`Outcome::excluded_ids`].
     excluded_ids: Cached<BTreeSet<DeviceId>>,
     /// With the generation of its mailbox.
@@ -104,7 +107,7 @@ pub(crate) enum ImportOutcome {
 }
 
 impl Import {
-    fn new(backlog: Backlog, generations: BTreeSet<u32>) -> Self {
+    fn new(backlog: Backlog, generations: BTreeSet<u32>, heard_ids: BTreeSet<DeviceId>) -> Self {
         let stored = Cached::new(StoredImport {
             backlog: Some(backlog),
             generations,
@@ -112,6 +115,7 @@ impl Import {
         });
         Self {
             stored,
+            heard_ids: Cached::new(heard_ids),
             ..Self::default()
         }
     }
@@ -123,6 +127,8 @@ impl Import {
         }
         self.awaited_ids
             .transfer(database, Singleton::AwaitedConfirmations, direction)?;
+        self.heard_ids
+            .transfer(database, Singleton::HeardPeers, direction)?;
         self.excluded_ids
             .transfer(database, Singleton::ExcludedSenders, direction)?;
         self.first_epoch_replay.transfer(database, direction)?;
@@ -171,6 +177,12 @@ impl Import {
         &self.awaited_ids
     }
 
+    /// Returns whether each awaited peer has itself told this storage of its blobs. Otherwise the heads may
+    /// come from an adder that is a backup.
+    pub fn has_direct_heads(&self) -> bool {
+        self.awaited_ids.is_subset(&self.heard_ids)
+    }
+
     /// Makes the heads unconfirmed, unless `peer_ids` is empty.
     pub fn await_confirmation(&mut self, peer_ids: BTreeSet<DeviceId>) {
         if *self.awaited_ids != peer_ids {
@@ -200,6 +212,8 @@ impl Import {
             }
             self.oversized_count =
                 (self.get_backlog_mut()).apply(identity, inputs.roster, inputs.history, context)?;
+            let backlog = self.stored.backlog.as_ref().expect("the import is running");
+            (self.heard_ids).extend(backlog.list_heard_ids(identity.device_id));
             if self.oversized_count > 0 {
                 // The next process applies the backlog after its drain of this mailbox.
                 self.stored.generations.insert(0);

@@ -132,7 +132,7 @@ pub(crate) struct Inventory {
     pub has_heads: bool,
     /// The epoch of its last loss of unknown size, which a new device then reports too. Without
     /// `has_heads`, the two highest values stand for [`HeadsState::Recovering`], and
-    /// [`UNCONFIRMED_HEADS_VALUE`] for [`HeadsState::Unconfirmed`].
+    /// [`UNCONFIRMED_HEADS_VALUE`] plus `is_direct` for [`HeadsState::Unconfirmed`].
     pub lost_history_epoch: Option<u64>,
     /// For a recipient that needs the heads: the devices that have had a copy, also without a stream.
     pub copied_ids: Vec<DeviceId>,
@@ -173,7 +173,10 @@ pub(crate) enum HeadsState {
     },
     /// The sender has the heads of format version 1, and may be a backup. A device of 0.2.0 reads this
     /// as `Missing`.
-    Unconfirmed,
+    Unconfirmed {
+        /// See [`Import::has_direct_heads`](crate::import::Import::has_direct_heads).
+        is_direct: bool,
+    },
     Missing,
 }
 
@@ -203,7 +206,9 @@ impl HeadsState {
             Self::Recovering {
                 covers_former_members,
             } => (false, Some(u64::MAX - u64::from(covers_former_members))),
-            Self::Unconfirmed => (false, Some(UNCONFIRMED_HEADS_VALUE)),
+            Self::Unconfirmed { is_direct } => {
+                (false, Some(UNCONFIRMED_HEADS_VALUE | u64::from(is_direct)))
+            }
             Self::Missing => (false, None),
         }
     }
@@ -226,7 +231,11 @@ impl Inventory {
     pub fn decode_heads_state(&self) -> HeadsState {
         match (self.has_heads, self.lost_history_epoch) {
             (true, lost_history_epoch) => HeadsState::Complete { lost_history_epoch },
-            (false, Some(UNCONFIRMED_HEADS_VALUE)) => HeadsState::Unconfirmed,
+            (false, Some(value)) if value & !1 == UNCONFIRMED_HEADS_VALUE => {
+                HeadsState::Unconfirmed {
+                    is_direct: value & 1 == 1,
+                }
+            }
             (false, Some(value)) if value >= u64::MAX - 1 => HeadsState::Recovering {
                 covers_former_members: value < u64::MAX,
             },

@@ -209,7 +209,7 @@ impl Recovery {
             HeadsState::Recovering {
                 covers_former_members,
             } => covers_former_members,
-            HeadsState::Unconfirmed | HeadsState::Missing => false,
+            HeadsState::Unconfirmed { .. } | HeadsState::Missing => false,
         };
         if covers_former_members {
             stored.complete_epoch = epoch;
@@ -220,7 +220,7 @@ impl Recovery {
     pub fn record_peer_state(&mut self, peer_id: DeviceId, state: HeadsState) {
         if matches!(
             state,
-            HeadsState::Recovering { .. } | HeadsState::Unconfirmed
+            HeadsState::Recovering { .. } | HeadsState::Unconfirmed { .. }
         ) {
             self.stored.recovering_ids.insert(peer_id);
         } else if self.stored.recovering_ids.contains(&peer_id) {

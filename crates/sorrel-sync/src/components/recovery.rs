@@ -236,7 +236,9 @@ impl Components {
                     && self.recovery.covers_former_members(&self.roster),
             }
         } else if !self.import.get_awaited_ids().is_empty() {
-            HeadsState::Unconfirmed
+            HeadsState::Unconfirmed {
+                is_direct: self.import.has_direct_heads(),
+            }
         } else if head_requests.is_asking(peer_id, group.epoch) {
             HeadsState::Missing
         } else {

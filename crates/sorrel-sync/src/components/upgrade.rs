@@ -1,7 +1,8 @@
 //! What the components do for a device of format version 1, once its import has ended.
 //!
 //! That version left no tokens, so the device may be a backup whose original has taken blobs. Its
-//! heads are *unconfirmed* until another member with heads has sent a full status. Nor did it have one
+//! heads are *unconfirmed* until a member with confirmed heads has sent a full status. Two members also confirm
+//! each other if neither can have its heads from the other alone. Nor did that version have one
 //! roster, so a peer may have been removed without this device's knowledge.
 
 use bytes::Bytes;
@@ -59,11 +60,17 @@ impl Components {
         }
         let lost_history_epoch = match state {
             HeadsState::Complete { lost_history_epoch } => lost_history_epoch,
-            HeadsState::Unconfirmed => None,
             HeadsState::Recovering { .. } if !self.repair.is_mailbox_lost() => return Ok(()),
-            // The status names all that `sender` has, and proves nothing about the other members.
-            HeadsState::Recovering { .. } | HeadsState::Missing => {
-                if !self.import.record_answer(sender) {
+            // The status names all that `sender` has. Only direct heads cover the other members.
+            _ => {
+                let had_direct_heads = self.import.has_direct_heads();
+                let is_confirmed = self.import.record_answer(sender)
+                    || self.import.has_direct_heads()
+                        && matches!(state, HeadsState::Unconfirmed { is_direct: true });
+                if !is_confirmed {
+                    if self.import.has_direct_heads() != had_direct_heads {
+                        self.announce_heads(context);
+                    }
                     return Ok(());
                 }
                 None
@@ -175,15 +182,19 @@ impl Components {
         }
     }
 
+    fn announce_heads(&mut self, context: &mut Context) {
+        for peer_id in self.liveness.iterate_peer_ids() {
+            self.exchange.announce(peer_id, &mut context.timers);
+        }
+    }
+
     fn confirm_heads(
         &mut self,
         lost_history_epoch: Option<u64>,
         context: &mut Context,
     ) -> StorageResult {
         self.import.await_confirmation(Default::default());
-        for peer_id in self.liveness.iterate_peer_ids() {
-            self.exchange.announce(peer_id, &mut context.timers);
-        }
+        self.announce_heads(context);
         self.history
             .accept_heads(lost_history_epoch, &mut context.database)
     }

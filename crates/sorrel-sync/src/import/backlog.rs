@@ -39,6 +39,9 @@ pub(super) struct Backlog {
     has_full_status: bool,
     /// Makes the keys of cells and of fragments unique.
     pub next_index: u64,
+    /// The senders of the statuses that this transaction has added. The import stores them.
+    #[serde(skip)]
+    status_sender_ids: BTreeSet<DeviceId>,
 }
 
 /// Another device that the roster has admitted.
@@ -74,6 +77,14 @@ impl Backlog {
             }
         }
         devices.into_iter()
+    }
+
+    /// Lists the senders of the added statuses, and the devices that have known `own_id` since they joined.
+    pub fn list_heard_ids(&self, own_id: DeviceId) -> impl Iterator<Item = DeviceId> {
+        let public_identities = self.entries.iter().filter_map(Entry::get_public_identity);
+        let device_ids = public_identities.map(PublicIdentity::derive_device_id);
+        let later_ids = device_ids.skip_while(move |&id| id != own_id);
+        later_ids.chain(self.status_sender_ids.iter().copied())
     }
 
     pub fn add_deferred(&mut self, deferred: v1::Deferred) {
@@ -200,6 +211,7 @@ impl Backlog {
             return;
         }
         self.has_full_status |= status.is_full;
+        self.status_sender_ids.insert(sender);
         let mut heads = status.history_heads;
         // A member hears first-hand of each blob that was `sent` to it, but not of history.
         for (author, positions) in status.missing_heads {

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use super::Import;
 use super::backlog::{Backlog, Peer, store_fragments};
 use super::formats::{self as v1, JoinProgress, MembershipState, decode_prefix};
+use super::headers::remove_headers;
 use super::omissions::Omissions;
 use super::records::ImportedRecord;
 use crate::database::{Database, Direction, Key, PagedScan, Singleton, Table};
@@ -50,7 +51,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
     if let Some((_, entries)) = take_table(v1::ROSTER_TABLE, database)?.pop() {
         backlog.entries = entries;
     }
-    let mut confirmed_seqs = BTreeMap::new();
+    let (mut confirmed_seqs, mut heard_ids) = (BTreeMap::new(), BTreeSet::new());
     for (key, peer) in take_table::<v1::Peer>(v1::PEER_TABLE, database)? {
         let peer_id = DeviceId(
             key[1..]
@@ -60,6 +61,7 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         if peer.membership_state == MembershipState::Member {
             confirmed_seqs.insert(peer_id, peer.confirmed_seq);
         }
+        heard_ids.extend((peer.seen_counter > 0).then_some(peer_id));
         let secrets = peer.link.keys.into_iter().map(|(_, secret, _, _)| secret);
         let peer = Peer {
             membership_state: peer.membership_state,
@@ -73,6 +75,10 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
 
     convert_indexes(identity.device_id, database)?;
     let mut streams = convert_streams(&mut backlog, core.inbox.count_stored() == 0, database)?;
+    let pruned_seqs = BTreeMap::from_iter(streams.iter().map(|(&author, stream)| {
+        let seqs = stream.branches.iter().map(|branch| branch.pruned_seq);
+        (author, Vec::from_iter(seqs))
+    }));
     let mut omissions = Omissions::new(identity.device_id, &core.inbox);
     let inbox = &mut core.inbox;
     convert_records(
@@ -87,6 +93,11 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         (inbox, &mut omissions),
         database,
     )?;
+    let header_authors = omissions.list_authors();
+    for &author in &header_authors {
+        let seqs = pruned_seqs.get(&author).map_or(&[][..], Vec::as_slice);
+        streams.insert(author, remove_headers(&streams[&author], seqs, database)?);
+    }
     omissions.report_losses(inbox, database)?;
     take_table::<()>(v1::REDEPOSIT_TABLE, database)?;
 
@@ -104,8 +115,11 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
     );
     outbox.transfer(database, Direction::Save)?;
     let has_heads = core.progress != JoinProgress::AwaitingHeads;
-    History::from_imported(core.inbox, has_heads, streams.into_values())
-        .transfer(database, Direction::Save)?;
+    let mut history = History::from_imported(core.inbox, has_heads, streams.into_values());
+    if !header_authors.is_empty() {
+        history.record_recoverable_loss();
+    }
+    history.transfer(database, Direction::Save)?;
     let mut roster = Roster::default();
     roster.list_imported_devices(backlog.list_devices(identity.device_id));
     roster.transfer(database, Direction::Save)?;
@@ -116,7 +130,8 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
             .chain(core.previous_generations.into_keys())
             .chain([0]),
     );
-    Import::new(backlog, generations).transfer(database, Direction::Save)
+    heard_ids.extend(backlog.list_heard_ids(identity.device_id));
+    Import::new(backlog, generations, heard_ids).transfer(database, Direction::Save)
 }
 
 /// Converts the inbox entries and the idempotency keys.

@@ -80,7 +80,9 @@ pub(super) struct Peer {
     pub membership_state: MembershipState,
     pub link: Link,
     _mailbox: (u32, Secret),
-    _status_counters: [u64; 2],
+    _sent_counter: u64,
+    /// That of the last status from the peer.
+    pub seen_counter: u64,
     _roster_and_mailbox_move: (usize, Option<u64>, Flag, u32, u32),
     _polls: (Flag, Flag, u32),
     _status_timers: [Timer; 3],

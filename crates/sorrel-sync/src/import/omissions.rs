@@ -3,6 +3,8 @@
 //! Those are the headers of blobs that the members had pruned, and history that arrived after the inbox
 //! had skipped it.
 
+use std::collections::BTreeSet;
+
 use crate::database::Database;
 use crate::history::{InboxBounds, StoredContent};
 use crate::identity::DeviceId;
@@ -42,6 +44,11 @@ impl Omissions {
             }
             _ => self.ranges.push((id.author, seq, seq)),
         }
+    }
+
+    /// Lists the authors of the records whose blobs never arrived.
+    pub fn list_authors(&self) -> BTreeSet<DeviceId> {
+        self.ranges.iter().map(|&(author, ..)| author).collect()
     }
 
     /// Once the app has pruned a record, only `delivered_count` shows that some had no inbox entry.

@@ -246,6 +246,31 @@ fn reports_headers_without_blobs_as_lost() {
 }
 
 #[test]
+fn recovers_blobs_of_headers_from_holder() {
+    let ([author, holder, added], relay) =
+        ([1, 2, 3].map(create_identity), &mut Default::default());
+    let entries = found_group(&[&author, &holder, &added]);
+    (0..5).fold(START, |parent, _| {
+        upload_record(relay, [&author, &holder], parent, "")
+    });
+    let mut storage = build_storage(&added, &entries, &[]);
+    store_headers(&mut storage, &author, 5, 2);
+    let mut holder = upgrade_device(relay, &holder, &entries);
+    let mut added = upgrade_storage(relay, &storage);
+
+    relay.run_devices(&mut [&mut holder, &mut added]);
+
+    let select_seq = |content| match content {
+        InboxContent::Blob {
+            seq, is_recovered, ..
+        } => Some((seq, is_recovered)),
+        _ => None,
+    };
+    let seqs = Vec::from_iter(added.list_inbox().into_iter().filter_map(select_seq));
+    assert_eq!(seqs, [(3, true), (4, true), (5, true)]);
+}
+
+#[test]
 fn delivers_records_of_device_that_its_own_target_has_removed() {
     let [dormant_device, remover, removed] = [1, 2, 3].map(create_identity);
     let relay = &mut TestRelay::default();

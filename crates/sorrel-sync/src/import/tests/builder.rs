@@ -8,7 +8,7 @@ use sorrel_wire::{MailboxId, codec};
 
 use crate::database::{Key, Table};
 use crate::envelope::{CellKey, CellSealer, MessageKind};
-use crate::identity::{Identity, Secret};
+use crate::identity::{DeviceId, Identity, Secret};
 use crate::import::formats::{CORE_TABLE, MembershipState, PEER_TABLE, ROSTER_TABLE, STREAM_TABLE};
 use crate::import::roster::{Change, Cutoff, Entry, Roster};
 use crate::outgoing::OutgoingMessage;
@@ -20,6 +20,9 @@ use crate::{DEFAULT_RELEASE_AFTER, Storage};
 
 /// The offset of `progress` in a core whose other fields are zero, and its variant `Joined`.
 const JOINED_PROGRESS: (usize, u8) = (24, 2);
+
+/// The offset of `seen_counter` after the membership state, in a peer whose other fields are zero.
+const SEEN_COUNTER_OFFSET: usize = 74;
 
 /// Returns the entries with which the first of `devices` founds a group and adds the others.
 pub fn found_group(devices: &[&Identity]) -> Vec<Entry> {
@@ -79,12 +82,25 @@ pub fn build_storage(
         } else {
             MembershipState::Removed { since: Instant(0) }
         };
-        let value = [codec::encode(&membership_state), vec![0; 128]].concat();
-        let key = [&[PEER_TABLE][..], &peer_id.0].concat();
-        values.extend((peer_id != owner.device_id).then_some((key, value)));
+        let entry = encode_peer(peer_id, membership_state, 1);
+        values.extend((peer_id != owner.device_id).then_some(entry));
     }
     let values = values.into_iter().map(|(key, value)| (key, value.into()));
     SharedStorage::from_entries(values.collect())
+}
+
+/// Makes `peer` a member from which `storage` has had no status.
+pub fn reset_seen_counter(storage: &mut SharedStorage, peer: &Identity) {
+    let (key, value) = encode_peer(peer.device_id, MembershipState::Member, 0);
+    storage.put(&key, value.into()).unwrap();
+    storage.commit().unwrap();
+}
+
+fn encode_peer(peer_id: DeviceId, state: MembershipState, seen_counter: u8) -> (Vec<u8>, Vec<u8>) {
+    let mut fields = vec![0; 128];
+    fields[SEEN_COUNTER_OFFSET] = seen_counter;
+    let key = [&[PEER_TABLE][..], &peer_id.0].concat();
+    (key, [codec::encode(&state), fields].concat())
 }
 
 /// Applies `record_count` headers of `author` without blobs, of which the app has pruned `pruned_seq`.

@@ -41,6 +41,55 @@ fn waits_for_member_and_fetches_what_original_has_taken() {
 }
 
 #[test]
+fn backup_and_devices_that_it_has_added_do_not_confirm_each_other() {
+    let [sender, restored, first_added, second_added] = [1, 2, 3, 4].map(create_identity);
+    let (mut entries, relay) = (found_group(&[&sender, &restored]), &mut Default::default());
+    entries.extend([&first_added, &second_added].map(|added| sign_add(&restored, added)));
+    let mut backup = upgrade_device(relay, &restored, &entries);
+
+    let [mut first, mut second] = [&first_added, &second_added].map(|added| {
+        let mut storage = build_storage(added, &entries, &[]);
+        reset_seen_counter(&mut storage, &sender);
+        upgrade_storage(relay, &storage)
+    });
+    relay.run_devices(&mut [&mut backup, &mut first, &mut second]);
+
+    for process in [&backup, &first, &second] {
+        assert_waits_for(process, &[&sender]);
+    }
+    let mut sender = upgrade_device(relay, &sender, &entries[..2]);
+    assert_one_group(
+        relay,
+        &mut [&mut sender, &mut backup, &mut first, &mut second],
+    );
+}
+
+#[test]
+fn confirms_heads_beside_dormant_member_once_unheard_member_has_answered() {
+    let [first, second, unheard, dormant_device] = [1, 2, 3, 4].map(create_identity);
+    let entries = found_group(&[&dormant_device, &unheard, &first, &second]);
+    let relay = &mut TestRelay::default();
+    let pairs = [
+        (&first, &unheard),
+        (&second, &unheard),
+        (&unheard, &dormant_device),
+    ];
+    let mut processes = Vec::new();
+
+    for (owner, peer) in pairs {
+        let mut storage = build_storage(owner, &entries, &[]);
+        reset_seen_counter(&mut storage, peer);
+        processes.push(upgrade_storage(relay, &storage));
+        relay.run_devices(&mut Vec::from_iter(&mut processes));
+    }
+
+    for process in processes {
+        let state = process.device.get_sync_state();
+        assert_eq!(state, SyncState::Synced { members: 4 });
+    }
+}
+
+#[test]
 fn backup_adds_devices_that_joined_after_it_and_waits_for_them() {
     let [founder, second, third] = [1, 2, 3].map(create_identity);
     let (mut entries, relay) = (found_group(&[&founder, &second]), &mut Default::default());

@@ -1,0 +1,59 @@
+//! Turns the headers that version 1 has applied without their blobs into lost ranges.
+//!
+//! As pruned records they would count as received, so no member would be asked for those blobs, and their
+//! last holder could be wiped.
+
+use crate::database::{Database, Key, PagedScan, Table};
+use crate::history::{StoredRecord, Stream};
+use crate::record::Position;
+use crate::storage::StorageResult;
+
+/// Rebuilds `old` without the records whose blobs never arrived. `pruned_seqs` has, by branch, the
+/// record through which the app has pruned.
+pub(super) fn remove_headers(
+    old: &Stream,
+    pruned_seqs: &[u64],
+    database: &mut Database,
+) -> StorageResult<Stream> {
+    let mut stream = Stream::new(old.author);
+    let prefix = Key::new(Table::Record).with_device(old.author);
+    let mut records = PagedScan::<StoredRecord>::with_prefix(prefix);
+    // The keys are in the order of `seq`, so a record's parent is already rewritten or deleted.
+    while let Some((key, mut record)) = records.read_next(database)? {
+        let (old_index, position) = (record.branch_index, record.id.position);
+        if !record.has_payload() && Some(&position.seq) > pruned_seqs.get(old_index) {
+            database.delete(key)?;
+            continue;
+        }
+        let parent_index = locate_or_skip(record.header.parent, &mut stream, database)?;
+        record.branch_index = stream.append(parent_index, record.header.parent, position);
+        let branch = &mut stream.branches[record.branch_index];
+        if !record.has_payload() {
+            branch.pruned_seq = position.seq;
+        }
+        if position.seq <= old.branches[old_index].consumed_seq {
+            branch.consumed_seq = position.seq;
+        }
+        record.save(Table::Record, database)?;
+    }
+    // The peers' next full statuses restore the watermarks of the records before a lost range.
+    for (_, branch) in old.iterate_branches() {
+        let index = locate_or_skip(branch.head, &mut stream, database)?;
+        for (&device_id, &watermarks) in &branch.watermarks {
+            stream.raise_watermarks(index, device_id, watermarks);
+        }
+    }
+    Ok(stream)
+}
+
+/// Returns the branch of `position`, which ends a lost range unless its record is applied.
+fn locate_or_skip(
+    position: Position,
+    stream: &mut Stream,
+    database: &mut Database,
+) -> StorageResult<usize> {
+    Ok(stream.find_branch(position, database)?.unwrap_or_else(|| {
+        stream.skip_to(position, None);
+        stream.branches.len() - 1
+    }))
+}
