@@ -212,3 +212,24 @@ def test_member_gets_blobs_of_backup_that_sends_before_it_connects(root, has_tri
     sender_session.require_event("sent", key=sender_session.send_blob(b"second"))
 
     assert wait_until(lambda: session.list_blobs() == [b"first", b"second"], timeout_s)
+
+
+@pytest.mark.parametrize("blob_mib", [1, 16])
+def test_history_above_the_quota_blocks_no_send_to_a_new_device(
+    root, blob_mib, has_trigger, timeout_s
+):
+    (phone,) = create_group(Cluster(root).start_all(), "phone")
+    blobs = [os.urandom(blob_mib * MIB) for _ in range((128 if has_trigger else 32) // blob_mib)]
+    phone.send_blobs(blobs)
+
+    laptop = phone.add_device("laptop")
+
+    assert phone.try_send(b"after the addition", timeout_s)
+    # The laptop requests the remaining history, and does not read the answer.
+    with Session(laptop) as session:
+        require_condition(session.get_sync_state, "the laptop has not drained its mailbox")
+    phone.receive_inbox()
+    assert phone.try_send(b"after the answer", timeout_s)
+    session, _ = Session(laptop), Session(phone)
+    assert session.wait_for_event("blob", timeout_s, seq=len(blobs) + 2)
+    assert session.list_blobs() == [*blobs, b"after the addition", b"after the answer"]

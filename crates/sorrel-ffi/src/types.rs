@@ -155,6 +155,8 @@ pub struct MemberStatus {
     pub previous_id: Option<DeviceId>,
     /// Blobs of any sender that this device has and the member has not received.
     pub unacknowledged_count: u64,
+    /// It lacks own blobs from before it joined that did not fit its mailbox, and must request them from a holder.
+    pub has_deferred_history: bool,
 }
 
 /// The group, and this device's blobs by state.

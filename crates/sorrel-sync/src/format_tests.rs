@@ -164,9 +164,8 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<ByDevice<sorrel_wire::mailbox::RefusalReason>>
         }
         Singleton::SlowLink => Fixtures::assert_samples::<session::SlowLink>,
-        Singleton::RewoundSeqs | Singleton::HistorySeqs => {
-            Fixtures::assert_samples::<ByDevice<Vec<u64>>>
-        }
+        Singleton::HistorySeqs => Fixtures::assert_samples::<ByDevice<outbox::HistorySeqs>>,
+        Singleton::RewoundSeqs => Fixtures::assert_samples::<ByDevice<Vec<u64>>>,
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
         Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,

@@ -42,6 +42,7 @@ pub(crate) struct Outbox {
     probed_peer_ids: Cached<BTreeSet<DeviceId>>,
     /// By recipient and own stream: the last record whose copy [`Self::rewind_once`] has repeated.
     rewound_seqs: Cached<BTreeMap<DeviceId, Vec<u64>>>,
+    history_seqs: Cached<BTreeMap<DeviceId, HistorySeqs>>,
     uploads: BTreeMap<DeviceId, PeerUpload>,
 
     /// In a group of one: the token that makes these heads `sent`.
@@ -73,11 +74,20 @@ pub(crate) struct OwnStream {
     cursors: BTreeMap<DeviceId, Cursor>,
 }
 
+/// The own blobs that were `sent` before a recipient joined.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HistorySeqs {
+    /// By own stream.
+    last_seqs: Vec<u64>,
+    /// Their upload has ended at pressure.
+    is_deferred: bool,
+}
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Cursor {
-    /// The relay has confirmed the copies through here.
+    /// The relay has confirmed the copies through here, except for skipped history.
     confirmed_seq: u64,
-    /// The copies through here went to earlier epochs.
+    /// The copies through here went to earlier epochs, or may be skipped history.
     earlier_seq: u64,
 }
 
@@ -87,6 +97,8 @@ impl Outbox {
             .transfer(database, Singleton::ProbedPeers, direction)?;
         self.rewound_seqs
             .transfer(database, Singleton::RewoundSeqs, direction)?;
+        self.history_seqs
+            .transfer(database, Singleton::HistorySeqs, direction)?;
         self.stored.transfer(database, Singleton::Outbox, direction)
     }
 
@@ -164,6 +176,15 @@ impl Outbox {
         self.stored.partial_uploads.get(&peer_id).copied()
     }
 
+    /// Returns whether `peer_id` lacks history that its mailbox had no room for.
+    pub fn has_deferred_history(&self, peer_id: DeviceId, history: &History) -> bool {
+        let seqs = (self.history_seqs.get(&peer_id)).filter(|seqs| seqs.is_deferred);
+        let last_seqs = seqs.into_iter().flat_map(|seqs| &seqs.last_seqs);
+        (self.stored.streams.iter().zip(last_seqs)).any(|(stream, &seq)| {
+            (history.get_watermarks(stream.get_branch_id(), peer_id)).acknowledged < seq
+        })
+    }
+
     /// Makes each new member a recipient of all that is not `sent`.
     ///
     /// It fetches earlier blobs from any holder. Those that only their author has are uploaded for it
@@ -172,6 +193,8 @@ impl Outbox {
     ///
     /// So are those that are still in another member's mailbox. Only the author can give the new member
     /// a share of its own, without which it cannot be the second holder in a release.
+    ///
+    /// Both [stop at pressure](Self::skip_remaining_history).
     pub fn enter_epoch(
         &mut self,
         (group, roster): (&Group, &Roster),
@@ -180,6 +203,18 @@ impl Outbox {
     ) {
         self.probed_peer_ids.clear();
         self.rewound_seqs.clear();
+        self.history_seqs
+            .retain(|peer_id, _| group.peers.contains_key(peer_id));
+        for peer_id in group.iterate_peer_ids() {
+            let streams = &self.stored.streams;
+            if !streams[0].cursors.contains_key(&peer_id) {
+                let seqs = HistorySeqs {
+                    last_seqs: streams.iter().map(|stream| stream.sent_seq).collect(),
+                    is_deferred: false,
+                };
+                self.history_seqs.insert(peer_id, seqs);
+            }
+        }
         let stored = &mut *self.stored;
         stored.partial_uploads.clear();
         stored
@@ -225,6 +260,28 @@ impl Outbox {
                 cursor.earlier_seq = cursor.confirmed_seq;
             }
         }
+    }
+
+    /// Ends the upload of history to `peer_id`, whose mailbox is under pressure. The rest would leave no
+    /// room for new blobs, and without a second holder none of it is released. That device requests it.
+    fn skip_remaining_history(&mut self, peer_id: DeviceId, history: &History) {
+        while let Some((index, seq)) = self.find_remaining_history(peer_id, history) {
+            let cursor = Cursor {
+                confirmed_seq: seq,
+                earlier_seq: seq,
+            };
+            self.stored.streams[index].cursors.insert(peer_id, cursor);
+            (self.history_seqs.entry(peer_id)).and_modify(|seqs| seqs.is_deferred = true);
+        }
+    }
+
+    /// Returns the index of the first stream with history that is not uploaded for `peer_id`, and the
+    /// last record of that history.
+    fn find_remaining_history(&self, peer_id: DeviceId, history: &History) -> Option<(usize, u64)> {
+        let mut seqs = (self.history_seqs.get(&peer_id)?.last_seqs.iter().copied()).enumerate();
+        seqs.find(|&(index, seq)| {
+            self.stored.streams[index].get_uploaded_seq(peer_id, history) < seq
+        })
     }
 
     /// Makes the copies for `peer_id` that are not settled unconfirmed, because the relay has lost some.

@@ -455,11 +455,18 @@ impl Transfers {
             let previous = queued.unwrap_or(&answer.progress);
             if !previous.ranges.is_empty() {
                 let (nonce, mut progress) = (answer.request.nonce, previous.clone());
-                let records = progress.take_records(inputs.history, context)?;
-                let is_deferred = records.is_empty() && !progress.ranges.is_empty();
-                self.has_deferred |= is_deferred;
                 // An earlier report may precede the drain that this request follows.
-                if is_under_pressure && context.session.has_new_pressure() && !is_deferred {
+                let is_filled = is_under_pressure
+                    && (context.session.has_new_pressure() || upload.has_confirmed_cells());
+                // One more message could use all the remaining room. The first is always sent.
+                let should_stop = is_filled && progress.last_sent.is_some();
+                let records = match should_stop {
+                    true => Vec::new(),
+                    false => progress.take_records(inputs.history, context)?,
+                };
+                let is_deferred = !should_stop && records.is_empty() && !progress.ranges.is_empty();
+                self.has_deferred |= is_deferred;
+                if is_filled && !is_deferred {
                     progress.ranges.clear();
                     progress.has_filled_mailbox = true;
                 }

@@ -36,6 +36,10 @@ pub(crate) struct Upload<Label> {
     batches: VecDeque<Batch>,
     /// Shrinks with each refusal, so that a mailbox with little room still takes what fits.
     window_cells: usize,
+    /// All cells that were confirmed, also of earlier messages.
+    total_confirmed_cells: usize,
+    /// The caller stops at pressure, so the cells in flight must fit the last quarter of the quota.
+    pub should_limit_overshoot: bool,
     /// The next cells may be stored already.
     should_probe: bool,
     /// See [`UploadProgress::has_probed`].
@@ -83,6 +87,8 @@ impl<Label> Upload<Label> {
             confirmed_cells: 0,
             batches: VecDeque::new(),
             window_cells: refusal.map_or(MAX_WINDOW_CELLS, |_| 1),
+            total_confirmed_cells: 0,
+            should_limit_overshoot: false,
             should_probe: false,
             has_probed: false,
             is_unloaded: false,
@@ -100,6 +106,10 @@ impl<Label> Upload<Label> {
     /// Returns whether messages are queued and no refusal holds them up.
     pub fn is_busy(&self) -> bool {
         (!self.is_empty() || self.is_unloaded) && self.refusal.is_none()
+    }
+
+    pub fn has_confirmed_cells(&self) -> bool {
+        self.total_confirmed_cells > 0
     }
 
     pub fn count_queued_bytes(&self) -> usize {
@@ -201,6 +211,7 @@ impl<Label> Upload<Label> {
         let is_confirmed = |batch: &mut Batch| matches!(batch.state, BatchState::Confirmed);
         while let Some(batch) = self.batches.pop_front_if(is_confirmed) {
             self.confirmed_cells += batch.cell_count;
+            self.total_confirmed_cells += batch.cell_count;
             self.refusal = None;
             self.inherited_refusal = None;
             self.backoff = Backoff::default();
@@ -218,7 +229,11 @@ impl<Label> Upload<Label> {
         if self.find_ready_batch().is_some() {
             return true;
         }
-        let room_cells = self.window_cells.saturating_sub(self.count_batched_cells());
+        let mut window_cells = self.window_cells;
+        if self.should_limit_overshoot {
+            window_cells = window_cells.min(MAX_BATCH_CELLS.max(self.total_confirmed_cells / 6));
+        }
+        let room_cells = window_cells.saturating_sub(self.count_batched_cells());
         let cell_count = self
             .count_unsent_cells()
             .min(room_cells)

@@ -213,3 +213,24 @@ fn releases_an_unread_answer_for_a_range_whose_start_every_holder_has_pruned() {
 
     assert_eq!(simulation.get_blob_state(blobs[0]), BlobState::Sent);
 }
+
+#[test]
+fn history_above_the_quota_blocks_no_send_to_a_dormant_new_device() {
+    for (blob_count, blob_bytes) in [(1000, 200), (50, 20_000), (3, 600_000)] {
+        let mut simulation = build_simulation_with_quota(5, QUOTA_CELLS);
+        let [author] = simulation.create_group();
+        let mut blobs = simulation.send_blobs(author, blob_count, blob_bytes);
+        simulation.run_until_converged();
+        let new_device = simulation.add_dormant_device(author);
+
+        for _ in 0..3 {
+            blobs.extend(simulation.send_blobs(author, 1, 2000));
+            simulation.run_sessions(10 * DAY, 10);
+            let state = simulation.get_blob_state(blobs[blobs.len() - 1]);
+            assert_eq!(state, BlobState::Sent, "blob_bytes={blob_bytes}");
+            simulation.restart(author);
+        }
+
+        assert_inbox_after_waking(&mut simulation, new_device, &blobs);
+    }
+}

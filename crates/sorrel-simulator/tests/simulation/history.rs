@@ -11,7 +11,7 @@ use crate::{
 };
 
 #[test]
-fn reports_history_undelivered_and_refused_until_the_new_device_has_it() {
+fn reports_history_undelivered_and_deferred_until_the_new_device_has_it() {
     let mut simulation = build_simulation_with_quota(1, 640);
     let [old_phone] = simulation.create_group();
     let blobs = simulation.send_blobs(old_phone, 10, 100_000);
@@ -26,17 +26,18 @@ fn reports_history_undelivered_and_refused_until_the_new_device_has_it() {
             member.delivered_count,
             member.unacknowledged_count,
             status.exclusive_count,
+            member.has_deferred_history,
         )
     };
     simulation.run_for(MINUTE);
-    assert_eq!(get_counts(&mut simulation), (0, 10, 10));
+    assert_eq!(get_counts(&mut simulation), (0, 10, 10, true));
     let mut events = simulation.list_events(old_phone).iter();
-    assert!(events.any(|e| matches!(e, Event::Refused { recipient, .. } if *recipient == new_id)));
+    assert!(!events.any(|event| matches!(event, Event::Refused { .. })));
 
     simulation.set_presence(new_phone, Presence::Online);
     simulation.start_handover(old_phone, Some(new_id));
     simulation.run_until(|simulation| simulation.is_destroyed(old_phone));
-    assert_eq!(get_counts(&mut simulation), (10, 0, 0));
+    assert_eq!(get_counts(&mut simulation), (10, 0, 0, false));
     assert_eq!(simulation.list_inbox(new_phone), blobs);
 }
 

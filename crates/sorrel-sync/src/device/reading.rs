@@ -68,6 +68,8 @@ pub struct MemberStatus {
     pub unacknowledged_count: u64,
     /// Why the relay refuses its queued copies, the history that it has asked for, or a status.
     pub refusal: Option<RefusalReason>,
+    /// It lacks own blobs from before it joined that did not fit its mailbox, and must request them from a holder.
+    pub has_deferred_history: bool,
 }
 
 impl<S: Storage> Device<S> {
@@ -257,6 +259,7 @@ fn build_member_status(
         } else {
             holders.count_unreceived(history, device_id)
         },
+        has_deferred_history: (components.outbox).has_deferred_history(device_id, history),
         refusal: copy_refusal
             .or(components.transfers.get_refusal(device_id))
             .or(components.exchange.get_refusal(device_id)),

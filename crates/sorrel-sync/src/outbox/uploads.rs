@@ -244,6 +244,10 @@ impl Outbox {
         records: &mut BTreeMap<BlobId, LoadedRecord>,
         context: &mut Context,
     ) -> StorageResult {
+        if (context.session).is_under_pressure(inputs.group.get_address(peer_id)) {
+            self.skip_remaining_history(peer_id, inputs.history);
+        }
+        let has_history = (self.find_remaining_history(peer_id, inputs.history)).is_some();
         let first_id = self.find_next_blob(peer_id, None, inputs.history);
         if first_id.is_none() && self.stored.refusals.contains_key(&peer_id) {
             self.stored.refusals.remove(&peer_id);
@@ -272,6 +276,7 @@ impl Outbox {
             peer.upload = Upload::new(refusal);
             schedule_acknowledgment(peer_id, context);
         }
+        peer.upload.should_limit_overshoot = has_history;
         let mut last_id = peer
             .upload
             .iterate_labels()

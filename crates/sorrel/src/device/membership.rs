@@ -230,6 +230,11 @@ async fn upload_history(client: &Client, timeout: Duration) -> anyhow::Result<()
             let recipient = member.device_id;
             return Err(ClientError::Refused { recipient, reason }.into());
         }
+        anyhow::ensure!(
+            !member.has_deferred_history,
+            "the mailbox of device {} is near mailbox_quota, or the relay is nearly full",
+            member.device_id
+        );
     }
     Ok(())
 }

@@ -50,7 +50,7 @@ async fn says_safe_to_wipe_only_when_new_phone_has_history_beyond_its_quota() {
         ],
         [0, 30, 30]
     );
-    assert_eq!(member["refusal"], "mailbox_quota");
+    assert_eq!(member["refusal"], Value::Null);
     let output = run_command("handover", &old, &["--timeout", "3s"]).await;
     for expected_text in ["not safe to wipe", "only this device has 30 blobs", &new_id] {
         output.expect_failure(expected_text);
