@@ -253,7 +253,7 @@ impl Repair {
             let has_finished = self.episode.is_some();
             self.finish_episode(&mut inputs, context);
             if std::mem::take(&mut self.has_new_answer) || has_finished || is_new_drain {
-                self.request_lost_records(inputs, context)?;
+                self.request_lost_records(inputs, is_new_drain, context)?;
             }
             return Ok(());
         }
@@ -377,9 +377,12 @@ impl Repair {
 
     /// A backup or a clone may have what every other member had lost or pruned, so each is asked for it.
     /// So is a member that has recovered it, or was silent during a skip. Nothing waits for the answer.
+    ///
+    /// An answer follows its records. If a new drain has not brought them, the relay has lost or released them.
     fn request_lost_records(
         &mut self,
         inputs: RepairInputs,
+        is_new_drain: bool,
         context: &mut Context,
     ) -> StorageResult {
         let ranges = inputs.history.list_lost_ranges(&mut context.database)?;
@@ -404,7 +407,8 @@ impl Repair {
             let is_repeat = self
                 .get_request(peer_id)
                 .is_some_and(|request| request.ranges == ranges);
-            if !is_repeat && self.may_hold(peer_id, &ranges) {
+            let is_due = !is_repeat || is_new_drain && !self.awaits_answer(peer_id);
+            if is_due && self.may_hold(peer_id, &ranges) {
                 self.send_request(peer_id, ranges.clone(), inputs.exchange, context);
             }
         }

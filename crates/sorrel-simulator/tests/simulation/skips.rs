@@ -61,6 +61,26 @@ fn skips_history_across_syncs_that_are_shorter_than_the_skip_delay() {
 }
 
 #[test]
+fn requests_skipped_history_again_after_the_relay_has_lost_the_answer() {
+    let (mut simulation, [author, holder, new_device], history) = create_pruned_history(1);
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(new_device, Presence::Asleep);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    simulation.wipe_relay();
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_sessions(DAY, 3);
+
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [later_blobs, history].concat()
+    );
+}
+
+#[test]
 fn keeps_the_order_if_the_holder_is_online() {
     let (mut simulation, [author, _, new_device], history) = create_pruned_history(3);
     let later_blobs = send_until_sent(&mut simulation, author, 3);
