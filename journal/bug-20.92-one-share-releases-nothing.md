@@ -9,6 +9,9 @@ Open.
 **Cause.** Both holders have one share, and a release key needs two. The addition has sealed that mailbox, so it refuses nothing. It keeps at most one quota.
 The same remains if a device that joined later releases before any earlier holder has taken over, since it does not know that mailbox.
 
-**Attempt.** None. A second share in each copy would let a single holder release, which is what the shares prevent.
+**Why it has no fix.** The added device knows nothing about those records but what its adder has told it, and the relay cannot tell two devices from one. So whatever the two can
+release, the adder can release alone, which the shares exist to prevent. Cells that are already stored have their IDs, and one share says nothing about their release keys.
+
+**Attempt.** None for the second case. It needs a release watermark for each epoch, where statuses have one for all.
 
 **Test.** `two_holders_with_one_share_release_the_copies_of_a_destroyed_author` in the simulator's tests, an expected failure.

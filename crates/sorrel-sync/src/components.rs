@@ -229,6 +229,14 @@ impl Components {
             }
             self.reader.send_token(&group, context)?;
             self.drive_wake_ups(&group, is_drained, context)?;
+        } else if let Some(group) = self.group.clone()
+            && self.reader.lacks_only_markers()
+            && is_epoch_usable(&self.roster, &self.identities, context)
+            && !self.changes.has_imported()
+        {
+            // A detected copy would upload the same records. Statuses and `sent` wait for the markers.
+            self.outbox.apply_replies(&self.history, context);
+            self.send_copies(&group, context)?;
         } else if self.roster.has_removed(&self.identities) && self.roster.is_finished() {
             self.end_wake_ups(context)?;
         }

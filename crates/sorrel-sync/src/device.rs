@@ -11,6 +11,8 @@ mod events;
 mod faulty_member_tests;
 #[cfg(test)]
 mod fragment_tests;
+#[cfg(test)]
+mod marker_tests;
 mod push_calls;
 mod reading;
 #[cfg(test)]

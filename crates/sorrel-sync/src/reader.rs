@@ -129,6 +129,13 @@ impl Reader {
         self.get_current().is_some_and(Subscription::is_checked)
     }
 
+    /// Returns whether only a failed read of the markers keeps [`Self::is_checked`] false.
+    pub fn lacks_only_markers(&self) -> bool {
+        self.are_markers_unavailable()
+            && (self.open.as_ref())
+                .is_some_and(|(source, subscription)| !source.is_final && subscription.is_checked())
+    }
+
     /// Like [`Self::is_checked`], for a subscription that has followed the last [`Self::request_sync`].
     pub fn is_freshly_checked(&self) -> bool {
         !self.is_sync_requested && self.is_checked()
@@ -261,8 +268,7 @@ impl Reader {
     ) -> StorageResult {
         // Without acks the relay stops pushing, so they do not wait for a peer's unavailable shard. At worst
         // an undetected copy acks, and its original continues as a copy too.
-        let can_ack = self.are_markers_checked()
-            || self.markers.as_ref().is_some_and(Markers::is_unavailable);
+        let can_ack = self.are_markers_checked() || self.are_markers_unavailable();
         let mut is_replaced = false;
         if let Some((source, subscription)) = &self.open
             && subscription.is_caught_up()
@@ -376,6 +382,10 @@ impl Reader {
 
     fn are_markers_checked(&self) -> bool {
         self.markers.as_ref().is_none_or(Markers::is_checked)
+    }
+
+    fn are_markers_unavailable(&self) -> bool {
+        self.markers.as_ref().is_some_and(Markers::is_unavailable)
     }
 
     fn poll_confirmation(&mut self, context: &mut Context) {

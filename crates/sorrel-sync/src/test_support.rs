@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use sorrel_wire::aead::Nonce;
 use sorrel_wire::channel::{Channel, Context, PushChain};
 use sorrel_wire::frame::{
-    DeviceFrame, DownstreamBody, DownstreamFrame, GatewayFrame, Tag, UpstreamBody, decode_frames,
+    DeviceFrame, DownstreamBody, DownstreamFrame, Failure, GatewayFrame, Tag, UpstreamBody,
+    decode_frames,
 };
 use sorrel_wire::mailbox::{
     Ack, CellState, Push, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest,
@@ -54,6 +55,9 @@ pub struct TestRelay {
     slots: BTreeMap<MailboxId, SlotValue>,
     /// Gives each process its own random numbers.
     process_count: u8,
+    /// Each write to these mailboxes fails.
+    #[serde(skip)]
+    pub unavailable_ids: BTreeSet<MailboxId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -248,7 +252,11 @@ impl TestRelay {
             | UpstreamBody::ReservedWrite(header, sealed)
             | UpstreamBody::FreeWrite(header, sealed) => {
                 let (channel, request_nonce) = (accept(header), sealed.nonce);
-                let response = self.apply_write(channel.open(Context::Write, sealed).unwrap());
+                let request: WriteRequest = channel.open(Context::Write, sealed).unwrap();
+                if (self.unavailable_ids).contains(&request.write_key.derive_mailbox_id()) {
+                    return process.queue_frame(tag, DownstreamBody::Failure(Failure::Unavailable));
+                }
+                let response = self.apply_write(request);
                 let context = Context::Response { request_nonce };
                 let sealed = channel.seal(context, &response, &mut process.rng);
                 process.queue_frame(tag, DownstreamBody::Response(sealed));
