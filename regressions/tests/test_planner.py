@@ -7,7 +7,7 @@ import time
 import pytest
 from harness.cluster import Cluster
 from harness.devices import count_unsent_blobs, create_groups
-from harness.faults import stall_fsync
+from harness.faults import inject_fault, stall_fsync
 from harness.isolation import fill_volume, mount_volume
 from harness.processes import MIB, map_in_parallel, require, require_condition, wait_until
 
@@ -131,6 +131,10 @@ def test_partition_during_a_move_leaves_each_shard_a_side(root, has_trigger, tim
     def count_joining_replicas():
         statuses = [node["status"] for node in cluster.get_status()["nodes"] if node["status"]]
         return sum(status["shard_count"] - status["voting_shard_count"] for status in statuses)
+
+    # A source answers the target after an fsync, so slow disks extend the time in which it is fenced.
+    for name in cluster.nodes[2:]:
+        inject_fault(cluster.processes[name].pid, "fdatasync", "delay_enter=300ms")
 
     # Only some partitions separate the two voters of a shard whose third replica is joining.
     for _ in range(30 if has_trigger else 1):

@@ -490,7 +490,9 @@ impl Components {
         self.subscriptions.check_leases(context);
         self.subscriptions.update_loss_generation(context);
         self.anti_entropy.handle_map_change(context);
-        self.transfers.handle_map_change(context)
+        self.transfers.handle_map_change(context)?;
+        // Until a move's target has pulled from the fenced sources, a partition can stop the shard.
+        self.transfers.advance_transfers(context, &mut self.pulls)
     }
 
     fn start_incarnation(&mut self, context: &mut Context) -> Result<(), StoreError> {

@@ -312,7 +312,14 @@ impl Transfer {
             candidates.extend(self.list_awaited_joiners(context, entry));
         }
         candidates.retain(|id| context.peers.is_live(*id));
-        candidates.choose(&mut context.rng).copied()
+        // After a pull from the replaced replica, the join can end beside any half of the voters.
+        (entry
+            .find_move(MovePhase::Joining)
+            .map(|shard_move| shard_move.from))
+        .filter(|id| {
+            candidates.contains(id) && !self.is_importing && self.attempted_sources.is_empty()
+        })
+        .or_else(|| candidates.choose(&mut context.rng).copied())
     }
 }
 

@@ -28,7 +28,7 @@ pub const RETENTION: Duration = Duration::from_secs(10);
 /// After this time the others no longer need a stopped node as a witness.
 pub const WITNESS_EXCLUSION_DELAY: Duration = Duration::from_millis(4250);
 
-const STEP: Duration = Duration::from_millis(2);
+pub const STEP: Duration = Duration::from_millis(2);
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub type WriteResult = Result<WriteResponse, Failure>;

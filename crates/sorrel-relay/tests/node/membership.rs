@@ -57,6 +57,25 @@ fn move_rate_limits_only_moves_from_a_reachable_node() {
 }
 
 #[test]
+fn move_survives_a_partition_that_begins_a_few_round_trips_after_its_fence() {
+    for step_count in [0, 25, 50, 75] {
+        let mut cluster = Cluster::start_three();
+        cluster.store_cells(0, MAILBOX, 0..10);
+        cluster.add_node(3);
+        cluster.run_for(5 * SECOND + STEP * step_count);
+        start_move(&mut cluster, 2, 3);
+        cluster.wait_until(|cluster| !cluster.map.get_shard(SHARD).joining.is_empty());
+        cluster.run_for(20 * STEP);
+        for (left, right) in [(0, 1), (0, 2), (3, 1), (3, 2)] {
+            cluster.block_link(left, right);
+        }
+        cluster.run_for(10 * SECOND);
+        assert!(is_confirmed(&cluster.append(0, MAILBOX, 10..11)));
+        assert_eq!(cluster.read_mailbox(3), build_ids(0..11));
+    }
+}
+
+#[test]
 fn move_under_load_fails_no_write_and_empties_the_old_replica() {
     let config = build_config(3, 3, 1);
     let mut cluster = Cluster::start(&config, |options| options.repair_cells_per_s = 2000);
