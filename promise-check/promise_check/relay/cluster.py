@@ -1,12 +1,17 @@
 """A cluster on loopback addresses, deployed as docs/operations.md describes, behind proxies."""
 
+import asyncio
 import json
 import os
 import random
+import time
+from asyncio.subprocess import DEVNULL, PIPE
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from ..commands import run_command
+from ..commands import CommandError, run_command
 from ..history import HistoryWriter
 from ..markers import CLIENT_ADDRESS
 from ..volume import Volume
@@ -116,6 +121,20 @@ class Cluster:
         for node in self.nodes:
             if status := statuses.get(node.number):
                 node.check_data_loss_log(status["incarnation"])
+
+    async def wait_for_status(self, description: str, is_expected: Callable[[Any], bool]) -> Any:
+        """Returns the first report of `status` that `is_expected`, although it may be unhealthy."""
+        deadline = time.monotonic() + self.options.settle_timeout_s
+        command = ("cluster", "status", "--json", "--dir", self.options.directory)
+        while time.monotonic() < deadline:
+            process = await asyncio.create_subprocess_exec(
+                self.options.sorrel_path, *command, stdout=PIPE, stderr=DEVNULL
+            )
+            output, _ = await process.communicate()
+            if output and is_expected(report := json.loads(output)):
+                return report
+            await asyncio.sleep(0.2)
+        raise CommandError(f"`status` does not show that {description}")
 
     async def close(self) -> None:
         self.network.close()

@@ -8,6 +8,7 @@ import asyncio
 import random
 import shutil
 import signal
+from typing import Any
 
 from ..backups import restore_directory
 from ..commands import CommandError
@@ -19,6 +20,8 @@ from .transient_faults import TRANSIENT_FAULTS
 WITNESS_DELAY_S = 3
 """Several heartbeats, after which the other nodes have seen a later log position."""
 MAX_NODE_COUNT = 7
+CELL_BYTES = 1024
+MIN_CAPACITY_CELLS = 1024
 
 
 async def wipe_disks(injector: Injector) -> None:
@@ -148,6 +151,24 @@ async def fill_disks(injector: Injector) -> None:
     await injector.start_servers(nodes)
 
 
+async def nearly_fill_cluster(injector: Injector) -> None:
+    """Lowers `capacity` to about what the nodes store. Each restarts and must catch up meanwhile."""
+    cluster = injector.cluster
+    used_percent = injector.random.choice([92, 96, 100])
+    report = await cluster.wait_for_status("all nodes vote", _is_every_node_voting)
+    cell_count = max(node["status"]["cell_count"] for node in report["nodes"])
+    capacity_bytes = max(cell_count, MIN_CAPACITY_CELLS) * CELL_BYTES * 100 // used_percent
+    injector.record_step(f"fill to {used_percent}% of {capacity_bytes} bytes", cluster.nodes)
+    for node in cluster.nodes * 2:
+        await _restart_with_capacity(injector, node, capacity_bytes)
+    # With unequal shares, a node may lack more than its capacity admits.
+    if len(cluster.nodes) == cluster.replica_count:
+        await cluster.wait_for_status("repair has ended", lambda report: report["is_replicated"])
+    await _disturb_recovery(injector)
+    for node in cluster.nodes:
+        await _restart_with_capacity(injector, node, None)
+
+
 async def wipe_all_disks(injector: Injector) -> None:
     nodes = injector.cluster.nodes
     await injector.crash_nodes(nodes)
@@ -188,6 +209,24 @@ async def _hide_rollback(injector: Injector, is_whole_machine: bool) -> None:
     await injector.start_servers([damaged, *lagging])
     await asyncio.sleep(7)
     await injector.start_servers(current)
+
+
+async def _restart_with_capacity(
+    injector: Injector, node: Server, capacity_bytes: int | None
+) -> None:
+    injector.record_step("terminate", [node])
+    await node.terminate()
+    node.capacity_bytes = capacity_bytes
+    await asyncio.sleep(injector.random.uniform(0.2, 1.5))
+    await injector.start_servers([node])
+    await injector.cluster.wait_for_status("all nodes vote", _is_every_node_voting)
+
+
+def _is_every_node_voting(report: Any) -> bool:
+    statuses = [node["status"] for node in report["nodes"]]
+    return all(
+        status and status["voting_shard_count"] == status["shard_count"] for status in statuses
+    )
 
 
 async def _disturb_recovery(injector: Injector) -> None:
@@ -231,6 +270,7 @@ DATA_FAULTS: list[Fault] = [
     resize_cluster,
     replace_silent_node,
     rotate_relay_key,
+    nearly_fill_cluster,
 ]
 VOLUME_FAULTS: list[Fault] = [fill_disks]
 EXCESSIVE_FAULTS: list[Fault] = [wipe_all_disks]

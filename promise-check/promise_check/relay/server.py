@@ -38,6 +38,7 @@ class Server:
         self.public_address = host, port = public_address
         self.private_address = (host, port + 2)
         self.volume: Volume | None = None
+        self.capacity_bytes: int | None = None
         self._metrics_url = f"http://{host}:{port + 1}/metrics"
         self._sorrel_path = sorrel_path
         self._settings = settings | {"listen_address": f'"{host}:{port + 2}"'}
@@ -82,6 +83,8 @@ class Server:
             text, match_count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {value}", text)
             if match_count != 1:
                 raise ValueError(f"{self.directory}/config.toml has {match_count} keys {key}")
+        if self.capacity_bytes is not None:
+            text = f"capacity = {self.capacity_bytes}\n{text}"
         path = self.directory / "check.toml"
         path.write_text(text)
         return path
