@@ -4,6 +4,8 @@ import errno
 import os
 import shutil
 import socket
+import threading
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -53,6 +55,22 @@ def fill_volume(directory: Path, free_bytes: int = 0) -> None:
                 # Another process has written since the measurement.
                 if error.errno != errno.ENOSPC:
                     raise
+
+
+def keep_volumes_full(directories: list[Path]) -> None:
+    """Stands for a program that takes all space as soon as it is free."""
+
+    def fill_volumes() -> None:
+        for directory in directories:
+            fill_volume(directory)
+
+    def fill_forever() -> None:
+        while True:
+            time.sleep(0.05)
+            fill_volumes()
+
+    fill_volumes()
+    threading.Thread(target=fill_forever, daemon=True).start()
 
 
 class Network:

@@ -21,6 +21,9 @@ class PushService:
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
+            def log_message(self, *_: object) -> None:
+                """A request after the end of a test must not follow its summary."""
+
             def do_POST(self) -> None:
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 self.send_response(service.status_code)

@@ -2,13 +2,12 @@
 
 import os
 import signal
-import threading
 import time
 
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_groups, decode_blobs
-from harness.isolation import fill_volume, mount_volume
+from harness.isolation import fill_volume, keep_volumes_full, mount_volume
 from harness.processes import MIB, require_condition, wait_until
 
 
@@ -120,19 +119,7 @@ def test_send_is_answered_when_another_program_has_filled_the_disks(root, has_tr
 
 
 def keep_disks_full(cluster):
-    """Stands for a program that takes all space as soon as it is free."""
-
-    def fill_volumes():
-        for name in cluster.nodes:
-            fill_volume(cluster.get_data_directory(name))
-
-    def fill_forever():
-        while True:
-            time.sleep(0.05)
-            fill_volumes()
-
-    fill_volumes()
-    threading.Thread(target=fill_forever, daemon=True).start()
+    keep_volumes_full([cluster.get_data_directory(name) for name in cluster.nodes])
     require_condition(
         lambda: all(cluster.get_metric(name, "used_percent") == 100 for name in cluster.nodes),
         "the nodes do not reach used_percent=100",
