@@ -14,6 +14,15 @@ is on the side of C and one voter: `cancels_a_move_whose_voters_a_partition_sepa
 The shard still stops if that majority is with A and D, and D has not pulled from B or C, or if neither side has a majority. B and C cannot learn of the
 cancellation. They cannot continue without it either: once one has answered D, they cannot tell whether D has joined and A and D confirm writes.
 Some message hands the shard from one pair to the other, and a partition can lose it, so no protocol closes the window; Raft's joint consensus has it too.
-B and C could narrow it by agreeing that neither has answered D. That changes the peer protocol, and was not built.
 
-**Test.** `test_partition_during_a_move_leaves_each_shard_a_side` in `regressions/tests/test_planner.py`, an expected failure.
+**Second attempt.** D used to wait up to 100 ms for its next tick after `FinishCopy`, and then pulled from its sources in random order. It now pulls at once, and from C first,
+which suffices beside either voter. The window is now one fsync of C and one pull, and later the way of `FinishJoin` to D. The finder's script aims its partitions at
+joins. On an overloaded machine it failed in 6 of 6 runs before (6 of 10 partitions), and in 3 of 13 after (3 of 67). So it often holds, but by timing.
+
+| Not built | Reason |
+|---|---|
+| B and C agree that neither has answered D, and return to the old epoch | C now answers at once, so that would rarely be true. |
+| Gateways carry maps between the sides | It would close the window where a gateway reaches both, as in that script. Nodes do not trust a gateway with maps, so it needs authenticated maps and new link frames. |
+
+**Test.** `test_partition_during_a_move_leaves_each_shard_a_side` in `regressions/tests/test_planner.py`, an expected failure. It slows the sources' fsync, so that it meets the window in every run.
+`membership::move_survives_a_partition_*` in `sorrel-relay` checks the narrower window.
