@@ -215,11 +215,23 @@ impl Oracle {
     fn has_descendant(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
         let mut branch = BTreeSet::from([blob]);
         self.iterate_blobs().skip(blob.0).any(|other| {
-            (self.blobs[other.0].predecessor).is_some_and(|parent| branch.contains(&parent))
+            self.list_possible_parents(other)
+                .iter()
+                .any(|parent| branch.contains(parent))
                 && branch.insert(other)
                 && (self.get_app(device).seen_blobs.contains(&other)
                     || self.holds_blob(device, other))
         })
+    }
+
+    /// A copy may continue the stream after another copy's blob, instead of its own predecessor.
+    fn list_possible_parents(&self, blob: BlobId) -> Vec<BlobId> {
+        let blob = &self.blobs[blob.0];
+        let previous_blobs = self.blobs_by_seq.get(&(blob.sender_id, blob.seq - 1));
+        let foreign_blobs =
+            previous_blobs.filter(|blobs| blob.predecessor.is_none_or(|own| !blobs.contains(&own)));
+        let parents = foreign_blobs.into_iter().flatten().copied();
+        parents.chain(blob.predecessor).collect()
     }
 
     /// Returns a blob that `device` has skipped, and that one of `members` can supply.
