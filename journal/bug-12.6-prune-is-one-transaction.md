@@ -15,10 +15,11 @@ One transaction deletes everything, and `secure_delete` writes each freed page t
 ## Fix
 
 `Client::prune` commits in steps of 2 MiB (`Device::prune_step`), truncates the log after each, and returns free pages 256 at a time. Other calls and `suspend` run between the steps.
+A database of over 16 MiB has the file `device.reserve`. On a full disk, an open releases 256 KiB of it, and `prune` the rest.
 
 ## Cost
 
-`prune` is no longer atomic, and has a few fsyncs per step. It still needs free space for its largest blob. `sorrel-sync` gains `prune_step`.
+`prune` is no longer atomic, and has a few fsyncs per step. The reserve takes a quarter of the database, up to 20 MiB. A blob that exceeds it still needs free space. `sorrel-sync` gains `prune_step`.
 
 ## Test
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import time
 
+import pytest
 from harness.background_sync import sync_in_background
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes, sync_devices
@@ -111,12 +112,13 @@ def test_low_memory_sync_acknowledges_beside_a_large_blob(root, has_trigger):
     assert phone.get_status()["outbox"]["delivered"] == 5
 
 
-def test_prune_needs_less_space_than_it_frees(root, has_trigger):
+@pytest.mark.parametrize("free_mib", [0, 10])
+def test_prune_needs_less_space_than_it_frees(root, has_trigger, free_mib):
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
     phone.send_blobs([os.urandom(MIB) for _ in range(20)])
     sync_devices([laptop, phone], 2)
     mount_volume(root / "volume", "96m")
     phone.directory = shutil.move(phone.directory, root / "volume")
-    fill_volume(root / "volume", (10 if has_trigger else 40) * MIB)
+    fill_volume(root / "volume", (free_mib if has_trigger else 40) * MIB)
 
     assert phone.run_command("prune", check=False).returncode == 0

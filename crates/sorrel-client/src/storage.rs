@@ -9,6 +9,7 @@ mod instance_id;
 mod integrity;
 mod maintenance;
 mod options;
+mod reserve;
 mod stale_wal;
 mod write_lock;
 
@@ -125,6 +126,16 @@ impl SqliteStorage {
 
     /// Opens the database in `directory`.
     pub fn open(directory: &Path, options: &StorageOptions) -> Result<Self, OpenError> {
+        let mut result = Self::open_database(directory, options);
+        if matches!(result, Err(OpenError::Storage(StorageError::Full)))
+            && reserve::release_opening_bytes(directory).is_ok()
+        {
+            result = Self::open_database(directory, options);
+        }
+        result.inspect(Self::resize_reserve)
+    }
+
+    fn open_database(directory: &Path, options: &StorageOptions) -> Result<Self, OpenError> {
         let not_found = || OpenError::NotFound {
             directory: directory.to_owned(),
         };

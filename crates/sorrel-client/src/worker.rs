@@ -196,7 +196,7 @@ impl Worker {
         self.get_storage().release_next_pages().unwrap_or(false)
     }
 
-    fn get_storage(&self) -> &SqliteStorage {
+    pub(crate) fn get_storage(&self) -> &SqliteStorage {
         self.driver.get_device().get_storage()
     }
 

@@ -31,7 +31,14 @@ impl Client {
                     result => result,
                 }
             };
-            let step = self.call_device(run_step).await?;
+            let mut result = self.call_device(run_step).await;
+            let release_reserve = |worker: &mut Worker| worker.get_storage().release_reserve();
+            if result.as_ref().is_err_and(ClientError::is_storage_full)
+                && self.run_between_commits(release_reserve).await
+            {
+                result = self.call_device(run_step).await;
+            }
+            let step = result?;
             record_count += step.blob_count;
             self.run_between_commits(Worker::truncate_wal).await;
             if step.is_finished {

@@ -10,7 +10,7 @@ pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
 pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
 pub(super) const LOCK_FILE_NAME: &str = "device.lock";
 const DIRECTORY_MODE: u32 = 0o700;
-const FILE_MODE: u32 = 0o600;
+pub(super) const FILE_MODE: u32 = 0o600;
 
 /// Durably creates `directory` and an empty database file, unless they exist. SQLite gives its
 /// other files the mode of that one.

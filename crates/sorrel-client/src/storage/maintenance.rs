@@ -29,7 +29,9 @@ impl SqliteStorage {
     pub fn truncate_wal(&self) -> Result<bool, StorageError> {
         // The first checkpoint does the copying without the write lock.
         self.query_value::<bool>("PRAGMA wal_checkpoint(PASSIVE)")?;
-        Ok(!self.query_value::<bool>("PRAGMA wal_checkpoint(TRUNCATE)")?)
+        let is_busy = self.query_value::<bool>("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        self.resize_reserve();
+        Ok(!is_busy)
     }
 
     /// Shrinks the database by its free pages. Call it between transactions.

@@ -1,0 +1,65 @@
+//! Disk space that a large directory holds back, so that it can be opened and pruned on a full disk.
+//!
+//! The file has no content, and every operation on it may fail without harm.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+
+use super::SqliteStorage;
+use super::files::{DATABASE_FILE_NAME, FILE_MODE, read_file_size};
+
+const RESERVE_FILE_NAME: &str = "device.reserve";
+
+/// Pruning a smaller database would free too little to be worth a reserve.
+const MIN_DATABASE_BYTES: u64 = 16 << 20;
+
+/// The write-ahead log of a step of `prune` with the largest blob.
+const MAX_RESERVE_BYTES: u64 = 20 << 20;
+
+/// Covers `device.sqlite-shm`, and a few small commits.
+const OPENING_BYTES: u64 = 256 << 10;
+
+impl SqliteStorage {
+    /// Sets the reserve to a quarter of the database. It never takes over half of the free space.
+    pub(crate) fn resize_reserve(&self) {
+        let _ = resize_reserve(self.get_directory());
+    }
+
+    /// Returns whether there was a reserve.
+    pub(crate) fn release_reserve(&self) -> bool {
+        fs::remove_file(self.get_directory().join(RESERVE_FILE_NAME)).is_ok()
+    }
+
+    fn get_directory(&self) -> &Path {
+        self.wal_path.parent().expect("wal_path is absolute")
+    }
+}
+
+pub(super) fn release_opening_bytes(directory: &Path) -> io::Result<()> {
+    let file = (File::options().write(true)).open(directory.join(RESERVE_FILE_NAME))?;
+    file.set_len(file.metadata()?.len().saturating_sub(OPENING_BYTES))
+}
+
+fn resize_reserve(directory: &Path) -> io::Result<()> {
+    let path = directory.join(RESERVE_FILE_NAME);
+    let database_bytes = fs::metadata(directory.join(DATABASE_FILE_NAME))?.len();
+    if database_bytes < MIN_DATABASE_BYTES {
+        return fs::remove_file(path);
+    }
+    let target_bytes = (database_bytes / 4).min(MAX_RESERVE_BYTES);
+    let (reserve_bytes, statistics) = (read_file_size(&path)?.unwrap_or(0), statvfs(directory)?);
+    let added_bytes = target_bytes.saturating_sub(reserve_bytes);
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    if reserve_bytes == target_bytes || added_bytes > free_bytes / 2 {
+        return Ok(());
+    }
+    let file = (OpenOptions::new().append(true).create(true).mode(FILE_MODE)).open(path)?;
+    match added_bytes {
+        0 => file.set_len(target_bytes),
+        _ => Ok(fallocate(file, FallocateFlags::empty(), 0, target_bytes)?),
+    }
+}
