@@ -54,8 +54,12 @@ impl NotesDirectory {
     pub fn list_files(&self) -> Result<Listing> {
         let (mut listing, mut directories) = (Listing::default(), vec![PathBuf::new()]);
         while let Some(directory) = directories.pop() {
-            self.list_directory(&directory, &mut listing, &mut directories)
-                .with_context(|| format!("cannot list {directory:?}"))?;
+            match self.list_directory(&directory, &mut listing, &mut directories) {
+                Err(error) if directory.parent().is_some() => {
+                    listing.insert_failure(directory, error)
+                }
+                result => result.context("cannot list the notes directory")?,
+            }
         }
         Ok(listing)
     }

@@ -32,6 +32,8 @@ pub struct FileStamp {
 pub struct Listing {
     files: BTreeMap<PathBuf, FileStamp>,
     directories: BTreeMap<PathBuf, FileStamp>,
+    /// The subdirectories whose listing is incomplete.
+    failures: BTreeMap<PathBuf, anyhow::Error>,
 }
 
 impl Listing {
@@ -41,6 +43,19 @@ impl Listing {
 
     pub fn insert_directory(&mut self, path: PathBuf, stamp: FileStamp) {
         self.directories.insert(path, stamp);
+    }
+
+    pub fn insert_failure(&mut self, directory: PathBuf, error: anyhow::Error) {
+        self.failures.insert(directory, error);
+    }
+
+    pub fn iter_failures(&self) -> impl Iterator<Item = (&PathBuf, &anyhow::Error)> {
+        self.failures.iter()
+    }
+
+    /// Returns whether an ancestor of `path` could not be listed, so that its absence proves nothing.
+    pub fn has_failed_ancestor(&self, path: &Path) -> bool {
+        (path.ancestors().skip(1)).any(|ancestor| self.failures.contains_key(ancestor))
     }
 
     pub fn get_file_stamp(&self, path: &Path) -> Option<FileStamp> {
@@ -57,6 +72,7 @@ impl Listing {
         let stamp = self.get_file_stamp(path);
         // A file that is absent twice may have existed in between, which changes its directory.
         stamp == later.get_file_stamp(path)
+            && !later.has_failed_ancestor(path)
             && (stamp.is_some() || self.get_parent_stamp(path) == later.get_parent_stamp(path))
     }
 

@@ -131,6 +131,10 @@ impl Notebook {
                 Err(error) => self.skip_file(file, &error),
             }
         }
+        for (directory, error) in listing.iter_failures() {
+            self.skip_file(directory, error);
+        }
+        paths.retain(|path| !listing.has_failed_ancestor(path.as_path()));
         let mut differences = Vec::new();
         for path in paths {
             match self.compare_file(&path, listing, known_paths.contains(&path)) {
