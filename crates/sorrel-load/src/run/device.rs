@@ -470,6 +470,9 @@ impl App {
                 .record_sample(now, DeviceSample::Count(counter, increment));
         }
         let member = group.get_member(self.member);
+        member.epoch = session.driver.get_device().get_epoch();
+        member.has_open_roster_change =
+            !self.pending_changes.is_empty() || !self.deferred_changes.is_empty();
         member.set_idle(session.driver.is_idle());
         member.sync_state = Some(session.driver.get_device().get_sync_state());
         member.connection_state = session.driver.get_connection_state().clone();

@@ -41,6 +41,10 @@ pub(super) struct MemberState {
     pub device_id: Option<DeviceId>,
     /// The count in the last `synced` event since the device came online.
     pub synced_member_count: Option<usize>,
+    /// The device's epoch after its last commit.
+    pub epoch: Option<u64>,
+    /// The device has taken a roster change that is not finished.
+    pub has_open_roster_change: bool,
     pub is_idle: bool,
     pub connection_state: ConnectionState,
     /// For the description of a device that is not synced.
@@ -304,7 +308,7 @@ impl GroupState {
             self.flush_acknowledgments();
             return false;
         }
-        self.is_roster_synced()
+        self.is_roster_synced() && are_roster_changes_finished(&self.members, self.recorded_epoch)
     }
 
     /// Describes each failed device and, if `expects_synced`, each one that is not synced.
@@ -417,10 +421,46 @@ impl MemberState {
     }
 
     pub fn take_roster_changes(&mut self) -> Vec<RosterChange> {
+        self.has_open_roster_change |= !self.due_roster_changes.is_empty();
         std::mem::take(&mut self.due_roster_changes)
     }
 
     pub fn set_idle(&mut self, is_idle: bool) {
         self.is_idle = is_idle && !self.is_flush_pending;
+    }
+}
+
+/// The member count is the same before an addition and after the removal of that device, so it does
+/// not show that every remaining device has applied both.
+fn are_roster_changes_finished(members: &[MemberState], newest_epoch: Option<u64>) -> bool {
+    let mut remaining = members.iter().filter(|member| member.remover.is_none());
+    remaining.all(|member| {
+        member.due_roster_changes.is_empty()
+            && !member.has_open_roster_change
+            && member.epoch == newest_epoch
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roster_change_is_unfinished_until_every_remaining_device_has_its_epoch() {
+        let mut members = [(); 2].map(|()| MemberState {
+            epoch: Some(1),
+            ..MemberState::default()
+        });
+        assert!(are_roster_changes_finished(&members, Some(1)));
+
+        let removal = RosterChange::Remove(DeviceId([3; 16]));
+        members[0].due_roster_changes.push(removal);
+        assert!(!are_roster_changes_finished(&members, Some(1)));
+        members[0].take_roster_changes();
+        assert!(!are_roster_changes_finished(&members, Some(1)));
+        (members[0].has_open_roster_change, members[0].epoch) = (false, Some(2));
+        assert!(!are_roster_changes_finished(&members, Some(2)));
+        members[1].epoch = Some(2);
+        assert!(are_roster_changes_finished(&members, Some(2)));
     }
 }
