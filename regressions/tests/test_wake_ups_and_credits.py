@@ -197,3 +197,21 @@ def test_restored_device_wakes_a_peer_whose_ticket_was_revoked(
     backup.run_command("send", "--timeout=120s", data=b"note")
     with Session(backup):
         assert wait_until(lambda: path in service.paths, timeout_s)
+
+
+@pytest.mark.known_issue("20.207")
+def test_restored_device_wakes_a_peer_that_registered_after_the_backup(
+    root, has_trigger, timeout_s
+):
+    cluster, service = start_cluster_with_notifier(root)
+    laptop, phone = create_group(cluster, "laptop phone")
+    backup = laptop.copy_directory("backup")
+    register_phone(service, laptop, phone)
+    if not has_trigger:
+        backup = laptop.copy_directory("later-backup")
+    sync_devices([phone, laptop], 2)
+    require(not service.paths, "the phone has had a push before the restore")
+
+    backup.run_command("send", "--timeout=120s", data=b"note")
+    with Session(backup):
+        assert wait_until(lambda: service.paths, timeout_s)

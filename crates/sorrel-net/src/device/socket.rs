@@ -466,6 +466,26 @@ mod tests {
         stream.flush().await.unwrap();
     }
 
+    /// `queue_message` calls `start_send` without `poll_ready`, which `Sink` does not allow in general.
+    #[tokio::test]
+    async fn queues_messages_beyond_the_flush_threshold_of_the_library() {
+        let (mut client, mut server) = connect_sockets().await;
+        let messages = Vec::from_iter((0..=255).map(|byte| Bytes::from(vec![byte; 64 << 10])));
+        for message in &messages {
+            client.queue_message(message.clone()).unwrap();
+        }
+        let receive_messages = async {
+            for expected in &messages {
+                let mut message = Bytes::new();
+                while message.is_empty() {
+                    message = server.receive_message().await.unwrap();
+                }
+                assert_eq!(&message, expected);
+            }
+        };
+        tokio::join!(client.flush(), receive_messages).0.unwrap();
+    }
+
     #[tokio::test]
     async fn reports_pings_and_ends_a_message_of_endless_empty_fragments() {
         let (mut client, mut server) = connect_sockets().await;

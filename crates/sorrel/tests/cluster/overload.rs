@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use sorrel::cluster::{ClusterOptions, LocalCluster};
 use sorrel_net::device::GatewayConnector;
-use sorrel_wire::frame::{DownstreamBody, Tag, UpstreamFrame};
+use sorrel_wire::frame::{DownstreamBody, Failure, Tag, UpstreamFrame};
 use sorrel_wire::mailbox::{MAX_BATCH_IDS, WriteResponse};
 use sorrel_wire::{ReadKey, ReleaseKey};
 use tokio::task::JoinSet;
@@ -62,14 +63,19 @@ async fn confirms_short_writes_beside_greedy_connections_to_a_hot_mailbox() {
     let mailbox = Mailbox::new(ReadKey(rng.random()), &relay_key, &mut rng);
     let mut append_cell = async |tag| {
         let (frame, nonce) = mailbox.seal_append(Tag(tag), generate_cells(1, &mut rng), &mut rng);
-        send_frames(&mut socket, [frame]);
-        let body = with_timeout(receive_frames(&mut socket))
-            .await
-            .remove(0)
-            .body;
-        let DownstreamBody::Response(sealed) = body else {
-            panic!("expected a response, got {body:?}");
-        };
+        // Nodes that get no CPU time fail a write after 2 s, and a device then repeats it.
+        let sealed = with_timeout(async {
+            loop {
+                send_frames(&mut socket, [frame.clone()]);
+                match receive_frames(&mut socket).await.remove(0).body {
+                    DownstreamBody::Response(sealed) => break sealed,
+                    DownstreamBody::Failure(Failure::Unavailable | Failure::Overloaded { .. }) => {}
+                    body => panic!("expected a response, got {body:?}"),
+                }
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        })
+        .await;
         let response = mailbox.open_response(nonce, sealed);
         assert!(matches!(response, WriteResponse::Confirmed { .. }));
     };
