@@ -7,7 +7,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use sorrel_control::planner::{Planner, Survey, plan_surveyed_moves};
-use sorrel_relay::map::{ClusterMap, MapChange, MovePhase, NodeState, ShardEntry};
+use sorrel_relay::map::{ClusterMap, Incarnation, MapChange, MovePhase, NodeState, ShardEntry};
 use sorrel_relay::message::SpaceLevel;
 use sorrel_relay::{ClusterConfig, ControlConfig, MemberConfig, NodeStatus, StatusDetails};
 use sorrel_store::ShardId;
@@ -429,4 +429,28 @@ fn counts_a_node_as_dead_only_after_the_shortest_measured_silence() {
         survey.list_dead_nodes(&model.map, REPLACE_TIMEOUT),
         [NodeId(4)].into()
     );
+}
+
+#[test]
+fn replacements_of_lost_nodes_start_in_different_shards() {
+    let mut model = Model::new(3, 1, 64, 50);
+    for node_id in [NodeId(0), NodeId(1)] {
+        model.start_fault(node_id, Fault::Stopped);
+        let incarnation = Incarnation::LOST;
+        let change = MapChange::SetIncarnation {
+            node_id,
+            incarnation,
+        };
+        model.map.apply_change(&change).unwrap();
+    }
+
+    let added_ids = [(); 2].map(|()| {
+        let node_id = model.add_node(1);
+        model.run_round();
+        node_id
+    });
+
+    let shards = added_ids.map(|id| BTreeSet::from_iter(model.list_stored_shards(id).into_keys()));
+    assert_eq!(shards.each_ref().map(BTreeSet::len), [2, 2]);
+    assert!(shards[0].is_disjoint(&shards[1]), "{shards:?}");
 }

@@ -101,7 +101,15 @@ impl Round<'_> {
         });
         moves.sort_by_key(|planned| {
             let is_repair = self.is_repair(planned.shard, planned.from);
-            (!is_repair, self.liveness.is_working(planned.from))
+            // One join may restore the shard's majority, after which the next need not wait for offers.
+            let mut joiner_ids = self.map.get_shard(planned.shard).joining.iter();
+            let is_recovering =
+                self.map.is_lost(planned.from) && joiner_ids.any(|id| !self.map.is_lost(*id));
+            (
+                !is_repair,
+                self.liveness.is_working(planned.from),
+                is_recovering,
+            )
         });
         let max_move_count = (self.map.get_layout().get_shard_count()).div_ceil(SHARDS_PER_MOVE);
         let max_incoming_count = self.config.max_moves_per_node.get();
