@@ -18,7 +18,7 @@ A predecessor whose number a loss report covers blocks nothing, unless it is sto
 
 ## Cost
 
-A predecessor on another branch with such a number may arrive after its successor. It is then marked as recovered.
+A predecessor on another branch with such a number could arrive after its successor, so [20.150](bug-20.150-copy-overtakes-its-predecessor.md) has replaced this rule with a skip.
 
 ## Test
 

@@ -507,3 +507,32 @@ fn two_copies_send_an_inherited_outbox_that_exceeds_the_quota_of_a_dormant_devic
         }
     }
 }
+
+#[test]
+fn keeps_the_order_across_ids_if_a_loss_report_has_the_number_of_the_predecessor() {
+    // The order of the two IDs, and of their cells, depends on the seed.
+    for seed in 0..8 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [phone, tablet] = simulation.create_group();
+        let backup = simulation.take_closed_backup(phone);
+        send_until_sent(&mut simulation, phone, 3);
+        simulation.run_until_converged();
+        simulation.force_removal(phone, tablet);
+        let desktop = simulation.add_device(phone);
+        simulation.run_sessions(DAY, 2);
+        for device in [phone, desktop] {
+            assert_eq!(simulation.try_prune(device).unwrap(), 3);
+        }
+        let laptop = simulation.add_device(phone);
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, Presence::Asleep);
+        simulation.destroy(phone);
+
+        let restored = simulation.restore_backup(&backup);
+        let mut blobs = send_until_sent(&mut simulation, restored, 1);
+        blobs.extend(send_until_sent(&mut simulation, restored, 1));
+        simulation.set_presence(laptop, Presence::Online);
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.list_inbox(laptop), blobs, "seed={seed}");
+    }
+}

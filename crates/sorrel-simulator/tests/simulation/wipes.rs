@@ -648,16 +648,12 @@ fn backup_that_waits_for_a_dormant_holder_is_not_polled_continuously() {
     simulation
         .request_addition(phone, &link_code, true)
         .unwrap();
+    simulation.run_for(MINUTE);
     send_until_sent(&mut simulation, phone, 2);
     simulation.run_until_converged();
     simulation.destroy(laptop);
     simulation.set_presence(tablet, Presence::Asleep);
-    // It has the acknowledgments of the laptop, and has never had a status from it.
-    let desktop = simulation.add_dormant_device(phone);
-    simulation.set_presence(desktop, Presence::Online);
-    simulation.run_for(MINUTE);
-    simulation.try_prune(desktop).unwrap();
-    simulation.set_presence(phone, Presence::Asleep);
+    assert_eq!(simulation.try_prune(phone).unwrap(), 2);
     simulation.wipe_relay();
 
     simulation.restore_backup(&backup);

@@ -54,9 +54,7 @@ impl History {
     ) -> StorageResult<BTreeSet<DeviceId>> {
         let mut authors = BTreeSet::new();
         for (&id, &predecessor) in self.predecessors.iter() {
-            if self.is_orphan(id, database)?
-                && !self.is_in_lost_range(predecessor, database)?
-                && self.locate_record(predecessor, database)?.is_none()
+            if self.is_orphan(id, database)? && self.locate_record(predecessor, database)?.is_none()
             {
                 authors.insert(id.author);
             }
@@ -114,9 +112,6 @@ impl History {
         let Some(&predecessor) = self.predecessors.get(&id) else {
             return Ok(false);
         };
-        if self.is_in_lost_range(predecessor, database)? {
-            return Ok(false);
-        }
         Ok((self.record_claim(predecessor, id.author, false, database)?).is_none())
     }
 
@@ -147,14 +142,6 @@ impl History {
             }
         }
         Ok(false)
-    }
-
-    /// Returns whether a loss report covers the number of `id`, which is not stored as an orphan.
-    /// `locate_record` finds only the last record of such a range.
-    fn is_in_lost_range(&self, id: RecordId, database: &mut Database) -> StorageResult<bool> {
-        let stream = self.get_stream(id.author);
-        let is_reported = stream.is_some_and(|stream| stream.is_reported_lost(id.position.seq));
-        Ok(is_reported && !self.is_orphan(id, database)?)
     }
 
     fn is_orphan(&self, id: RecordId, database: &mut Database) -> StorageResult<bool> {
