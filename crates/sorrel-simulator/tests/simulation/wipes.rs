@@ -644,16 +644,21 @@ fn backup_that_waits_for_a_dormant_holder_is_not_polled_continuously() {
     let mut simulation = Simulation::from_seed(20);
     let [phone, tablet] = simulation.create_group();
     let (laptop, link_code) = simulation.link_device();
-    let backup = simulation.take_closed_backup(laptop);
     simulation
         .request_addition(phone, &link_code, true)
         .unwrap();
     simulation.run_for(MINUTE);
+    let backup = simulation.take_closed_backup(laptop);
     send_until_sent(&mut simulation, phone, 2);
     simulation.run_until_converged();
     simulation.destroy(laptop);
     simulation.set_presence(tablet, Presence::Asleep);
-    assert_eq!(simulation.try_prune(phone).unwrap(), 2);
+    // It has the acknowledgments of the laptop, and has never had a status from it.
+    let desktop = simulation.add_dormant_device(phone);
+    simulation.set_presence(desktop, Presence::Online);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(phone, Presence::Asleep);
+    assert_eq!(simulation.try_prune(desktop).unwrap(), 2);
     simulation.wipe_relay();
 
     simulation.restore_backup(&backup);
