@@ -233,3 +233,24 @@ def test_history_above_the_quota_blocks_no_send_to_a_new_device(
     session, _ = Session(laptop), Session(phone)
     assert session.wait_for_event("blob", timeout_s, seq=len(blobs) + 2)
     assert session.list_blobs() == [*blobs, b"after the addition", b"after the answer"]
+
+
+def test_partial_blob_of_an_offline_member_does_not_block_a_mailbox(root, has_trigger, timeout_s):
+    cluster = Cluster(root, options=["--mailbox-quota", "512KiB"]).start_all()
+    phone, tablet, desktop, laptop = create_group(cluster, "phone tablet desktop laptop")
+    if has_trigger:
+        desktop_session = Session(desktop)
+        desktop_session.send_blob(os.urandom(MIB))
+        require_condition(
+            lambda: len({e["recipient"] for e in desktop_session.list_events("refused")}) == 3,
+            "the relay has not refused every copy",
+        )
+        desktop_session.kill_process()
+    session, _ = Session(phone), Session(tablet)
+    blobs = [os.urandom(20_000) for _ in range(3)]
+
+    keys = [session.send_blob(blob) for blob in blobs]
+
+    assert session.wait_for_event("sent", timeout_s, key=keys[-1])
+    laptop_session = Session(laptop)
+    assert wait_until(lambda: laptop_session.list_blobs() == blobs, timeout_s)

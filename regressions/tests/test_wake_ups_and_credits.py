@@ -77,7 +77,6 @@ def test_refusal_above_the_watermark_wakes_the_recipient(root, has_trigger, time
     assert wait_until(sync_after_push, timeout_s)
 
 
-@pytest.mark.known_issue("17.3")
 def test_idle_processes_of_a_directory_use_no_credit(root, has_trigger, timeout_s):
     cluster = Cluster(root)
     option = CreditBackend(cluster, token_count=8).build_option()

@@ -141,9 +141,10 @@ impl Components {
         components.reload(context)?;
         components.changes.record_inherited();
         components.handover.calls.record_inherited();
-        // The process that was uploading a status has probably ended.
+        // The process that was uploading a status or a copy has probably ended.
         for peer_id in components.liveness.iterate_peer_ids() {
             context.timers.expire_if_set(Timer::StatusUpload(peer_id));
+            context.timers.expire_if_set(Timer::UploadLease(peer_id));
         }
         Ok(components)
     }

@@ -174,6 +174,12 @@ impl<'a> Holders<'a> {
 
     /// Lists the blobs of the branch `id` that the member `device_id` has neither lost nor pruned.
     pub fn list_held(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
+        let seqs = self.list_possibly_held(history, id, device_id);
+        self.omit_possible_skips(seqs, id.author, device_id)
+    }
+
+    /// Like [`Self::list_held`], and with the blobs that `device_id` may have skipped.
+    fn list_possibly_held(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
         let pruned_seq = history.get_pruned_seq(id.author, device_id);
         self.list_acknowledged(history, (id, device_id), pruned_seq, |branch| {
             branch.pruned_seq
@@ -222,7 +228,7 @@ impl<'a> Holders<'a> {
             let (mut safe, mut unconfirmed) = (Seqs::new(), Seqs::new());
             for &holder_id in &holder_ids {
                 if !is_counted(holder_id) {
-                    unconfirmed.extend(self.list_held(history, id, holder_id));
+                    unconfirmed.extend(self.list_possibly_held(history, id, holder_id));
                 } else if successor_id.is_none_or(|successor_id| successor_id == holder_id) {
                     safe.extend(self.list_surely_received(history, id, holder_id));
                 }
@@ -262,7 +268,7 @@ impl<'a> Holders<'a> {
         let is_counted = |id| !self.may_be_handing_over(id);
         let mut blob_count = 0;
         for (id, branch) in history.iterate_branches() {
-            let mut possessed = self.list_held(history, id, target_id);
+            let mut possessed = self.list_possibly_held(history, id, target_id);
             // It may have fetched blobs since its last report.
             if self.members[&target_id].reported_epoch.is_some() {
                 let pruned_seq = history.get_pruned_seq(id.author, target_id);
@@ -323,7 +329,8 @@ impl<'a> Holders<'a> {
         seq: u64,
         device_id: DeviceId,
     ) -> bool {
-        self.is_silent_since_join(device_id) || self.holds_blob(history, id, seq, device_id)
+        self.is_silent_since_join(device_id)
+            || (self.list_possibly_held(history, id, device_id)).contains(&(seq - 1))
     }
 
     /// Returns whether `device_id` was a member before this device joined, and has sent it no full status.
@@ -333,7 +340,7 @@ impl<'a> Holders<'a> {
     }
 
     /// Returns the record of `author` above which an acknowledgment of `device_id` may hide a skip.
-    fn get_max_received_seq(&self, author: DeviceId, device_id: DeviceId) -> u64 {
+    pub fn get_max_received_seq(&self, author: DeviceId, device_id: DeviceId) -> u64 {
         let seqs = self.members[&device_id]
             .initial_seqs
             .filter(|_| author != device_id);
@@ -341,12 +348,16 @@ impl<'a> Holders<'a> {
     }
 
     /// Lists the blobs that the member `device_id` holds or has pruned, as far as its losses are known.
-    fn list_received(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
+    pub fn list_received(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
         let holdings = self.members[&device_id].holdings;
         let lost_seq = holdings.map_or(0, |holdings| holdings.get_lost_seq(id.author));
-        let mut seqs =
+        let seqs =
             self.list_acknowledged(history, (id, device_id), lost_seq, |branch| branch.lost_seq);
-        let max_seq = self.get_max_received_seq(id.author, device_id);
+        self.omit_possible_skips(seqs, id.author, device_id)
+    }
+
+    fn omit_possible_skips(&self, mut seqs: Seqs, author: DeviceId, device_id: DeviceId) -> Seqs {
+        let max_seq = self.get_max_received_seq(author, device_id);
         subtract(&mut seqs, build_seqs(max_seq..u64::MAX));
         seqs
     }
@@ -398,7 +409,7 @@ impl<'a> Holders<'a> {
             let shared_seq = match branch.index {
                 None => 0,
                 Some(index) if history.has_copy(id.author, self.roster) => {
-                    history.get_stream_of(id).find_shared_seq(index, id.index)
+                    history.get_stream_of(id).find_ancestor_seq(index, id.index)
                 }
                 // Without a fork, a sequence number names one record on both sides of a loss.
                 Some(_) => u64::MAX,

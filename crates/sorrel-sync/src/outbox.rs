@@ -3,6 +3,7 @@
 //! The outbox is the own stream itself, and those of earlier identities. For each recipient, one
 //! sequence number says how far its copies are confirmed, and a refusal for one holds up no other.
 
+mod leases;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use sorrel_wire::mailbox::RefusalReason;
 
+use self::leases::UploadLeases;
 use self::uploads::PeerUpload;
 
 pub(crate) use self::uploads::{OutboxInputs, derive_original_keys};
@@ -44,6 +46,7 @@ pub(crate) struct Outbox {
     rewound_seqs: Cached<BTreeMap<DeviceId, Vec<u64>>>,
     history_seqs: Cached<BTreeMap<DeviceId, HistorySeqs>>,
     uploads: BTreeMap<DeviceId, PeerUpload>,
+    leases: UploadLeases,
 
     /// In a group of one: the token that makes these heads `sent`.
     sole_ticket: Option<(Ticket, Vec<u64>)>,
@@ -169,11 +172,6 @@ impl Outbox {
     /// Returns the last refusal of a copy for `peer_id`, in any process.
     pub fn get_stored_refusal(&self, peer_id: DeviceId) -> Option<RefusalReason> {
         self.stored.refusals.get(&peer_id).copied()
-    }
-
-    /// Returns the blob whose upload to `peer_id` is under way, and its confirmed cells.
-    pub fn get_partial_upload(&self, peer_id: DeviceId) -> Option<(BlobId, usize)> {
-        self.stored.partial_uploads.get(&peer_id).copied()
     }
 
     /// Returns whether `peer_id` lacks history that its mailbox had no room for.

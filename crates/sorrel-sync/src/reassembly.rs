@@ -22,7 +22,7 @@ pub(crate) use self::{
     cleanup::MAX_CELLS_PER_SENDER, completed::MessageDigest, head_requests::HeadRequest,
 };
 use crate::context::Context;
-use crate::database::{Cached, Database, Direction, Key, Singleton, Table};
+use crate::database::{Cached, Database, Direction, Key, PagedScan, Singleton, Table};
 use crate::envelope::{FRAGMENT_BYTES, Fragment, MessageKind};
 use crate::identity::DeviceId;
 use crate::outgoing::MAX_PRIORITY_CELLS;
@@ -94,6 +94,20 @@ pub(crate) struct Partial {
 struct MessageBuffer {
     content: Vec<u8>,
     fragment_lengths: Vec<usize>,
+}
+
+/// Returns whether a part of a transfer from `sender` is stored.
+pub(crate) fn has_partial_transfer(
+    sender: DeviceId,
+    database: &mut Database,
+) -> StorageResult<bool> {
+    let mut scan = PagedScan::<Partial>::with_prefix(Key::new(Table::Partial).with_device(sender));
+    while let Some((_, partial)) = scan.read_next(database)? {
+        if partial.id.kind == MessageKind::Transfer {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 pub(crate) fn insert_fragment(groups: &mut FragmentGroups, sender: DeviceId, fragment: Fragment) {

@@ -24,6 +24,7 @@ use crate::holders::Holders;
 use crate::identity::DeviceId;
 use crate::liveness::Liveness;
 use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
+use crate::reassembly::has_partial_transfer;
 use crate::record::RecordId;
 use crate::recovery::Recovery;
 use crate::roster::Roster;
@@ -426,9 +427,14 @@ impl Repair {
             self.get_request(peer_id)
                 .is_some_and(|request| request.ranges == ranges)
         };
-        let mut candidates = Vec::from_iter(inputs.group.iterate_peer_ids().filter(|&peer_id| {
-            self.may_hold(peer_id, &ranges) && !(is_repeat(peer_id) && self.awaits_answer(peer_id))
-        }));
+        let mut candidates = Vec::new();
+        for peer_id in inputs.group.iterate_peer_ids() {
+            if self.may_hold(peer_id, &ranges)
+                && !self.should_keep_request(peer_id, &ranges, &mut context.database)?
+            {
+                candidates.push(peer_id);
+            }
+        }
         candidates.sort_by_cached_key(|&peer_id| {
             let is_last_source = answer.is_some_and(|(source_id, _)| source_id == peer_id);
             let mut streams = ranges
@@ -487,6 +493,28 @@ impl Repair {
         Ok(())
     }
 
+    /// Returns whether `peer_id` has an open request for `ranges`, or is uploading an answer for some of
+    /// them. A new request would restart that upload.
+    fn should_keep_request(
+        &self,
+        peer_id: DeviceId,
+        ranges: &[RecordRange],
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        let Some(request) = (self.get_request(peer_id)).filter(|_| self.awaits_answer(peer_id))
+        else {
+            return Ok(false);
+        };
+        let overlaps_gap = |requested: &RecordRange| {
+            ranges.iter().any(|gap| {
+                gap.author == requested.author
+                    && gap.after_seq.max(requested.after_seq) < gap.last.seq.min(requested.last.seq)
+            })
+        };
+        Ok(request.ranges == ranges
+            || request.ranges.iter().any(overlaps_gap) && has_partial_transfer(peer_id, database)?)
+    }
+
     fn send_request(
         &mut self,
         peer_id: DeviceId,
@@ -504,10 +532,17 @@ impl Repair {
         exchange.announce(peer_id, &mut context.timers);
     }
 
-    /// `peer_id` is supplying records, which the others would only duplicate.
+    /// `peer_id` is supplying records, which the others would only duplicate. A request for a record that
+    /// `peer_id` lacks stays.
     fn withdraw_other_requests(&mut self, peer_id: DeviceId, context: &mut Context) {
-        for (&other_id, other) in &mut self.stored.peers {
-            if other_id != peer_id && !other.is_answered && other.request.take().is_some() {
+        for other_id in Vec::from_iter(self.stored.peers.keys().copied()) {
+            let mut ranges =
+                (self.get_request(other_id).into_iter()).flat_map(|request| &request.ranges);
+            if other_id != peer_id
+                && self.awaits_answer(other_id)
+                && !ranges.any(|range| self.has_answered_lacked(peer_id, range.get_last_id()))
+            {
+                self.stored.peers.entry(other_id).or_default().request = None;
                 context
                     .timers
                     .start(Timer::Status(other_id), Duration::ZERO);

@@ -57,6 +57,8 @@ pub(crate) enum Timer {
     ResidueCheck(DeviceId),
     /// Records that a request or a first push is late.
     SlowLink,
+    /// Lets another process upload the copies for that peer. It is stored.
+    UploadLease(DeviceId),
 }
 
 #[derive(Default)]
@@ -184,6 +186,7 @@ impl Timer {
             | Self::Probe(peer_id)
             | Self::Release(peer_id)
             | Self::ResidueCheck(peer_id)
+            | Self::UploadLease(peer_id)
             | Self::KeyErasure(peer_id) => Some(peer_id),
             _ => None,
         }

@@ -51,6 +51,9 @@ pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Time for another process on the same storage to have further cells of a copy confirmed.
+pub(crate) const UPLOAD_LEASE_DURATION: Duration = Duration::from_secs(5);
+
 /// Between two reads of the join requests by an imported device that stays connected.
 pub(crate) const JOIN_REQUEST_BACKOFF: BackoffLimits = BackoffLimits {
     first: Duration::from_secs(2),

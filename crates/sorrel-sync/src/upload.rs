@@ -44,7 +44,7 @@ pub(crate) struct Upload<Label> {
     should_probe: bool,
     /// See [`UploadProgress::has_probed`].
     has_probed: bool,
-    /// Messages are due, and wait for memory.
+    /// Messages are due, and wait for memory or for another process.
     pub is_unloaded: bool,
     /// The progress has changed since [`Self::take_progress`].
     has_new_progress: bool,

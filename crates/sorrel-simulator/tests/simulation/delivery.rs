@@ -231,3 +231,51 @@ fn backs_off_while_the_relay_is_down_or_overloaded() {
         simulation.run_until_converged();
     }
 }
+
+#[test]
+fn uploads_each_copy_from_one_of_several_processes() {
+    let mut simulation = Simulation::from_seed(1);
+    let [sender, recipient] = simulation.create_group();
+    simulation.set_process_count(sender, 3);
+    simulation.run_for(MINUTE);
+    let start_bytes = simulation.get_device_traffic(sender).uploaded_bytes;
+
+    for _ in 0..5 {
+        let blobs = simulation.send_blobs(sender, 2, 500_000);
+        wait_until_sent(&mut simulation, blobs[1]);
+    }
+    simulation.run_until_converged();
+
+    assert_eq!(simulation.list_inbox(recipient).len(), 10);
+    let uploaded_bytes = simulation.get_device_traffic(sender).uploaded_bytes - start_bytes;
+    assert!(
+        uploaded_bytes < 6_000_000,
+        "uploaded_bytes={uploaded_bytes}"
+    );
+}
+
+/// No process starts after the kill, so only the expiry of the lease can resume the upload.
+#[test]
+fn continues_the_upload_of_a_killed_process() {
+    // `seed` decides which process sends.
+    for seed in 0..8 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [sender, recipient] = simulation.create_group();
+        simulation.set_process_count(sender, 2);
+        simulation.run_for(MINUTE);
+        simulation.set_presence(recipient, Presence::Asleep);
+        let blob = simulation.send_blobs(sender, 1, 4_000_000)[0];
+        simulation.run_for(SECOND / 10);
+        assert_eq!(simulation.get_blob_state(blob), BlobState::Queued);
+
+        simulation.set_process_count(sender, 1);
+        simulation.request_sync(sender);
+        simulation.run_for(7 * SECOND);
+
+        assert_eq!(
+            simulation.get_blob_state(blob),
+            BlobState::Sent,
+            "seed={seed}"
+        );
+    }
+}

@@ -1,7 +1,8 @@
 //! Incomplete messages: their acked fragments are kept while they are needed, and no longer.
 
 use sorrel_simulator::device::{
-    DeviceHandle, FaultRates, MINUTE, Presence, RelayLimits, SECOND, Simulation,
+    DeviceHandle, FaultRates, LOW_MEMORY_BLOB_BYTES, MINUTE, Presence, ProcessKind, RelayLimits,
+    SECOND, Simulation,
 };
 
 use crate::{
@@ -217,4 +218,52 @@ fn interrupt_upload() -> (Simulation, [DeviceHandle; 2]) {
     simulation.set_presence(recipient, Presence::Online);
     wait_until_synced(&mut simulation, recipient);
     (simulation, [sender, recipient])
+}
+
+#[test]
+fn keeps_fragments_if_an_interim_status_follows_a_lost_head_request() {
+    let mut simulation = build_simulation_with_quota(8, 20);
+    let devices @ [sender, other_sender, recipient] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&devices, Presence::Asleep);
+    let run_session = |simulation: &mut Simulation, devices: &[DeviceHandle]| {
+        simulation.set_presences(devices, Presence::Online);
+        simulation.run_for(MINUTE);
+        simulation.set_presences(devices, Presence::Asleep);
+    };
+    simulation.set_presence(sender, Presence::Online);
+    let photo = simulation.send_blobs(sender, 1, 2 * PHOTO_BYTES)[0];
+    run_session(&mut simulation, &[sender]);
+    // The first fragments are late, so the recipient sends a head request. That is lost.
+    let late_cells = simulation.copy_cells(recipient);
+    simulation.delete_cells(recipient, simulation.get_epoch(recipient).unwrap());
+    run_session(&mut simulation, &[sender]);
+    simulation.drop_updates(recipient, sender);
+    run_session(&mut simulation, &[recipient]);
+    simulation.restart_processes(recipient, &[ProcessKind::LowMemory]);
+    simulation.set_presence(other_sender, Presence::Online);
+    simulation.send_blobs(other_sender, 1, 2 * LOW_MEMORY_BLOB_BYTES);
+    simulation.set_relay_limits(RelayLimits::default());
+    run_session(&mut simulation, &[other_sender]);
+    simulation.cancel_update_faults();
+    simulation.set_presence(recipient, Presence::Online);
+    simulation.send_blobs(recipient, 1, NOTE_BYTES);
+    run_session(&mut simulation, &[recipient]);
+    simulation.set_relay_limits(RelayLimits {
+        mailbox_quota_cells: 0,
+        ..RelayLimits::default()
+    });
+    // The sender sees the interim status, and its next one does not name the photo.
+    run_session(&mut simulation, &[sender]);
+    simulation.restart_processes(recipient, &[ProcessKind::App]);
+    run_session(&mut simulation, &[recipient]);
+
+    simulation.set_relay_limits(RelayLimits::default());
+    simulation.restore_cells(recipient, &late_cells);
+    simulation.set_presence(sender, Presence::Online);
+    wait_until_sent(&mut simulation, photo);
+    simulation.destroy(sender);
+    run_session(&mut simulation, &[recipient]);
+
+    assert!(simulation.list_inbox(recipient).contains(&photo));
 }

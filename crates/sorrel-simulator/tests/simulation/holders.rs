@@ -435,3 +435,54 @@ fn serves_a_long_range_of_recovered_blobs() {
 
     assert_eq!(simulation.list_inbox(desktop), blobs);
 }
+
+#[test]
+fn counts_the_supplier_of_recovered_blobs_that_has_lost_a_later_blob() {
+    let (mut simulation, [phone, tablet], blobs) = create_group_with_blobs();
+    simulation.set_presence(tablet, Presence::Asleep);
+    send_until_sent(&mut simulation, phone, 1);
+    let backup = simulation.take_backup(phone);
+    assert_eq!(simulation.prune(phone), BLOB_COUNT as u64);
+    simulation.force_removal(phone, tablet);
+    let laptop = simulation.add_device(phone);
+    let later_blobs = send_until_sent(&mut simulation, phone, 1);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.prune(laptop), 2);
+    simulation.destroy(phone);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    simulation.force_removal(restored, phone);
+    simulation.run_for(MINUTE);
+    assert!(simulation.list_inbox(laptop).ends_with(&blobs));
+    assert_eq!(simulation.list_lost_blobs(restored), later_blobs);
+
+    assert_eq!(simulation.get_status(laptop).exclusive_count, 0);
+    assert_eq!(simulation.prune(laptop), BLOB_COUNT as u64);
+}
+
+/// A client's `handover` times out unless `repair_steps` increases.
+#[test]
+fn counts_the_progress_of_a_successor_that_also_receives_later_blobs() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, laptop, successor] = simulation.create_group();
+    // The successor's backlog is in the outbox of the phone, whose uploads are slow.
+    let link = LinkProperties {
+        bits_per_second: 200_000,
+        ..LinkProperties::default()
+    };
+    simulation.set_link(phone, link);
+    simulation.run_for(MINUTE);
+    let blobs = simulation.send_blobs(phone, 40, 100_000);
+    simulation.start_handover(phone, Some(simulation.get_device_id(successor)));
+
+    for minute in 0..4 {
+        let step_count = simulation.get_counters(phone).repair_steps;
+        for _ in 0..30 {
+            simulation.send_blobs(laptop, 1, crate::SMALL_BLOB_BYTES);
+            simulation.run_for(2 * SECOND);
+        }
+        assert!(!simulation.list_inbox(successor).contains(&blobs[39]));
+        let has_advanced = simulation.get_counters(phone).repair_steps > step_count;
+        assert!(has_advanced, "minute={minute}");
+    }
+}

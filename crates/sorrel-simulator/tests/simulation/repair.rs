@@ -299,3 +299,57 @@ fn new_device_learns_the_head_from_an_adder_with_many_gaps() {
     assert!(missing_count > 400);
     assert!(simulation.get_status(added).missing_count >= missing_count);
 }
+
+/// Each turn transfers one mailbox of the large blob, and reveals another gap.
+#[test]
+fn completes_a_large_answer_while_later_blobs_are_evicted() {
+    let mut simulation = build_simulation_with_quota(1, 400);
+    let [author, holder] = simulation.create_group();
+    let large_blob = simulation.send_blobs(holder, 1, 1_000_000)[0];
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 1);
+    simulation.set_presence(holder, Presence::Asleep);
+    let requester = simulation.add_dormant_device(author);
+    simulation.set_presence(holder, Presence::Online);
+
+    for _ in 0..10 {
+        simulation.send_blobs(author, 350, SMALL_BLOB_BYTES);
+        simulation.run_for(5 * MINUTE);
+        simulation.set_presences(&[author, holder], Presence::Asleep);
+        simulation.set_presence(requester, Presence::Online);
+        simulation.run_for(MINUTE);
+        simulation.set_presence(requester, Presence::Asleep);
+        simulation.set_presences(&[author, holder], Presence::Online);
+    }
+
+    assert!(simulation.list_inbox(requester).contains(&large_blob));
+}
+
+/// The holder needs over 5 minutes for the large blob. Each sync of the requester finds newly evicted blobs.
+#[test]
+fn completes_a_slow_answer_while_later_blobs_are_evicted() {
+    let mut simulation = build_simulation_with_quota(1, 4000);
+    let [author, holder, second_holder] = simulation.create_group();
+    let large_blob = simulation.send_blobs(author, 1, 4_000_000)[0];
+    simulation.run_until_converged();
+    simulation.run_sessions(DAY, 2);
+    for device in [author, second_holder] {
+        assert_eq!(simulation.prune(device), 1);
+    }
+    let link = LinkProperties {
+        bits_per_second: 100_000,
+        ..LinkProperties::default()
+    };
+    simulation.set_link(holder, link);
+    let requester = simulation.add_dormant_device(author);
+
+    for _ in 0..20 {
+        simulation.send_blobs(author, 3, 1_000_000);
+        simulation.run_for(2 * MINUTE);
+        simulation.set_presence(requester, Presence::Online);
+        simulation.run_for(SECOND);
+        simulation.set_presence(requester, Presence::Asleep);
+    }
+
+    assert!(simulation.list_inbox(requester).contains(&large_blob));
+}

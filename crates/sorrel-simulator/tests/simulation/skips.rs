@@ -223,3 +223,35 @@ fn keeps_the_order_if_a_stalled_connection_delays_an_online_holder() {
         [history, later_blobs].concat()
     );
 }
+
+#[test]
+fn counts_no_member_as_a_holder_of_history_that_it_may_have_skipped() {
+    let (mut simulation, [author, holder, first], history) = create_pruned_history(8);
+    let new_devices = [first, simulation.add_dormant_device(author)];
+    // Their full statuses to `holder` precede the skip, and the later ones are lost.
+    simulation.set_presences(&new_devices, Presence::Online);
+    simulation.run_for(MINUTE);
+    for new_device in new_devices {
+        simulation.drop_updates(new_device, holder);
+    }
+    let later_blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(first), later_blobs);
+    simulation.set_presences(&new_devices, Presence::Asleep);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_sessions(DAY, 2);
+
+    let change_id = simulation.request_departure(holder, false).unwrap();
+
+    assert_eq!(
+        simulation.wait_for_change(holder, change_id),
+        Err(Rejection::ExclusiveBlobs { blob_count: 5 })
+    );
+    wake_and_converge(&mut simulation);
+    simulation.run_for(MINUTE);
+    assert_eq!(
+        simulation.list_inbox(first),
+        [later_blobs, history].concat()
+    );
+    assert_eq!(simulation.get_status(holder).exclusive_count, 0);
+}

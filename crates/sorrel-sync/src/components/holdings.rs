@@ -41,10 +41,9 @@ impl Components {
             (self.group.as_deref()).filter(|group| group.peers.contains_key(&peer_id))
             && context.handover.get_running_id().is_some()
         {
-            let count = self
-                .build_holders()
-                .count_unreceived(&self.history, peer_id);
-            let is_step = (self.handover).record_advance(peer_id, count, (group, &self.history));
+            let sources = (&self.roster, &self.holdings);
+            let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
+            let is_step = (self.handover).record_advance(peer_id, &holders, (group, &self.history));
             context.counters.repair_steps += u64::from(is_step);
         }
     }

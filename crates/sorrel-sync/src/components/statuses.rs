@@ -59,6 +59,7 @@ impl Components {
             if is_interim {
                 self.exchange
                     .record_interim_status(peer_id, &mut context.timers);
+                (self.reassembly.head_requests).record_interim_status(peer_id, group.epoch);
             }
         }
         Ok(())

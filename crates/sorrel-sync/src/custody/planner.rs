@@ -149,10 +149,14 @@ impl Planner<'_> {
 
     /// Returns the record at which a release of the copies of `owner_id` may end. It spares those
     /// through [`Self::find_unheld_seq`].
-    fn find_releasable_seq(&self, branch: &Branch, owner_id: DeviceId) -> u64 {
-        let keeper_ids = self.inputs.holders.iterate_keeper_ids(owner_id);
+    fn find_releasable_seq(&self, id: BranchId, owner_id: DeviceId) -> u64 {
+        let (holders, history) = (self.inputs.holders, self.inputs.history);
+        let keeper_ids = holders.iterate_keeper_ids(owner_id);
         let keeper_ids = keeper_ids.filter(|&id| self.is_holder_counted(id, owner_id));
-        let seqs = keeper_ids.map(|id| branch.get_watermarks(id).acknowledged);
+        let seqs = keeper_ids.map(|keeper_id| {
+            let acknowledged_seq = history.get_watermarks(id, keeper_id).acknowledged;
+            acknowledged_seq.min(holders.get_max_received_seq(id.author, keeper_id))
+        });
         seqs.max().unwrap_or(0)
     }
 
@@ -241,7 +245,7 @@ impl Planner<'_> {
             // A copy that is still to be uploaded would stay behind the released watermark.
             let uploaded_seq = stream.get_uploaded_seq(peer_id, history);
             let through_seq = self
-                .find_releasable_seq(branch, peer_id)
+                .find_releasable_seq(id, peer_id)
                 .min(uploaded_seq.max(stream.sent_seq));
             if self.start_release(peer, id, through_seq, None) {
                 self.context.timers.stop(timer);
@@ -321,7 +325,7 @@ impl Planner<'_> {
         };
         let mut peer_missing_shares: Option<LaggingPeer> = None;
         for peer in peers {
-            let releasable_seq = self.find_releasable_seq(branch, peer.device_id);
+            let releasable_seq = self.find_releasable_seq(id, peer.device_id);
             self.start_release(peer, id, releasable_seq.min(secrets_seq), None);
             let after_seq = secrets_seq.max(peer.after_seq);
             if releasable_seq > after_seq

@@ -290,8 +290,20 @@ impl Stream {
         highest_seq.map_or(0, |seq| seq.saturating_sub(stored_count).max(1))
     }
 
+    /// Like [`Self::find_shared_seq`], but the path of branch `index` continues below each loss whose
+    /// last record has been recovered.
+    pub fn find_ancestor_seq(&self, index: usize, other_index: usize) -> u64 {
+        let indexes = std::iter::successors(Some(index), |&index| {
+            let base = self.branches[self.find_owner(index, 0)].base;
+            let mut branches = self.branches.iter();
+            branches.position(|branch| branch.head == base && branch.base.seq < base.seq)
+        });
+        let seqs = indexes.map(|index| self.find_shared_seq(index, other_index));
+        seqs.max().unwrap_or(0)
+    }
+
     /// Returns the last record that two branches are known to have in common.
-    pub fn find_shared_seq(&self, mut first: usize, mut second: usize) -> u64 {
+    fn find_shared_seq(&self, mut first: usize, mut second: usize) -> u64 {
         let mut seq = self.branches[first]
             .head
             .seq
@@ -376,6 +388,20 @@ mod tests {
         stream.raise_watermarks(1, PEER_ID, Watermarks::from_acknowledged(20));
 
         assert_eq!(stream.branches[0].get_watermarks(PEER_ID).acknowledged, 0);
+    }
+
+    #[test]
+    fn path_continues_below_a_loss_only_through_its_last_record() {
+        for (variant, expected_seq) in [(0, 2), (1, 0)] {
+            let mut stream = create_stream(1);
+            stream.skip_to(create_position(2, 0), None);
+            stream.append(1, create_position(2, 0), create_position(3, 0));
+            assert_eq!(stream.find_ancestor_seq(1, 0), 0);
+
+            stream.append(0, create_position(1, 0), create_position(2, variant));
+
+            assert_eq!(stream.find_ancestor_seq(1, 0), expected_seq);
+        }
     }
 
     #[test]

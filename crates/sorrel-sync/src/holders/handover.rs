@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::{HandoverCalls, Holders, Holdings};
+use super::{HandoverCalls, Holders, Holdings, count_stored_outside};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::group::Group;
@@ -43,6 +43,8 @@ pub(crate) struct HandoverPolls {
     /// The epoch and the own ID that `polls` belong to.
     subject: Option<(u64, DeviceId)>,
     polls: BTreeMap<DeviceId, Poll>,
+    /// The head of each branch when `polls` began.
+    first_head_seqs: BTreeMap<BranchId, u64>,
     barrier: Barrier,
     pub calls: HandoverCalls,
 }
@@ -64,8 +66,6 @@ struct Poll {
     first_counter: u64,
     /// The first such status in the current epoch.
     current_counter: u64,
-    /// The number of inbox entries and own blobs when the handover began.
-    first_blob_count: u64,
     /// The number of inbox entries at the last poll.
     entry_count: u64,
     /// The least number of blobs from before the handover that the peer has lacked.
@@ -194,13 +194,14 @@ impl HandoverPolls {
                         epoch: group.epoch,
                         first_counter,
                         current_counter: first_counter,
-                        first_blob_count: count_blobs(group, history),
                         entry_count,
                         min_lag_count: u64::MAX,
                     },
                 )
             });
             self.polls = polls.collect();
+            let branches = history.iterate_branches();
+            self.first_head_seqs = branches.map(|(id, branch)| (id, branch.head.seq)).collect();
             self.barrier = Barrier::Unclaimed;
             timers.start(Timer::CustodyPlan, Duration::ZERO);
         }
@@ -247,19 +248,22 @@ impl HandoverPolls {
         }
     }
 
-    /// Returns whether `peer_id`, which lacks `unreceived_count` blobs, certainly lacks fewer from before
-    /// this handover than ever.
+    /// Returns whether `peer_id` lacks fewer blobs from before this handover than ever.
     pub fn record_advance(
         &mut self,
         peer_id: DeviceId,
-        unreceived_count: u64,
+        holders: &Holders,
         (group, history): (&Group, &History),
     ) -> bool {
         let is_current = self.subject == Some((group.epoch, group.own_id));
         let poll = self.polls.get_mut(&peer_id).filter(|_| is_current);
         poll.is_some_and(|poll| {
-            let later_count = count_blobs(group, history).saturating_sub(poll.first_blob_count);
-            let lag_count = unreceived_count.saturating_sub(later_count);
+            let lag_count = count_stored_outside(history, |id| {
+                let first_head_seq = self.first_head_seqs.get(&id).copied().unwrap_or(0);
+                let mut seqs = holders.list_received(history, id, peer_id);
+                seqs.insert(first_head_seq..u64::MAX);
+                seqs
+            });
             let has_advanced = lag_count < poll.min_lag_count;
             poll.min_lag_count = poll.min_lag_count.min(lag_count);
             has_advanced
@@ -284,10 +288,6 @@ impl HandoverPolls {
                 peer.epoch >= poll.epoch && peer.seen_counter >= poll.first_counter
             })
     }
-}
-
-fn count_blobs(group: &Group, history: &History) -> u64 {
-    history.get_inbox().count_appended() + get_own_head(group, history).seq
 }
 
 fn get_own_head(group: &Group, history: &History) -> BlobId {

@@ -115,7 +115,10 @@ impl Outbox {
     pub fn apply_replies(&mut self, history: &History, context: &mut Context) {
         let mut has_relay_recovered = false;
         for (&peer_id, peer) in &mut self.uploads {
-            context.counters.outbox_steps += u64::from(peer.upload.apply_replies(context));
+            if peer.upload.apply_replies(context) {
+                context.counters.outbox_steps += 1;
+                self.leases.renew_lease(peer_id, &mut context.timers);
+            }
             while let Some(Label { id, .. }) = peer.upload.pop_confirmed() {
                 let mut streams = self.stored.streams.iter_mut();
                 if let Some(stream) = streams.find(|stream| stream.sender == id.sender)
@@ -217,7 +220,7 @@ impl Outbox {
     }
 
     /// Returns the record that `peer_id` needs after `previous`, or first.
-    fn find_next_blob(
+    pub fn find_next_blob(
         &self,
         peer_id: DeviceId,
         previous: Option<BlobId>,
@@ -277,6 +280,13 @@ impl Outbox {
             schedule_acknowledgment(peer_id, context);
         }
         peer.upload.should_limit_overshoot = has_history;
+        let was_empty = peer.upload.is_empty();
+        peer.upload.is_unloaded = false;
+        if was_empty && first_id.is_some() && self.leases.poll_foreign_lease(peer_id, context) {
+            peer.upload = Upload::new(None);
+            peer.upload.is_unloaded = true;
+            return Ok(());
+        }
         let mut last_id = peer
             .upload
             .iterate_labels()
@@ -295,6 +305,13 @@ impl Outbox {
             }
             self.queue_copy(peer_id, loaded, inputs, context);
             last_id = Some(id);
+        }
+        let upload = &self.uploads[&peer_id].upload;
+        // Each process reports only the refusals that it has met itself.
+        if upload.is_empty() || upload.get_last_refusal().is_some() {
+            self.leases.release_lease(peer_id, &mut context.timers);
+        } else if was_empty {
+            self.leases.renew_lease(peer_id, &mut context.timers);
         }
         Ok(())
     }

@@ -89,6 +89,14 @@ impl HeadRequests {
         }
     }
 
+    /// Makes an open request to `peer_id` unsent. An interim status does not ask, so the peer may see its
+    /// counter without having seen the request.
+    pub fn record_interim_status(&mut self, peer_id: DeviceId, epoch: u64) {
+        if self.is_asking(peer_id, epoch) {
+            self.get_request_mut(peer_id).state = RequestState::Unsent;
+        }
+    }
+
     /// Applies a status of `epoch` whose sender had seen the status `seen_counter`. Returns whether
     /// it is the answer.
     pub fn apply_status(&mut self, sender: DeviceId, epoch: u64, seen_counter: u64) -> bool {

@@ -43,7 +43,7 @@ impl Planner<'_> {
             // The uploader's next release decides on these copies.
             if let Some(stream) = self.inputs.outbox.find_stream(id) {
                 let releasable_seq = self
-                    .find_releasable_seq(branch, owner_id)
+                    .find_releasable_seq(id, owner_id)
                     .min(stream.get_head_seq(history));
                 kept.extend(build_seqs(watermarks.released_here..releasable_seq));
             }
