@@ -351,8 +351,9 @@ impl Repair {
         context: &mut Context,
     ) -> StorageResult {
         let lacked = self.stored.peers.values().flat_map(|peer| &peer.lacked);
+        // The acknowledgments that the peers name may be those of the original.
         let common_seq = lacked
-            .filter(|lacked| lacked.id == last)
+            .filter(|lacked| lacked.id == last && !inputs.recovery.restores.awaits_original())
             .filter_map(|lacked| lacked.common_seq)
             .max();
         let mut peer_ids = inputs.group.iterate_peer_ids();

@@ -670,7 +670,7 @@ fn backup_that_waits_for_a_dormant_holder_is_not_polled_continuously() {
 
 #[test]
 fn passes_the_seeds_of_backups_that_keep_their_id() {
-    for seed in [21382, 32026, 32362, 33862] {
+    for seed in [21382, 32026, 32362, 33862, 131796] {
         run_schedule(ScheduleOptions {
             seed,
             profile: Profile::RelayWipe,
@@ -678,4 +678,26 @@ fn passes_the_seeds_of_backups_that_keep_their_id() {
             is_tracing: false,
         });
     }
+}
+
+#[test]
+fn backup_reports_each_pruned_blob_that_its_original_has_sent() {
+    let mut simulation = Simulation::from_seed(21);
+    let [phone, laptop] = simulation.create_group();
+    let backup = simulation.take_closed_backup(phone);
+    send_until_sent(&mut simulation, phone, 4);
+    simulation.run_until_converged();
+    assert_eq!(simulation.try_prune(laptop).unwrap(), 4);
+    simulation.destroy(phone);
+    simulation.wipe_relay();
+
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    let expected = InboxContent::Lost {
+        sender: simulation.get_device_id(phone),
+        first_seq: 1,
+        last_seq: 4,
+    };
+    let entries = simulation.read_stored_inbox(restored);
+    assert!(entries.iter().any(|entry| entry.content == expected));
 }

@@ -98,7 +98,9 @@ impl Components {
             else {
                 let own_index = member_ids.iter().position(|&id| id == own_id);
                 let mut lags = lags.iter().flatten();
-                if let Some(lag) = lags.find(|lag| Some(lag.member_index) == own_index) {
+                if let Some(lag) = lags.find(|lag| Some(lag.member_index) == own_index)
+                    && !self.recovery.restores.awaits_original()
+                {
                     let common_seq = head.position.seq.saturating_sub(lag.unacknowledged_count);
                     self.history.record_common_seq(*head, common_seq);
                 }

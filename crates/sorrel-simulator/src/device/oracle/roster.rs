@@ -235,6 +235,10 @@ impl Oracle {
             if !self.has_copies(previous_id) {
                 return Err(Violation::FalseCopy { device });
             }
+            // Its reports so far could not wait for the original, which now becomes another member.
+            for blob in self.iterate_blobs() {
+                self.is_seen_or_lost(device, blob);
+            }
             self.record_device_id(device, view.device_id);
             self.inherit_departures(device, previous_id);
         }
