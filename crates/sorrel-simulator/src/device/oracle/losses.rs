@@ -207,7 +207,10 @@ impl Oracle {
         let mut authors = self.list_installations_of(sender_id).into_iter();
         !(self.log.list_members(epoch)).contains(&self.get_device_id(device))
             && (self.log.get_removal(sender_id).is_some()
-                || authors.any(|author| !self.holds_blob(author, blob)))
+                || authors.any(|author| {
+                    !self.holds_blob(author, blob)
+                        || self.log.get_removal(self.get_device_id(author)).is_some()
+                }))
             && self.has_descendant(device, blob)
     }
 
