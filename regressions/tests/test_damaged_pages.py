@@ -6,7 +6,7 @@ import threading
 import time
 
 from harness.cluster import Cluster
-from harness.devices import Session, create_group, decode_blobs
+from harness.devices import Session, create_group, create_groups, decode_blobs
 from harness.faults import flip_bit
 from harness.processes import MIB, require, require_condition
 
@@ -88,3 +88,32 @@ def test_damaged_run_directories_on_all_replicas_lose_no_blob(root, has_trigger,
     cluster.wait_until_healthy()
 
     assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == blobs
+
+
+def test_node_starts_with_a_damaged_directory_and_index_page_in_one_run(
+    root, has_trigger, timeout_s
+):
+    """The control damages only the directories."""
+    cluster = Cluster(root, options=["--shards", 1]).start_all()
+    (phone, laptop), (stranger, _) = create_groups(cluster, 2)
+    blob = os.urandom(MIB)
+    phone.send_blobs([blob])
+    cluster.wait_until_healthy()
+    cluster.restart_nodes("node-1")
+    # The second run has one index page.
+    stranger.send_blobs([b"note"])
+    cluster.wait_until_healthy()
+    cluster.stop_processes("node-1", signal_number=signal.SIGTERM)
+    for path in filter(os.path.getsize, cluster.get_data_directory("node-1").glob("*.run")):
+        flip_bit(path, os.path.getsize(path) - 1)
+        if has_trigger:
+            flip_bit(path, 1)
+
+    cluster.start_processes("node-1")
+    process = cluster.processes["node-1"]
+    require_condition(
+        lambda: process.poll() is not None or cluster.is_healthy("node-1"), "node-1 does not vote"
+    )
+
+    assert process.poll() is None, (root / "node-1.log").read_text().partition("panicked")[2][:200]
+    assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == [blob]

@@ -356,6 +356,43 @@ fn damaged_body_beside_a_damaged_directory_is_never_returned() {
     }
 }
 
+/// Writes one run with two mailboxes, in index pages 0 to 2 and 3 to 4. Opens it with a flipped bit
+/// in the directory, in page 1 and at each of `offsets`.
+fn assert_cell_count_after_damage(offsets: [usize; 2], expected_count: usize) {
+    let mut node = Node::create(StoreOptions::default());
+    let mut indexes = list_mailbox_indexes();
+    indexes.sort_by_key(|index| create_mailbox_id(*index));
+    for start in (0..500).step_by(20) {
+        let index = indexes[usize::from(start >= 300)];
+        node.append_cells(index, start..start + 20).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    let [name]: [String; 1] = node.list_run_names().try_into().unwrap();
+    let last_offset = node.disk.read_files()[&name].len() - 1;
+    for offset in offsets.into_iter().chain([INDEX_PAGE_BYTES, last_offset]) {
+        assert!(node.disk.flip_bit(&name, offset));
+    }
+
+    let mut node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
+    assert_eq!(count_readable_cells(&mut node), expected_count);
+    let mut ranges = LostData::load(&node.store).unwrap().ranges;
+    ranges.retain(|lost| lost.cells.is_none() && lost.expected_summary.is_none());
+    for mailbox_id in [indexes[0], indexes[1]].map(create_mailbox_id) {
+        assert!(ranges.iter().any(|lost| lost.range.contains(&mailbox_id)));
+    }
+}
+
+#[test]
+fn store_opens_with_damaged_index_pages_after_the_end_of_a_reconstructed_directory() {
+    assert_cell_count_after_damage([3 * INDEX_PAGE_BYTES, 4 * INDEX_PAGE_BYTES], 200);
+}
+
+#[test]
+fn store_opens_with_an_unassigned_cell_after_a_damaged_index_page() {
+    let body_offset = (5 * INDEX_PAGE_BYTES).next_multiple_of(BLOCK_BYTES) + 400 * BODY_BYTES;
+    assert_cell_count_after_damage([3 * INDEX_PAGE_BYTES, body_offset], 299);
+}
+
 #[test]
 fn repair_names_each_live_cell_of_zeroed_index_pages() {
     for page_indexes in [0..1, 1..2, 1..3, 3..4, 0..4] {

@@ -19,9 +19,13 @@ struct Gap {
 }
 
 impl Run {
-    /// Returns `None` after a read error, for a zeroed body, or for more keys than `key_budget`, from
-    /// which it subtracts their count.
+    /// Returns `None` for a reconstructed directory, after a read error, for a zeroed body, or for more
+    /// keys than `key_budget`, from which it subtracts their count.
     pub(super) fn list_lost_cells(&self, key_budget: &mut usize) -> Option<Vec<LostCell>> {
+        // Such a directory omits the mailboxes that have no intact cell.
+        if self.is_directory_reconstructed {
+            return None;
+        }
         let (mut cells, solver) = (Vec::new(), IdSolver::new(self));
         let find_slot_index =
             |index: &u32| (self.directory).partition_point(|slot| slot.packed_end >> 1 <= *index);

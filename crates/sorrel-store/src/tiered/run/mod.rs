@@ -54,6 +54,8 @@ pub(super) struct Run {
     directory: Box<[DirectorySlot]>,
     /// The entries whose mailbox is unknown, if `directory` is reconstructed.
     unassigned_indexes: BTreeSet<u32>,
+    /// Whether `directory` is reconstructed. Then it may end before the last entry.
+    is_directory_reconstructed: bool,
     faults: RunFaults,
 }
 
@@ -104,6 +106,7 @@ impl Run {
                 .then(|| Box::new(storage_key.derive_body_key(shard))),
             directory: Box::default(),
             unassigned_indexes: BTreeSet::new(),
+            is_directory_reconstructed: false,
             faults: RunFaults::default(),
         })
     }

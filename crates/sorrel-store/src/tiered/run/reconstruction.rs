@@ -50,6 +50,7 @@ impl Run {
             });
         }
         self.directory = index_directory(&mailboxes);
+        self.is_directory_reconstructed = true;
         Ok(self)
     }
 

@@ -193,6 +193,7 @@ impl RunWriter {
             key: self.key,
             shard_body_key: None,
             unassigned_indexes: Default::default(),
+            is_directory_reconstructed: false,
             faults: Default::default(),
             directory: index_directory(&self.mailboxes),
         };
