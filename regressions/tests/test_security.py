@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from harness.cluster import Cluster
@@ -86,6 +87,37 @@ def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger, is_pa
     assert not session.wait_for_event("sent", 10)
     laptop.run_command("set-relay", "--relay", url)
     assert laptop.try_send(b"note", 240)
+
+
+@pytest.mark.known_issue("20.231")
+def test_lost_node_that_returns_refuses_a_revoked_gateway(root, has_trigger):
+    """In the control, the lost node returns before `verify`."""
+    cluster = Cluster(root, gateway_count=2).start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+
+    def start_lost_node():
+        cluster.start_processes("node-2")
+        time.sleep(3)
+        require_condition(lambda: cluster.is_healthy("node-2"), "node-2 does not vote")
+
+    cluster.stop_processes("gateway-0", "node-2")
+    cluster.run_command("recover", "--lost", 2)
+    cluster.run_command("remove-gateway", 0)
+    if not has_trigger:
+        start_lost_node()
+    for step in ("start", "finish", "verify"):
+        cluster.run_command("rotate-token", step)
+        cluster.reload_gateways()
+    if has_trigger:
+        # The harness runs nodes in the operator's directory. A stopped machine lacks this file.
+        (cluster.directory / "node-2/credentials/directory-record.toml").unlink()
+        start_lost_node()
+    cluster.start_processes("gateway-0")
+    time.sleep(3)
+
+    # The expected failure ends at the first confirmed send, also on a slow machine.
+    attempt_count = 48 if has_trigger else 4
+    assert not any(phone.try_send(b"with the revoked token", 5) for _ in range(attempt_count))
 
 
 @pytest.mark.known_issue("18.4")
