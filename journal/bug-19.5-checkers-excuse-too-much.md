@@ -79,3 +79,5 @@ histories, one for `custody` and one for `loss`.
 | `nodes_that_stopped_one_by_one_restart_without_any_one_of_them` | Only stops 5 s apart | Also 0.5 s apart, as at first |
 | The fault `hidden-rollback` | Fewer than half of its rollbacks within 5 s of the start | `rollbacks_within_5_s_of_a_start_keep_every_promise` has only those. |
 | The tests of lagging nodes | Any number of position reports at no cost | One per peer and step is free. Another test counts all of them, and allows 1.5 s for the detection, because the original 1 s no longer suffices. That is a cost of [8.5](bug-8.5-short-rollback-votes.md). |
+
+The order of service under overload is checked only for the gateway's router, in virtual time. Queueing in sockets or in a real node is not (20.204).

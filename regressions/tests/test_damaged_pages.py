@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_groups, decode_blobs
 from harness.faults import flip_bit
@@ -13,9 +14,12 @@ from harness.processes import MIB, require, require_condition
 INDEX_OFFSET = 100
 
 
-def test_damaged_index_page_heals_beside_a_dead_node_during_sends(root, has_trigger, timeout_s):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_damaged_index_page_heals_beside_a_dead_node_during_sends(
+    root, has_trigger, timeout_s, is_restarted
+):
     """The trigger is the sends. The control has the same dead node and the same damage."""
-    cluster = Cluster(root, "abc", ["--shards", 1]).start_all()
+    cluster = Cluster(root, "abc", ["--shards", 1 if is_restarted else 2]).start_all()
     phone, _ = create_group(cluster, "phone laptop")
     phone.send_blobs([os.urandom(MIB) for _ in range(8)])
     # After a checkpoint, the mailbox is in the large runs, which start with their index.
@@ -29,7 +33,8 @@ def test_damaged_index_page_heals_beside_a_dead_node_during_sends(root, has_trig
             session.send_blob(b"note")
 
     # Otherwise the repair could end before node-0 has a cell that node-1 lacks.
-    cluster.processes["node-1"].send_signal(signal.SIGSTOP)
+    if is_restarted:
+        cluster.processes["node-1"].send_signal(signal.SIGSTOP)
     previous_count = cluster.get_metric("node-0", "inserted_cells_total")
     thread = threading.Thread(target=send_notes)
     thread.start()
@@ -41,12 +46,14 @@ def test_damaged_index_page_heals_beside_a_dead_node_during_sends(root, has_trig
             ),
             "node-0 stored no cell",
         )
-        cluster.stop_processes("node-1")
+        if is_restarted:
+            cluster.stop_processes("node-1")
         # The largest may be the output of an interrupted merge, which the start deletes.
         for path in cluster.get_data_directory("node-1").glob("*.run"):
             if os.path.getsize(path) > MIB:
                 flip_bit(path, INDEX_OFFSET)
-        cluster.start_processes("node-1")
+        if is_restarted:
+            cluster.start_processes("node-1")
         require_condition(
             lambda: (
                 cluster.get_metric("node-1", "storage_faults_total")

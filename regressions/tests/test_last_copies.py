@@ -4,13 +4,15 @@ import shutil
 import signal
 import time
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group, decode_blobs
 from harness.processes import require_condition, wait_until
 
 
-def test_drain_of_a_rejoining_node_keeps_the_last_copy(root, has_trigger, timeout_s):
-    """The trigger is the drain while both other replicas are down."""
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_drain_of_a_rejoining_node_keeps_the_last_copy(root, has_trigger, timeout_s, is_drained):
+    """The trigger is `add-node`, or also the drain, while both other replicas are down."""
     cluster = Cluster(root, "aaaaa", ["--shards", 1]).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
     crashed_node, erased_node, damaged_node = (
@@ -39,12 +41,18 @@ def test_drain_of_a_rejoining_node_keeps_the_last_copy(root, has_trigger, timeou
     time.sleep(3)
     if has_trigger:
         cluster.start_processes(*cluster.add_nodes("aa"))
-        cluster.run_command(
-            "drain", damaged_node.removeprefix("node-"), "--timeout=10s", check=False
-        )
+        if is_drained:
+            cluster.run_command(
+                "drain", damaged_node.removeprefix("node-"), "--timeout=10s", check=False
+            )
         time.sleep(10)
     cluster.start_processes(crashed_node, erased_node)
     cluster.wait_until_healthy()
 
+    def has_note():
+        is_synced, inbox = laptop.receive_inbox(5)
+        assert not is_synced or decode_blobs(inbox) == [b"note"]
+        return decode_blobs(inbox) == [b"note"]
+
     # The phone stays offline, or it would upload the blob again. So `recv` waits until its timeout.
-    assert wait_until(lambda: decode_blobs(laptop.receive_inbox(5)[1]) == [b"note"], timeout_s)
+    assert wait_until(has_note, timeout_s)

@@ -7,7 +7,7 @@ import time
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Device, Session, create_group, create_groups
-from harness.processes import MIB, require_condition, wait_until
+from harness.processes import MIB, require_condition
 
 
 def start_limited_cluster(root):
@@ -24,13 +24,13 @@ def exhaust_budget(device):
     session.kill_process()
 
 
-def wait_for_upload(session):
-    """Returns whether the blob is `sent` by 10 s after its first refusal."""
+def wait_for_upload(session, timeout_s=10):
+    """Returns whether the blob is `sent` by `timeout_s` after its first refusal."""
     require_condition(
         lambda: session.list_events("sent") or session.list_events("refused"),
         "the blob is neither sent nor refused",
     )
-    return session.wait_for_event("sent", 10)
+    return session.wait_for_event("sent", timeout_s)
 
 
 def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
@@ -43,7 +43,27 @@ def test_address_budget_outlasts_a_gateway_restart(root, has_trigger):
         cluster.start_processes("gateway-0")
         cluster.wait_until_healthy()
 
-    assert not wait_for_upload(Session(phone))
+    assert not wait_for_upload(Session(phone), 240 if has_trigger else 10)
+
+
+def test_raised_refill_rate_does_not_empty_an_address_budget(root, has_trigger):
+    """The control restarts the gateway with the lower limits."""
+    cluster = Cluster(root)
+    cluster.set_option(cluster.gateways, "address_bytes", "32MiB")
+    cluster.set_option(cluster.gateways, "address_bytes_per_s", "1KiB")
+    cluster.start_all()
+    phone, _ = create_group(cluster, "phone laptop")
+    phone.send_blobs([os.urandom(5 * MIB)])
+
+    if has_trigger:
+        cluster.set_option(cluster.gateways, "address_bytes_per_s", "8KiB")
+    cluster.stop_processes("gateway-0", signal_number=signal.SIGTERM)
+    cluster.start_processes("gateway-0")
+    cluster.wait_until_healthy()
+    session = Session(phone)
+    session.send_blob(os.urandom(MIB))
+
+    assert wait_for_upload(session)
 
 
 @pytest.mark.known_issue("18.2")
@@ -79,12 +99,7 @@ def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger, is_pa
     session = Session(phone)
     session.send_blob(b"note")
 
-    def is_gateway_refused():
-        logs = ((root / f"{name}.log").read_text() for name in cluster.nodes)
-        return not has_trigger or all("links of a removed gateway" in log for log in logs)
-
-    wait_until(lambda: session.list_events("sent") or is_gateway_refused(), 240)
-    assert not session.wait_for_event("sent", 10)
+    assert not session.wait_for_event("sent", 240 if has_trigger else 10)
     laptop.run_command("set-relay", "--relay", url)
     assert laptop.try_send(b"note", 240)
 

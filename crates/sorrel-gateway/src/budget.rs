@@ -250,9 +250,11 @@ impl AddressBudget {
     /// Deducts what `file` has for `network` from a new budget, and saves its later usage there.
     pub fn attach_file(&self, file: Arc<BudgetFile>, network: IpAddr, now: Instant) {
         let mut state = lock_state(&self.0);
-        if let Some([data_s, reserved_s]) = file.find_refill_times(network, SystemTime::now()) {
-            state.data.take_refill_time(data_s, now);
-            state.reserved.take_refill_time(reserved_s, now);
+        if let Some([data_refill, reserved_refill]) =
+            file.find_refill_times(network, SystemTime::now())
+        {
+            state.data.take_refill_time(data_refill, now);
+            state.reserved.take_refill_time(reserved_refill, now);
         }
         state.saved = Some(SavedBudgets {
             file,
@@ -281,7 +283,7 @@ impl AddressState {
         let mut pairs = saved.buckets.iter_mut().zip(&mut buckets);
         if pairs.any(|(saved, bucket)| saved.get_share(now) - bucket.get_share(now) > UNSAVED_SHARE)
         {
-            let refill_times = (buckets.each_mut()).map(|bucket| bucket.get_refill_time_s(now));
+            let refill_times = (buckets.each_mut()).map(|bucket| bucket.get_refill_time(now));
             (saved.file).save_refill_times(saved.network, refill_times, SystemTime::now());
             saved.buckets = buckets;
         }

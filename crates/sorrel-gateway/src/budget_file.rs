@@ -15,11 +15,12 @@ use sorrel_wire::keys::derive_bytes;
 
 pub(crate) const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 
-/// The seconds until the data budget and the reserved budget of an address are full.
-pub(crate) type RefillTimes = [f64; 2];
+/// The seconds until the data budget and the reserved budget of an address are full, each with its
+/// rate per second. The next process may have other rates.
+pub(crate) type RefillTimes = [(f64, f64); 2];
 
-/// The Unix times at which the budgets are full, by the digest of the address.
-type Entries = BTreeMap<[u8; 16], [f64; 2]>;
+/// [`RefillTimes`] since the Unix epoch, by the digest of the address.
+type Entries = BTreeMap<[u8; 16], RefillTimes>;
 
 pub(crate) struct BudgetFile {
     path: PathBuf,
@@ -47,11 +48,11 @@ impl BudgetFile {
 
     pub fn find_refill_times(&self, network: IpAddr, now: SystemTime) -> Option<RefillTimes> {
         let full_times = *self.lock_entries().get(&self.compute_digest(network))?;
-        Some(full_times.map(|time_s| (time_s - to_unix_s(now)).max(0.0)))
+        Some(full_times.map(|(time_s, rate)| ((time_s - to_unix_s(now)).max(0.0), rate)))
     }
 
     pub fn save_refill_times(&self, network: IpAddr, refill_times: RefillTimes, now: SystemTime) {
-        let full_times = refill_times.map(|time_s| to_unix_s(now) + time_s);
+        let full_times = refill_times.map(|(time_s, rate)| (to_unix_s(now) + time_s, rate));
         let mut entries = self.lock_entries();
         entries.insert(self.compute_digest(network), full_times);
         self.write_entries(&entries);
@@ -61,7 +62,11 @@ impl BudgetFile {
     pub fn expire_entries(&self, now: SystemTime) {
         let mut entries = self.lock_entries();
         let entry_count = entries.len();
-        entries.retain(|_, full_times| full_times.iter().any(|time_s| *time_s > to_unix_s(now)));
+        entries.retain(|_, full_times| {
+            full_times
+                .iter()
+                .any(|(time_s, _)| *time_s > to_unix_s(now))
+        });
         if entries.len() < entry_count {
             self.write_entries(&entries);
         }
@@ -105,11 +110,14 @@ mod tests {
         let get_time = |time_s| UNIX_EPOCH + Duration::from_secs(time_s);
         let octets = [192, 0, 2, 77];
         let network = IpAddr::from(octets);
-        open_file(b"a").save_refill_times(network, [100.0, 10.0], get_time(1000));
+        open_file(b"a").save_refill_times(network, [(100.0, 8.0), (10.0, 2.0)], get_time(1000));
 
         let (file, now) = (open_file(b"a"), get_time(1030));
         file.expire_entries(now);
-        assert_eq!(file.find_refill_times(network, now), Some([70.0, 0.0]));
+        assert_eq!(
+            file.find_refill_times(network, now),
+            Some([(70.0, 8.0), (0.0, 2.0)])
+        );
         assert_eq!(file.find_refill_times([192, 0, 2, 1].into(), now), None);
         assert_eq!(open_file(b"b").find_refill_times(network, now), None);
         let bytes = std::fs::read(&file.path).unwrap();

@@ -50,14 +50,15 @@ impl TokenBucket {
         self.get_tokens(now) >= self.capacity
     }
 
-    /// Returns the seconds until it is full.
-    pub fn get_refill_time_s(&mut self, now: Instant) -> f64 {
-        (self.capacity - self.get_tokens(now)) / self.rate_per_s
+    /// Returns the seconds until it is full, and its rate per second.
+    pub fn get_refill_time(&mut self, now: Instant) -> (f64, f64) {
+        let time_s = (self.capacity - self.get_tokens(now)) / self.rate_per_s;
+        (time_s, self.rate_per_s)
     }
 
-    /// Takes the tokens that it gains in `time_s` seconds, up to the capacity.
-    pub fn take_refill_time(&mut self, time_s: f64, now: Instant) {
-        self.take((time_s * self.rate_per_s).min(self.capacity), now);
+    /// Takes the tokens that `rate_per_s` adds in `time_s` seconds, up to the capacity.
+    pub fn take_refill_time(&mut self, (time_s, rate_per_s): (f64, f64), now: Instant) {
+        self.take((time_s * rate_per_s).min(self.capacity), now);
     }
 
     /// Returns the balance as a share of the capacity.
