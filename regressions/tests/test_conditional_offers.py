@@ -5,12 +5,13 @@ import os
 import shutil
 import signal
 import time
+from functools import partial
 
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_groups, decode_blobs, sync_devices
 from harness.faults import flip_bit
-from harness.processes import MIB, SORREL, require_condition, wait_until
+from harness.processes import MIB, SETUP_TIMEOUT_S, SORREL, require_condition, wait_until
 
 
 def declare_node_lost(cluster, name):
@@ -235,5 +236,10 @@ def test_node_of_an_earlier_history_returns_after_the_upgrade(root, previous_rel
         time.sleep(10)
         cluster.wait_until_healthy()
 
+    # After a loss notice, `recv` waits for the offline sender until its timeout.
     for _, receiver in groups:
-        assert decode_blobs(receiver.receive_inbox()[1]) == [b"note"]
+        assert wait_until(partial(has_note, receiver), SETUP_TIMEOUT_S)
+
+
+def has_note(receiver):
+    return decode_blobs(receiver.receive_inbox(5)[1]) == [b"note"]
