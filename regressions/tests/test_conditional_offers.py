@@ -242,4 +242,6 @@ def test_node_of_an_earlier_history_returns_after_the_upgrade(root, previous_rel
 
 
 def has_note(receiver):
-    return decode_blobs(receiver.receive_inbox(5)[1]) == [b"note"]
+    is_synced, inbox = receiver.receive_inbox(5)
+    assert not is_synced or decode_blobs(inbox) == [b"note"]
+    return decode_blobs(inbox) == [b"note"]
