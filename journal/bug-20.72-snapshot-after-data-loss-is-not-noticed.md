@@ -2,7 +2,8 @@
 
 Open.
 
-It remains only for a snapshot of the whole file system, and only if no member has heard from the sender since that snapshot.
+It remains for a snapshot of the whole file system, and only if no member has heard from the sender since that snapshot.
+It also remains for a founder's backup from before its first sync (20.151), which `test_backup_of_a_group_of_one_is_not_falsely_synced` has as an expected failure.
 
 **Found by** the model that fixed 20.55.
 

@@ -14,7 +14,7 @@ Taking a new ID at once was rejected: its entry would fork each log that has a l
 
 **Cost.** A group with such a restore needs that removal, or another roster change, before `synced` and `sent`, as after a restore that precedes the loss.
 Blobs are delivered meanwhile. That also applies to a directory that was moved to another file system and has not synced between the move and the
-loss, and, without any loss, to a founder's directory that was copied or moved before its first connection and whose original has never connected.
+loss.
 
 **Test.** `removed_backup_of_a_group_of_one_is_not_synced`, `removed_device_is_not_synced_with_an_earlier_backup_of_its_remover` and
 `backup_of_a_group_of_one_continues_after_it_removes_its_original_or_adds_a_device` in `sorrel-simulator/tests/simulation/wipes.rs`.

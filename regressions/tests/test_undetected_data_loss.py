@@ -17,7 +17,13 @@ from harness.devices import (
     select_events,
     sync_devices,
 )
-from harness.processes import SETUP_TIMEOUT_S, map_in_parallel, require_condition, wait_until
+from harness.processes import (
+    SETUP_TIMEOUT_S,
+    SORREL,
+    map_in_parallel,
+    require_condition,
+    wait_until,
+)
 
 NOTES = create_notes(5)
 
@@ -130,9 +136,15 @@ def test_forced_removal_causes_a_loss_report_beside_a_member_on_the_previous_rel
     assert has_notes_or_loss_report(laptop.receive_inbox(timeout_s)[1])
 
 
-def test_backup_of_a_group_of_one_is_not_falsely_synced(root, has_trigger):
+@pytest.mark.parametrize(
+    "has_synced", [True, pytest.param(False, marks=pytest.mark.known_issue("20.72"))]
+)
+def test_backup_of_a_group_of_one_is_not_falsely_synced(root, has_trigger, has_synced):
     cluster = Cluster(root).start_all()
-    (phone,) = create_group(cluster, "phone")
+    phone = Device(cluster, "phone")
+    phone.create_identity("create")
+    if has_synced:
+        phone.run_command("recv", f"--timeout={SETUP_TIMEOUT_S}s")
     backup = phone.copy_directory("backup")
     laptop = phone.add_device("laptop")
     sync_devices([laptop, phone])
@@ -189,3 +201,41 @@ def test_dormant_device_rejoins_after_its_only_peer_was_replaced(root, has_trigg
 
         is_resolved = wait_until(is_complete_or_forked, timeout_s)
         assert is_resolved, f"sync_state={session.get_sync_state()}"
+
+
+@pytest.mark.parametrize("first_command", ["send", "add"])
+def test_device_that_is_moved_before_its_first_sync_works(
+    root, has_trigger, timeout_s, first_command
+):
+    phone = Device(Cluster(root).start_all(), "phone")
+    phone.create_identity("create")
+    if has_trigger:
+        phone = phone.copy_directory("moved")
+    devices = [phone]
+    if first_command == "add":
+        devices.append(phone.add_device("laptop"))
+        sync_devices(devices, 3)
+
+    assert phone.try_send(b"note", timeout_s)
+
+    for device in devices:
+        is_synced, inbox = device.receive_inbox(timeout_s)
+        assert (is_synced, select_events(inbox, "lost")) == (True, [])
+
+
+@pytest.mark.known_issue("20.152")
+def test_app_upgrade_starts_no_recovery_for_a_loss_before_the_group(
+    root, has_trigger, previous_release
+):
+    cluster = Cluster(root, options=["--shards", 16]).start_all()
+    if has_trigger:
+        create_group(cluster, "stranger other")
+        cluster.erase_nodes("node-0", "node-1")
+        cluster.wait_until_healthy()
+    cluster.program = previous_release
+    phone, _ = create_group(cluster, "phone dormant-laptop")
+    phone.send_blobs([b"before the app upgrade"])
+
+    cluster.program = SORREL
+
+    assert (phone.try_send(b"note", 30), phone.receive_inbox(5)[0]) == (True, True)

@@ -87,12 +87,7 @@ impl Components {
                 self.reader.request_token();
             }
             // Nobody else has had a key to write with.
-            Checkpoint::Heads(_) if self.roster.iterate_listings().count() == 1 => {
-                if self.recovery.has_untraceable_blobs() {
-                    self.handle_lost_checkpoint(Checkpoint::Token(0), context);
-                }
-                return;
-            }
+            Checkpoint::Heads(_) if self.roster.iterate_listings().count() == 1 => return,
             // No ack has removed the status with the heads, so it arrives again unless it is lost.
             Checkpoint::Heads(_) => {
                 self.history.forget_heads();

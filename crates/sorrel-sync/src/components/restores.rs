@@ -20,8 +20,11 @@ impl Components {
             && self.recovery.restores.get_instance_id() != Some(instance_id)
         {
             self.recovery.restores.record_instance_id(instance_id);
-            // No token of the original is sure to be on the relay.
-            if !self.reader.has_any_token() || self.repair.is_mailbox_lost() {
+            if self.reader.has_unconfirmed_heads() && self.roster.iterate_listings().count() == 1 {
+                // A founder that has never synced finds no token on an intact relay either.
+                self.rule_out_restore();
+            } else if !self.reader.has_any_token() || self.repair.is_mailbox_lost() {
+                // No token of the original is sure to be on the relay.
                 self.assume_restore(context);
             }
         }
