@@ -1,7 +1,9 @@
 """Relay data loss that no missing token shows: of some shards, or with backups or old members."""
 
 import copy
+import os
 import shutil
+import signal
 import time
 from itertools import compress
 
@@ -10,6 +12,7 @@ from harness.cluster import Cluster
 from harness.devices import (
     Device,
     Session,
+    assert_complete_or_told,
     create_group,
     create_groups,
     create_notes,
@@ -18,6 +21,7 @@ from harness.devices import (
     sync_devices,
 )
 from harness.processes import (
+    MIB,
     SETUP_TIMEOUT_S,
     SORREL,
     map_in_parallel,
@@ -239,3 +243,27 @@ def test_app_upgrade_starts_no_recovery_for_a_loss_before_the_group(
     cluster.program = SORREL
 
     assert (phone.try_send(b"note", 30), phone.receive_inbox(5)[0]) == (True, True)
+
+
+@pytest.mark.known_issue("20.233")
+def test_device_is_not_falsely_synced_after_damage_to_both_copies(root, has_trigger):
+    """The control damages one of the two copies."""
+    cluster = Cluster(root, options=["--shards", 1]).start_all()
+    (phone, laptop), (filler, _) = create_groups(cluster, 2)
+    # The tokens stay in a large run, which is not merged with the next one.
+    filler.send_blobs([os.urandom(4 * MIB)])
+    cluster.wait_until_healthy()
+    cluster.restart_nodes(*cluster.nodes)
+    time.sleep(3)
+    cluster.stop_processes("node-2", signal_number=signal.SIGTERM)
+    earlier_runs = set(cluster.directory.glob("*/data/*.run"))
+    phone.send_blobs([b"note"])
+    cluster.stop_processes("node-0", "node-1", signal_number=signal.SIGTERM)
+    for name in cluster.nodes[: 2 if has_trigger else 1]:
+        for path in set(cluster.get_data_directory(name).glob("*.run")) - earlier_runs:
+            path.write_bytes(bytes(os.path.getsize(path)))
+    cluster.start_processes(*cluster.nodes)
+    cluster.wait_until_healthy()
+    time.sleep(6)
+
+    assert_complete_or_told(laptop, [b"note"])
