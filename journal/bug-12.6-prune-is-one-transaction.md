@@ -19,7 +19,7 @@ A database of over 16 MiB has the file `device.reserve`. On a full disk, an open
 
 ## Cost
 
-`prune` is no longer atomic, and has a few fsyncs per step. The reserve takes a quarter of the database, up to 20 MiB. A blob that exceeds it still needs free space. `sorrel-sync` gains `prune_step`.
+`prune` is no longer atomic, and has a few fsyncs per step. The reserve takes 20 MiB. A smaller database has none, nor has one on a disk that never had 40 MiB free. `sorrel-sync` gains `prune_step`.
 
 ## Test
 

@@ -112,10 +112,10 @@ def test_low_memory_sync_acknowledges_beside_a_large_blob(root, has_trigger):
     assert phone.get_status()["outbox"]["delivered"] == 5
 
 
-@pytest.mark.parametrize("free_mib", [0, 10])
-def test_prune_needs_less_space_than_it_frees(root, has_trigger, free_mib):
+@pytest.mark.parametrize(("free_mib", "blob_mib"), [(0, 1), (10, 1), (0, 10)])
+def test_prune_needs_less_space_than_it_frees(root, has_trigger, free_mib, blob_mib):
     phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
-    phone.send_blobs([os.urandom(MIB) for _ in range(20)])
+    phone.send_blobs([os.urandom(blob_mib * MIB) for _ in range(20 // blob_mib)])
     sync_devices([laptop, phone], 2)
     mount_volume(root / "volume", "96m")
     phone.directory = shutil.move(phone.directory, root / "volume")

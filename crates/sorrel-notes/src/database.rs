@@ -246,10 +246,14 @@ impl Database {
         Ok(())
     }
 
-    /// Returns whether the directory has had no complete sync with `device_id`.
-    pub fn is_initial_sync(&self, device_id: DeviceId) -> Result<bool> {
-        Ok(!self.is_bound_to_device(device_id)?
-            || self.0.prepare("SELECT 1 FROM initial_sync")?.exists([])?)
+    /// Returns whether the directory has had no complete sync with its device, under any of its IDs.
+    pub fn is_initial_sync(&self) -> Result<bool> {
+        Ok(self.0.prepare("SELECT 1 FROM initial_sync")?.exists([])?)
+    }
+
+    pub fn begin_initial_sync(&self) -> Result<()> {
+        self.0.execute("REPLACE INTO initial_sync VALUES (0)", [])?;
+        Ok(())
     }
 
     pub fn end_initial_sync(&self) -> Result<()> {
@@ -270,7 +274,6 @@ impl Database {
             self.queue_change(&change, MAX_RESENT_REPLACED_COUNT)?;
         }
         self.0.execute("DELETE FROM own_blobs", [])?;
-        self.0.execute("REPLACE INTO initial_sync VALUES (0)", [])?;
         self.save_cursor(cursor)?;
         (self.0).execute("REPLACE INTO device VALUES (0, ?)", [device_id.to_string()])?;
         Ok(transaction.commit()?)

@@ -108,16 +108,19 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         "--device must not be inside --notes"
     );
     let mut notebook = Notebook::open(&arguments.notes)?;
-    // The edits in a copy of a peer's directory do not repeat those of that peer.
-    if let Some(stored_id) = notebook.database.load_device_id()?
-        && !is_own_id(client, stored_id).await?
-    {
-        notebook.nonce = generate_nonce(Some(client.get_device_id()));
+    match notebook.database.load_device_id()? {
+        Some(stored_id) if is_own_id(client, stored_id).await? => {}
+        Some(_) => {
+            // The edits in a copy of a peer's directory do not repeat those of that peer.
+            notebook.nonce = generate_nonce(Some(client.get_device_id()));
+            notebook.database.begin_initial_sync()?;
+        }
+        None => notebook.database.begin_initial_sync()?,
     }
     let differences = notebook.find_differences(arguments.settle_time)?;
     let differences =
         notebook.handle_missing_notes(differences, arguments.get_missing_note_policy())?;
-    let is_initial_sync = notebook.database.is_initial_sync(client.get_device_id())?;
+    let is_initial_sync = notebook.database.is_initial_sync()?;
     let (edits, new_files) = notebook.separate_new_files(differences, is_initial_sync)?;
     // Before receiving: a file that a killed run wrote is recognized only while it equals the heads.
     notebook.record_differences(&edits);
@@ -133,7 +136,7 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     let may_send = match outcome {
         SyncOutcome::TimedOut { .. } => false,
         SyncOutcome::Waiting { .. } => {
-            new_files.is_empty() || !notebook.database.is_initial_sync(client.get_device_id())?
+            new_files.is_empty() || !notebook.database.is_initial_sync()?
         }
         _ => notebook.database.end_initial_sync().map(|()| true)?,
     };

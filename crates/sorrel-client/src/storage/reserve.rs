@@ -18,13 +18,13 @@ const RESERVE_FILE_NAME: &str = "device.reserve";
 const MIN_DATABASE_BYTES: u64 = 16 << 20;
 
 /// The write-ahead log of a step of `prune` with the largest blob.
-const MAX_RESERVE_BYTES: u64 = 20 << 20;
+const RESERVE_BYTES: u64 = 20 << 20;
 
 /// Covers `device.sqlite-shm`, and a few small commits.
 const OPENING_BYTES: u64 = 256 << 10;
 
 impl SqliteStorage {
-    /// Sets the reserve to a quarter of the database. It never takes over half of the free space.
+    /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
         let _ = resize_reserve(self.get_directory());
     }
@@ -50,16 +50,12 @@ fn resize_reserve(directory: &Path) -> io::Result<()> {
     if database_bytes < MIN_DATABASE_BYTES {
         return fs::remove_file(path);
     }
-    let target_bytes = (database_bytes / 4).min(MAX_RESERVE_BYTES);
-    let (reserve_bytes, statistics) = (read_file_size(&path)?.unwrap_or(0), statvfs(directory)?);
-    let added_bytes = target_bytes.saturating_sub(reserve_bytes);
+    let added_bytes = RESERVE_BYTES.saturating_sub(read_file_size(&path)?.unwrap_or(0));
+    let statistics = statvfs(directory)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    if reserve_bytes == target_bytes || added_bytes > free_bytes / 2 {
+    if added_bytes == 0 || added_bytes > free_bytes / 2 {
         return Ok(());
     }
     let file = (OpenOptions::new().append(true).create(true).mode(FILE_MODE)).open(path)?;
-    match added_bytes {
-        0 => file.set_len(target_bytes),
-        _ => Ok(fallocate(file, FallocateFlags::empty(), 0, target_bytes)?),
-    }
+    Ok(fallocate(file, FallocateFlags::empty(), 0, RESERVE_BYTES)?)
 }

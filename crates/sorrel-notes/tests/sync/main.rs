@@ -49,6 +49,7 @@ fn main() -> anyhow::Result<()> {
         missing_changes::keeps_edit_that_equals_version_that_peer_has_deleted,
         missing_changes::updates_backup_whose_edit_was_synced_later,
         missing_changes::updates_copies_of_earlier_versions,
+        missing_changes::recreates_no_deleted_note_after_restore_of_both_directories,
         missing_changes::sends_no_copy_of_earlier_version_before_history_arrives,
         missing_changes::fails_for_pruned_own_change_that_backup_from_another_device_lacks,
         missing_changes::fails_for_pruned_changes_until_loss_is_accepted,

@@ -194,3 +194,24 @@ pub fn sends_no_copy_of_earlier_version_before_history_arrives(group: &Group) {
     group.assert_converges_to(&[("new.md", "new"), ("todo.md", "2")]);
     assert_eq!(desktop.read_notes(), phone.read_notes());
 }
+
+pub fn recreates_no_deleted_note_after_restore_of_both_directories(group: &Group) {
+    let [phone, laptop, _] = &group.devices;
+    phone.write_note("draft.md", "1");
+    let backups = [&phone.device, &phone.notes].map(|path| (path, read_files(path)));
+    group.converge();
+    fs::remove_file(laptop.notes.join("draft.md")).unwrap();
+    group.converge();
+
+    for (path, files) in &backups {
+        fs::remove_dir_all(path).unwrap();
+        write_files(path, files);
+    }
+    let errors = phone.sync_with_failure();
+    assert!(errors.contains("must come from a peer"), "{errors}");
+    for device in group.devices.iter().cycle().take(9) {
+        device.build_command().output().unwrap();
+    }
+
+    group.assert_converges_to(&[]);
+}
