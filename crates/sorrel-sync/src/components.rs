@@ -609,6 +609,11 @@ impl Components {
     }
 
     fn drive_changes(&mut self, group: &Group, context: &mut Context) -> StorageResult {
+        // The change may give this device the heads before its first probe.
+        if self.changes.has_queued() {
+            self.start_early_replay();
+            self.drive_replay(group, context)?;
+        }
         if self.changes.has_queued() && self.can_claim_slot(context) {
             let missing_count = self.history.count_missing_records();
             let completeness = if self.knows_heads() && missing_count == 0 {

@@ -169,6 +169,11 @@ impl Simulation {
         if let Some(device) = devices.find(|&device| awaits_itself(self, device)) {
             self.run_for(SESSION_LENGTH);
             if !self.oracle.is_destroyed(device) && awaits_itself(self, device) {
+                if !self.oracle.has_copies(self.get_device_id(device)) {
+                    self.fail(format_args!(
+                        "false wait: {device:?} awaits its original, and is no copy"
+                    ));
+                }
                 // An error means that it has abandoned its original.
                 let _ = self.request_removal(device, self.get_device_id(device), true);
             }

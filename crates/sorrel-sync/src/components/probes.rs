@@ -53,10 +53,7 @@ impl Components {
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
             self.replay_log(peer_id, result.has_unknown_cell);
-            // Nothing shows a loss that has preceded the first token, and no member has answered.
-            if !self.history.has_heads() && self.recovery.take_early_replay() {
-                self.replay.start_recovery();
-            }
+            self.start_early_replay();
             self.request_fork_check(group);
             if self.is_unanswered_copy() {
                 self.replay.request_fork_check();

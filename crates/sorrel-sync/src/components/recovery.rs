@@ -99,6 +99,13 @@ impl Components {
         self.repeat_uploads(context);
     }
 
+    /// Repeats the log once if no member has answered, since nothing shows a loss before the first token.
+    pub(super) fn start_early_replay(&mut self) {
+        if !self.history.has_heads() && self.recovery.take_early_replay() {
+            self.replay.start_recovery();
+        }
+    }
+
     fn start_replay(&mut self) {
         self.replay.start_recovery();
         self.recovery.record_noticed_loss();

@@ -92,6 +92,8 @@ struct Schedule {
     simulation: Simulation,
     rng: SeededRng,
     backups: Vec<Backup>,
+    /// Restores and clones are snapshots, which only a token reveals.
+    keeps_instance_id: bool,
     blob_count: u64,
     /// Bytes of backlogs and large blobs.
     bulk_bytes: u32,
@@ -129,6 +131,7 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         simulation,
         rng,
         backups: Vec::new(),
+        keeps_instance_id: options.profile != Profile::RelayWipe && options.seed % 2 == 1,
         blob_count: 0,
         bulk_bytes: 0,
         copy_count: 0,

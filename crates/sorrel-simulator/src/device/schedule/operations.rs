@@ -332,7 +332,10 @@ impl Schedule {
         if should_destroy_original && !self.simulation.oracle.is_destroyed(original) {
             self.simulation.destroy(original);
         }
-        let device = self.simulation.restore_backup(backup);
+        let device = match self.keeps_instance_id {
+            true => self.simulation.restore_snapshot(backup),
+            false => self.simulation.restore_backup(backup),
+        };
         self.copy_count += 1;
         if self.rng.random_ratio(1, 3) {
             (self.simulation).set_presence(device, sample_presence(&mut self.rng));
