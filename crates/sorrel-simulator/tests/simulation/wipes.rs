@@ -701,3 +701,15 @@ fn backup_reports_each_pruned_blob_that_its_original_has_sent() {
     let entries = simulation.read_stored_inbox(restored);
     assert!(entries.iter().any(|entry| entry.content == expected));
 }
+
+/// The known issue 20.153.
+#[test]
+#[should_panic(expected = "premature synced")]
+fn copy_that_has_skipped_history_of_a_forked_stream_is_not_falsely_synced() {
+    run_schedule(ScheduleOptions {
+        seed: 150091,
+        profile: Profile::RelayWipe,
+        cluster: None,
+        is_tracing: false,
+    });
+}
