@@ -20,6 +20,7 @@ from harness.devices import (
     select_events,
     sync_devices,
 )
+from harness.isolation import mount_volume
 from harness.processes import (
     MIB,
     SETUP_TIMEOUT_S,
@@ -267,3 +268,40 @@ def test_device_is_not_falsely_synced_after_damage_to_both_copies(root, has_trig
     time.sleep(6)
 
     assert_complete_or_told(laptop, [b"note"])
+
+
+@pytest.mark.known_issue("20.127")
+def test_sync_of_a_departed_member_ends_the_wait_after_data_loss(root, has_trigger, timeout_s):
+    """Without the trigger, the members learn of the departure before the loss."""
+    cluster = Cluster(root).start_all()
+    phone, laptop, tablet = create_group(cluster, "phone laptop tablet")
+    tablet.run_command("leave")
+    if not has_trigger:
+        sync_devices([phone, laptop])
+    cluster.erase_all_nodes()
+
+    sync_devices([tablet, phone, laptop], 2)
+
+    with Session(laptop):
+        assert phone.receive_inbox(timeout_s)[0]
+
+
+@pytest.mark.known_issue("20.128", is_intermittent=True)
+def test_each_moved_device_removes_its_own_id_after_data_loss(root, has_trigger):
+    """The trigger is the second moved directory."""
+    cluster = Cluster(root).start_all()
+    devices = create_group(cluster, "phone laptop tablet")
+    devices[0].send_blobs([b"note"])
+    moved_devices = devices[1 if has_trigger else 2 :]
+    mount_volume(root / "volume", "400m")
+    for device in moved_devices:
+        device.directory = shutil.move(device.directory, root / "volume")
+    cluster.erase_nodes("node-1", "node-2")
+    cluster.wait_until_healthy()
+    for device in devices * 2:
+        device.receive_inbox(1)
+
+    for device in moved_devices:
+        if device.get_id() in device.get_status()["silent"]:
+            result = device.run_command("remove", "--force", device.get_id(), check=False)
+            assert "cannot remove itself" not in result.stderr
