@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -160,4 +162,41 @@ def test_relay_refuses_and_delivers_when_another_program_has_filled_the_disks(
     assert not has_trigger or wait_until(
         lambda: all(cluster.get_metric(name, "disk_bytes") < MIB / 2 for name in cluster.nodes),
         timeout_s,
+    )
+
+
+# Takes all space of a volume, and retries every millisecond after ENOSPC.
+APPEND_PROGRAM = """
+import os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+buffer = bytes(1 << 20)
+while True:
+    try:
+        os.write(descriptor, buffer)
+    except OSError:
+        time.sleep(0.001)
+"""
+
+
+@pytest.mark.known_issue("20.232", is_intermittent=True)
+def test_removals_continue_if_disks_fill_before_a_checkpoint(root, has_trigger, timeout_s):
+    """The control fills the disks after the checkpoint."""
+    cluster = start_cluster_on_volumes(root, "256m")
+    directories = [cluster.get_data_directory(name) for name in cluster.nodes]
+    phone, laptop = create_group(cluster, "phone laptop")
+    blobs = [os.urandom(MIB) for _ in range(8)]
+    phone.send_blobs(blobs)
+    if not has_trigger:
+        log_files = [path for directory in directories for path in directory.glob("log-?")]
+        require_condition(lambda: not any(map(os.path.getsize, log_files)), "a log is not empty")
+    for directory in directories:
+        subprocess.Popen([sys.executable, "-c", APPEND_PROGRAM, directory / "other-file"])
+    # The next checkpoint of each node finds the disk full.
+    time.sleep(25)
+
+    is_synced, inbox = laptop.receive_inbox(timeout_s)
+
+    assert (is_synced, len(decode_blobs(inbox))) == (True, len(blobs))
+    assert wait_until(
+        lambda: all(cluster.get_metric(name, "cells") < 100 for name in cluster.nodes), timeout_s
     )

@@ -110,7 +110,7 @@ impl TieredStore {
     pub(super) fn advance_checkpoint(&mut self) {
         let file_index = self.checkpoint.epochs[0].file_index;
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Frozen(checkpoint) if self.can_start_flush() => {
+            Phase::Frozen(checkpoint) if self.admit_flush() => {
                 self.spawn_flush();
                 Phase::Flushing(checkpoint)
             }
@@ -125,15 +125,23 @@ impl TieredStore {
         };
     }
 
-    /// A flush that must fail again would take the reserve file from deliveries and merges meanwhile.
-    fn can_start_flush(&self) -> bool {
-        let count_min_bytes = || {
-            let frozen_shards = self.state.shards.iter().flat_map(|shard| &shard.frozen);
-            let counts = frozen_shards.map(|frozen| frozen.memtable.count_bodies() as u64);
-            count_live_bytes(counts.sum(), [0; 2])
-        };
-        self.retry_time.is_none()
-            && (!self.has_flush_failed || count_min_bytes() <= self.space.get_flushable_bytes())
+    /// A flush that must fail would release the reserve file, whose blocks another program can then
+    /// take. So it counts as failed without an attempt.
+    fn admit_flush(&mut self) -> bool {
+        if self.retry_time.is_some() {
+            return false;
+        }
+        if !self.has_flush_failed && !self.has_space_for_flush() {
+            // `space` excludes what appends have allocated for this flush. `run_timers` reports errors.
+            self.has_flush_failed = self.measure_space().is_ok() && !self.has_space_for_flush();
+        }
+        !self.has_flush_failed || self.has_space_for_flush()
+    }
+
+    fn has_space_for_flush(&self) -> bool {
+        let frozen_shards = self.state.shards.iter().flat_map(|shard| &shard.frozen);
+        let counts = frozen_shards.map(|frozen| frozen.memtable.count_bodies() as u64);
+        count_live_bytes(counts.sum(), [0; 2]) <= self.space.get_flushable_bytes()
     }
 
     fn spawn_flush(&mut self) {

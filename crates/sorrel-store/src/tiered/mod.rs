@@ -124,7 +124,7 @@ pub struct TieredStore {
     repairs: Repairs,
     is_building_filter: bool,
     is_growing_reserve: bool,
-    /// The last flush found the disk full.
+    /// The last flush found the disk full, or was not started for lack of space.
     has_flush_failed: bool,
     /// Set while jobs pause because one found the disk full.
     retry_time: Option<Duration>,

@@ -261,6 +261,63 @@ fn deliveries_continue_while_a_flush_exceeds_the_reserve_file() {
     assert_log_commits(&mut node);
 }
 
+/// Returns a node whose next flush is twice as large as its reserve file.
+fn create_node_with_unflushed_cells() -> Node {
+    let mut node = Node::create(create_reserve_options());
+    for index in 0..32 {
+        node.append_cells(index, 0..64).unwrap();
+    }
+    node.run_seconds(1);
+    node
+}
+
+/// Fills the disk, and runs the checkpoint's tasks.
+fn assert_flush_keeps_reserve(node: &mut Node) {
+    node.disk.set_capacity(Some(node.disk.get_used_bytes()));
+    for _ in 0..15 {
+        node.run_second_without(TaskQueue::Checkpoint);
+        // As if another program took each block that a flush releases.
+        (node.disk).set_capacity(Some(node.disk.get_used_bytes() - RESERVE_FILE_BYTES));
+        while node.executor.run_task(TaskQueue::Checkpoint) {}
+        node.disk.set_capacity(Some(node.disk.get_used_bytes()));
+    }
+    let length = get_reserve_length(node);
+    assert!(
+        length > RESERVE_FILE_BYTES / 8 * 7,
+        "reserve file shrank to length={length}"
+    );
+}
+
+/// Known issue 20.232.
+#[test]
+#[should_panic(expected = "reserve file shrank")]
+fn flush_that_starts_before_the_disk_fills_does_not_release_the_reserve_file() {
+    let mut node = create_node_with_unflushed_cells();
+    (0..15).for_each(|_| node.run_second_without(TaskQueue::Checkpoint));
+    assert_flush_keeps_reserve(&mut node);
+}
+
+#[test]
+fn flush_that_exceeds_the_reserve_file_does_not_release_it() {
+    let mut node = create_node_with_unflushed_cells();
+    // The second iteration resumes the checkpoint after a restart.
+    for index in 0..2 {
+        if index == 1 {
+            node = Node::open(node.disk.clone(), create_reserve_options(), 1).unwrap();
+        }
+        assert_flush_keeps_reserve(&mut node);
+        node.remove_cells(index, 0..64).unwrap();
+        assert_log_commits(&mut node);
+    }
+    let result = node.store.write_checkpoint();
+    assert!(matches!(result, Err(StoreError::DiskFull)));
+
+    node.disk.set_capacity(None);
+    node.run_seconds(2);
+    node.append_cells(40, 0..64).unwrap();
+    node.store.write_checkpoint().unwrap();
+}
+
 #[test]
 fn stalled_disk_causes_backpressure() {
     let mut node = Node::create(create_small_options());
