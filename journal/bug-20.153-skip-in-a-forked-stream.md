@@ -7,6 +7,8 @@ Open.
 **Symptom.** After the group had recovered, a copy skipped pruned history of a sender that had a copy too, with a range and a report without a size. It
 was later `synced` without a blob for which the oracle accepted neither report.
 
+`lifecycle` seed 9300594, one of 4,000, fails with the same verdict and without relay data loss: a copy of a copy is `synced` after a report without a size.
+
 **Cause.** Not diagnosed. The fault may be the skip's or the oracle's.
 
 **Attempt.** None.

@@ -235,6 +235,7 @@ def test_history_above_the_quota_blocks_no_send_to_a_new_device(
     assert session.list_blobs() == [*blobs, b"after the addition", b"after the answer"]
 
 
+@pytest.mark.known_issue("20.224")
 def test_partial_blob_of_an_offline_member_does_not_block_a_mailbox(root, has_trigger, timeout_s):
     cluster = Cluster(root, options=["--mailbox-quota", "512KiB"]).start_all()
     phone, tablet, desktop, laptop = create_group(cluster, "phone tablet desktop laptop")

@@ -174,6 +174,11 @@ impl Outbox {
         self.stored.refusals.get(&peer_id).copied()
     }
 
+    /// Returns the blob whose upload to `peer_id` is under way, and its confirmed cells.
+    pub fn get_partial_upload(&self, peer_id: DeviceId) -> Option<(BlobId, usize)> {
+        self.stored.partial_uploads.get(&peer_id).copied()
+    }
+
     /// Returns whether `peer_id` lacks history that its mailbox had no room for.
     pub fn has_deferred_history(&self, peer_id: DeviceId, history: &History) -> bool {
         let seqs = (self.history_seqs.get(&peer_id)).filter(|seqs| seqs.is_deferred);

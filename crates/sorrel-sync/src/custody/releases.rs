@@ -64,7 +64,7 @@ enum Cells {
     Prefix(Copies, usize),
 }
 
-/// The release of a refused copy. The owner's statuses name its blob from then on.
+/// The release of the confirmed cells of a refused copy. The owner's statuses name its blob from then on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct PrefixRelease {
     pub blob_id: BlobId,

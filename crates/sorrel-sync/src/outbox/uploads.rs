@@ -220,7 +220,7 @@ impl Outbox {
     }
 
     /// Returns the record that `peer_id` needs after `previous`, or first.
-    pub fn find_next_blob(
+    fn find_next_blob(
         &self,
         peer_id: DeviceId,
         previous: Option<BlobId>,

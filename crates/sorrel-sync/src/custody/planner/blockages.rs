@@ -1,4 +1,4 @@
-//! Releases what no watermark covers: unread answers, and refused copies.
+//! Releases what no watermark covers: unread answers, and the start of a refused copy.
 
 use sorrel_wire::mailbox::RefusalReason;
 
@@ -9,34 +9,30 @@ use crate::message::RecordRange;
 use crate::outbox::OwnStream;
 use crate::storage::StorageResult;
 
-/// A prefix of this length is the whole copy, since a `fragment_count` has 16 bits.
-const MAX_PREFIX_CELLS: usize = u16::MAX as usize;
-
 impl Planner<'_> {
-    /// Releases the copy that the mailbox of `owner_id` has refused. The relay then confirms its remaining
-    /// cells without storing them, whoever's cells fill that mailbox. Returns whether the copy still needs
-    /// a second holder.
+    /// Releases the confirmed cells of the copy that the mailbox of `owner_id` has refused, to make room
+    /// for the remaining ones. Returns whether that copy still needs a second holder.
     pub(super) fn release_refused_prefix(
         &mut self,
         stream: &OwnStream,
         owner_id: DeviceId,
     ) -> bool {
         let (id, now) = (stream.get_branch_id(), self.context.timers.get_now());
-        let blob_id = (self.inputs.outbox).find_next_blob(owner_id, None, self.inputs.history);
-        let Some(blob_id) = blob_id
-            .filter(|blob_id| blob_id.sender == stream.sender && self.is_copy_refused(owner_id))
-        else {
+        let progress = self.inputs.outbox.get_partial_upload(owner_id);
+        let Some((blob_id, cell_count)) = progress.filter(|(blob_id, _)| {
+            blob_id.sender == stream.sender && self.is_copy_refused(owner_id)
+        }) else {
             return false;
         };
         if !self.list_kept(id, owner_id).contains(&(blob_id.seq - 1)) {
             return true;
         }
-        // The tombstones may expire before the upload resumes.
-        let (cell_count, interval) = (MAX_PREFIX_CELLS, self.context.timing.get_presence_timeout());
+        // An upload that has restarted can stop at the same cell again.
         let previous = self.inputs.releases.get_prefix_release(owner_id);
         let is_repeat = previous.is_some_and(|previous| {
             (previous.blob_id, previous.cell_count) == (blob_id, cell_count)
-                && !self.schedule_unless_due(previous.started_at + interval)
+                && !self
+                    .schedule_unless_due(previous.started_at + self.context.timing.release_after)
         });
         if !is_repeat && !self.inputs.releases.has_copies(owner_id) {
             let inputs = &mut self.inputs;
