@@ -10,4 +10,3 @@ Models saw these while they tested other things. None has been repeated with a c
 | `promise-check` | With `--volumes`, seed 26072, a stopped device died of SIGHUP as the launching shell exited. The seed passed in the foreground. |
 | Device storage | `device.instance-N` is replaced at a process's first write, so a file-by-file copy at that time can fail with a missing file. |
 | Custody | By the source, the cause of 20.226 also applies to a copy of which only the start was released. A blob of twice the quota was lost with its last holder, but no mailbox could have held it. |
-| Device storage | A small `prune` on a full disk deleted the whole reserve. Another program took the space, and later prunes failed. |

@@ -122,3 +122,19 @@ def test_prune_needs_less_space_than_it_frees(root, has_trigger, free_mib, blob_
     fill_volume(root / "volume", (free_mib if has_trigger else 40) * MIB)
 
     assert phone.run_command("prune", check=False).returncode == 0
+
+
+def test_small_prune_on_a_full_disk_keeps_the_reserve(root, has_trigger):
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    phone.send_blobs([os.urandom(MIB) for _ in range(20)])
+    sync_devices([laptop, phone], 2)
+    cursors = [entry["cursor"] for entry in laptop.receive_inbox()[1]]
+    mount_volume(root / "volume", "96m")
+    laptop.directory = shutil.move(laptop.directory, root / "volume")
+    fill_volume(root / "volume", 0)
+    result = laptop.run_command("prune", "--through", cursors[0], check=False)
+    require(result.returncode == 0, result.stderr)
+    if has_trigger:
+        fill_volume(root / "volume", 0)
+
+    assert laptop.run_command("prune", "--through", cursors[-1], check=False).returncode == 0

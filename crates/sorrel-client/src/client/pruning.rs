@@ -20,6 +20,22 @@ impl Client {
     ///
     /// It commits in steps, so a call that fails or is cancelled may have done a part. Repeat it then.
     pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
+        let mut has_released_reserve = false;
+        let result = self
+            .run_prune_steps(through, &mut has_released_reserve)
+            .await;
+        if has_released_reserve {
+            self.run_between_commits(|worker| worker.get_storage().restore_reserve())
+                .await;
+        }
+        result
+    }
+
+    async fn run_prune_steps(
+        &self,
+        through: Option<Cursor>,
+        has_released_reserve: &mut bool,
+    ) -> Result<u64, ClientError> {
         let (mut record_count, mut is_first_step) = (0, true);
         loop {
             let run_step = move |device: &mut SqliteDevice| {
@@ -36,6 +52,7 @@ impl Client {
             if result.as_ref().is_err_and(ClientError::is_storage_full)
                 && self.run_between_commits(release_reserve).await
             {
+                *has_released_reserve = true;
                 result = self.call_device(run_step).await;
             }
             let step = result?;

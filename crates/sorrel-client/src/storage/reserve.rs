@@ -26,7 +26,20 @@ const OPENING_BYTES: u64 = 256 << 10;
 impl SqliteStorage {
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
-        let _ = resize_reserve(self.get_directory());
+        let _ =
+            resize_reserve(self.get_directory(), |missing_bytes, free_bytes| {
+                match missing_bytes <= free_bytes / 2 {
+                    true => missing_bytes,
+                    false => 0,
+                }
+            });
+    }
+
+    /// Takes back the space of a released reserve, so that the next `prune` has it too.
+    pub(crate) fn restore_reserve(&self) {
+        let _ = resize_reserve(self.get_directory(), |missing_bytes, free_bytes| {
+            missing_bytes.min(free_bytes.saturating_sub(OPENING_BYTES))
+        });
     }
 
     /// Returns whether there was a reserve.
@@ -44,18 +57,25 @@ pub(super) fn release_opening_bytes(directory: &Path) -> io::Result<()> {
     file.set_len(file.metadata()?.len().saturating_sub(OPENING_BYTES))
 }
 
-fn resize_reserve(directory: &Path) -> io::Result<()> {
+/// `compute_added_bytes` gets the bytes that the reserve lacks, and the free bytes of its file system.
+fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) -> io::Result<()> {
     let path = directory.join(RESERVE_FILE_NAME);
     let database_bytes = fs::metadata(directory.join(DATABASE_FILE_NAME))?.len();
     if database_bytes < MIN_DATABASE_BYTES {
         return fs::remove_file(path);
     }
-    let added_bytes = RESERVE_BYTES.saturating_sub(read_file_size(&path)?.unwrap_or(0));
+    let reserve_bytes = read_file_size(&path)?.unwrap_or(0);
     let statistics = statvfs(directory)?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    if added_bytes == 0 || added_bytes > free_bytes / 2 {
+    let added_bytes = compute_added_bytes(RESERVE_BYTES.saturating_sub(reserve_bytes), free_bytes);
+    if added_bytes == 0 {
         return Ok(());
     }
     let file = (OpenOptions::new().append(true).create(true).mode(FILE_MODE)).open(path)?;
-    Ok(fallocate(file, FallocateFlags::empty(), 0, RESERVE_BYTES)?)
+    Ok(fallocate(
+        file,
+        FallocateFlags::empty(),
+        0,
+        reserve_bytes + added_bytes,
+    )?)
 }
