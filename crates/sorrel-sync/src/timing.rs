@@ -54,6 +54,9 @@ pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time for another process on the same storage to have further cells of a copy confirmed.
 pub(crate) const UPLOAD_LEASE_DURATION: Duration = Duration::from_secs(5);
 
+/// Time for which the process that has sent a blob waits for the first renewal of another one's lease.
+pub(crate) const UPLOAD_LEASE_RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Between two reads of the join requests by an imported device that stays connected.
 pub(crate) const JOIN_REQUEST_BACKOFF: BackoffLimits = BackoffLimits {
     first: Duration::from_secs(2),

@@ -106,6 +106,8 @@ pub(super) struct Host {
     pub processes: Vec<Process>,
     /// By process index. Further processes are apps.
     pub process_kinds: Vec<ProcessKind>,
+    /// The process that gets the app's calls. By default each call selects one at random.
+    pub calling_process_index: Option<usize>,
     pub presence: Presence,
     pub is_awake: bool,
     pub session_event: Option<EventKey>,

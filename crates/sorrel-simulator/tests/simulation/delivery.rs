@@ -279,3 +279,26 @@ fn continues_the_upload_of_a_killed_process() {
         );
     }
 }
+
+/// The process with the hung connection takes the lease while the sending process still connects.
+#[test]
+fn uploads_beside_a_process_with_a_hung_connection() {
+    let mut simulation = Simulation::from_seed(1);
+    let [sender, _] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.stall_connections(sender);
+
+    for send_index in 0..3 {
+        simulation.set_process_count(sender, 2);
+        simulation.select_calling_process(sender, 1);
+        let blob = simulation.send_blobs(sender, 1, 100)[0];
+        // The call makes the hung process load the blob.
+        simulation.select_calling_process(sender, 0);
+        simulation.send_blobs(sender, 1, 100);
+        simulation.run_for(2 * SECOND);
+
+        let state = simulation.get_blob_state(blob);
+        assert_eq!(state, BlobState::Sent, "send_index={send_index}");
+        simulation.set_process_count(sender, 1);
+    }
+}

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::identity::DeviceId;
 use crate::time::Instant;
 use crate::timers::{Timer, Timers};
-use crate::timing::UPLOAD_LEASE_DURATION;
+use crate::timing::{UPLOAD_LEASE_DURATION, UPLOAD_LEASE_RENEWAL_TIMEOUT};
 
 /// By recipient: the last lease that this process has written or read.
 #[derive(Default)]
@@ -38,13 +38,30 @@ impl UploadLeases {
 
     /// Returns whether another process has the lease for `peer_id`. Each renewal counts in
     /// `outbox_steps`, so that no call of this process times out while that upload advances.
-    pub fn poll_foreign_lease(&mut self, peer_id: DeviceId, context: &mut Context) -> bool {
-        let deadline = context.timers.get_deadline(Timer::UploadLease(peer_id));
-        let Some(deadline) = deadline.filter(|&time| time > context.timers.get_now()) else {
+    ///
+    /// A process takes a lease before it knows whether its connection works. So if `has_own_blobs`, this
+    /// process shortens a lease until it has seen a renewal.
+    pub fn poll_foreign_lease(
+        &mut self,
+        peer_id: DeviceId,
+        has_own_blobs: bool,
+        context: &mut Context,
+    ) -> bool {
+        let (timer, now) = (Timer::UploadLease(peer_id), context.timers.get_now());
+        let Some(mut deadline) = context
+            .timers
+            .get_deadline(timer)
+            .filter(|&time| time > now)
+        else {
             return false;
         };
         if let Some(lease) = self.find_known_lease(peer_id, &context.timers) {
             return !lease.is_own;
+        }
+        let is_renewal = (self.0.get(&peer_id)).is_some_and(|lease| lease.deadline > now);
+        if has_own_blobs && !is_renewal {
+            deadline = deadline.min(now + UPLOAD_LEASE_RENEWAL_TIMEOUT);
+            context.timers.start_at(timer, deadline);
         }
         context.counters.outbox_steps += 1;
         let is_own = false;

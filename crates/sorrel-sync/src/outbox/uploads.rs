@@ -282,7 +282,13 @@ impl Outbox {
         peer.upload.should_limit_overshoot = has_history;
         let was_empty = peer.upload.is_empty();
         peer.upload.is_unloaded = false;
-        if was_empty && first_id.is_some() && self.leases.poll_foreign_lease(peer_id, context) {
+        let has_own_blobs = self.first_own_id.is_some();
+        if was_empty
+            && first_id.is_some()
+            && self
+                .leases
+                .poll_foreign_lease(peer_id, has_own_blobs, context)
+        {
             peer.upload = Upload::new(None);
             peer.upload.is_unloaded = true;
             return Ok(());

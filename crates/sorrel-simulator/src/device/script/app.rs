@@ -103,7 +103,8 @@ impl Simulation {
     ) -> Result<R, DeviceError> {
         let process_count = self.hosts[device.0].processes.len();
         assert!(process_count > 0, "{device:?} is destroyed");
-        let index = self.rng.random_range(0..process_count);
+        let index = (self.hosts[device.0].calling_process_index)
+            .unwrap_or_else(|| self.rng.random_range(0..process_count));
         let process_id = ProcessId { device, index };
         let result = self.commit_operation(process_id, operation);
         if let Err(error) = &result {

@@ -118,6 +118,11 @@ impl Simulation {
         }
     }
 
+    /// Directs the later calls of `device` to its process `index`.
+    pub fn select_calling_process(&mut self, device: DeviceHandle, index: usize) {
+        self.hosts[device.0].calling_process_index = Some(index);
+    }
+
     /// Kills the processes of `device`, and starts one of each of `kinds`.
     pub fn restart_processes(&mut self, device: DeviceHandle, kinds: &[ProcessKind]) {
         self.log("op", format_args!("{device:?} has processes={kinds:?}"));
@@ -229,6 +234,7 @@ impl Simulation {
             disk,
             processes: Vec::new(),
             process_kinds: Vec::new(),
+            calling_process_index: None,
             presence: Presence::Online,
             is_awake: true,
             session_event: None,
