@@ -7,7 +7,7 @@ got `safe to wipe`.
 
 **Cause.** The conversion appended the loss report, but kept the headers as pruned records. So the laptop stored no lost range, and its statuses said that it had received the blobs.
 
-**Fix.** The conversion rebuilds such a stream without the headers, with a lost range for each run of them (`import/headers.rs`). [20.186](bug-20.186-pruned-headers-count-as-received.md) remains.
+**Fix.** The conversion rebuilds such a stream without the headers, with a lost range for each run of them (`import/headers.rs`). [20.186](bug-20.186-pruned-headers-count-as-received.md) covers the pruned ones.
 
 **Cost.** A second pass over those streams during the conversion.
 

@@ -323,40 +323,75 @@ def test_backup_from_before_the_first_addition_reports_unreadable_blobs(
     assert_complete_or_told(backup if has_trigger else phone, NOTES)
 
 
+def create_group_with_headers(root, releases, variant, has_headers):
+    """Returns an upgraded phone, tablet and laptop, and the blobs that the laptop has pruned.
+
+    With `has_headers`, 0.1.0 has given the laptop the headers of NOTES, which only the tablet has.
+    """
+    first_release, previous_release = releases
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet = create_group(cluster, "phone tablet")
+    phone.send_blobs(NOTES)
+    sync_devices([tablet, phone], 2)
+    if has_headers:
+        phone.prune_inbox()
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone], 3)
+    phone.send_blobs([b"later"])
+    if "two_senders" in variant:
+        tablet.send_blobs([b"reply"])
+    sync_devices([laptop, tablet, phone], 3)
+    blobs = decode_blobs(laptop.receive_inbox()[1])
+    if "pruned" in variant:
+        laptop.prune_inbox()
+    if "previous_release" in variant:
+        cluster.stop_processes(*cluster.nodes, *cluster.gateways)
+        cluster.program = previous_release
+        cluster.start_all()
+        sync_devices([phone, tablet, laptop], 2)
+    cluster.upgrade_program()
+    return phone, tablet, laptop, blobs if "pruned" in variant else []
+
+
 @pytest.mark.parametrize(
     "variant",
     [
         "direct",
-        pytest.param("pruned", marks=pytest.mark.known_issue("20.186")),
-        pytest.param("previous_release", marks=pytest.mark.known_issue("20.186")),
+        "pruned",
+        "previous_release",
+        "pruned-previous_release",
+        "two_senders-previous_release",
+        pytest.param("two_senders-pruned", marks=pytest.mark.known_issue("20.270")),
     ],
 )
 def test_blobs_of_imported_headers_are_recovered(
     root, first_release, previous_release, variant, has_trigger, timeout_s
 ):
-    cluster = Cluster(root, program=first_release).start_all()
-    phone, tablet = create_group(cluster, "phone tablet")
-    phone.send_blobs(NOTES)
-    sync_devices([tablet, phone], 2)
-    if has_trigger:
-        phone.prune_inbox()
-    laptop = phone.add_device("laptop")
-    sync_devices([laptop, phone], 3)
-    phone.send_blobs([b"later"])
-    sync_devices([laptop, tablet, phone], 3)
-    blobs = decode_blobs(laptop.receive_inbox()[1])
-    if variant == "pruned":
-        laptop.prune_inbox()
-    elif variant == "previous_release":
-        cluster.stop_processes(*cluster.nodes, *cluster.gateways)
-        cluster.program = previous_release
-        cluster.start_all()
-        sync_devices([phone, tablet, laptop], 2)
+    releases = first_release, previous_release
+    phone, tablet, laptop, blobs = create_group_with_headers(root, releases, variant, has_trigger)
+    expected_blobs = sorted([*NOTES, b"later", *([b"reply"] if "two_senders" in variant else [])])
 
-    cluster.upgrade_program()
     session, _, _ = map(Session, (laptop, phone, tablet))
 
-    assert wait_until(lambda: {*blobs, *session.list_blobs()} == {*NOTES, b"later"}, timeout_s)
+    assert wait_until(lambda: sorted(blobs + session.list_blobs()) == expected_blobs, timeout_s)
+
+
+@pytest.mark.parametrize("variant", ["two_senders-pruned", "two_senders-pruned-previous_release"])
+def test_last_holder_of_unproven_records_is_not_safe_to_wipe(
+    root, first_release, previous_release, variant, has_trigger, timeout_s
+):
+    releases = first_release, previous_release
+    phone, tablet, laptop, _ = create_group_with_headers(root, releases, variant, has_trigger)
+    sync_devices([laptop, phone, tablet], 2)
+
+    is_synced, inbox = laptop.receive_inbox()
+    assert is_synced and [event["event"] for event in inbox] == ["lost"] * has_trigger
+    with Session(laptop), Session(phone):
+        if has_trigger:
+            assert tablet.run_command("handover", "--timeout=20s", check=False).returncode != 0
+            session = Session(tablet.add_device("successor"))
+        tablet.run_command("handover", f"--timeout={timeout_s}s")
+    assert not has_trigger or wait_until(lambda: {*NOTES} <= {*session.list_blobs()}, timeout_s)
 
 
 def test_backup_is_not_confirmed_by_a_device_that_it_has_added(

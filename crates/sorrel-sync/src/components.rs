@@ -190,6 +190,8 @@ impl Components {
             // A subscription has no timeout of its own.
             context.session.send_ping();
         }
+        let sources = (&self.identities, &self.roster);
+        (self.import).resolve_omissions(sources, &mut self.history, context)?;
         if self.import.is_running() {
             self.drive_import(context)?;
         }

@@ -95,6 +95,7 @@ pub(crate) enum Singleton {
     JoinRequests = 113,
     HeardPeers = 114,
     HistorySeqs = 115,
+    UnprovenSeqs = 119,
     Holdings = 50,
     ReadPosition = 70,
     ProbedPeers = 71,

@@ -64,6 +64,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         UnconfirmedRejection,
         AwaitedConfirmations,
         HeardPeers,
+        UnprovenSeqs,
         HistorySeqs,
         ExcludedSenders,
         FirstEpochReplay,
@@ -184,6 +185,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::EnteredEpoch => Fixtures::assert_samples::<Option<(u64, DeviceId)>>,
         Singleton::Import => Fixtures::assert_samples::<import::StoredImport>,
         Singleton::JoinRequests => Fixtures::assert_samples::<Option<BTreeSet<DeviceId>>>,
+        Singleton::UnprovenSeqs => Fixtures::assert_samples::<Option<ByDevice<u64>>>,
         Singleton::FirstEpochReplay => Fixtures::assert_samples::<bool>,
         Singleton::AwaitedConfirmations | Singleton::ExcludedSenders | Singleton::HeardPeers => {
             Fixtures::assert_samples::<BTreeSet<DeviceId>>

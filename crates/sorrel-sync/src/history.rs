@@ -3,6 +3,7 @@
 mod arrival;
 mod cutoff;
 mod gaps;
+mod imported;
 mod inbox;
 mod losses;
 mod predecessors;
@@ -52,6 +53,9 @@ pub(crate) struct History {
     predecessors: Cached<BTreeMap<RecordId, RecordId>>,
     /// For a missing record: the last ancestor that this device is known to have acknowledged.
     common_seqs: Cached<BTreeMap<RecordId, u64>>,
+    /// By author: the last pruned record whose blob version 1 may not have received. `None` until the
+    /// import has computed them.
+    unproven_seqs: Cached<Option<BTreeMap<DeviceId, u64>>>,
     /// Computed when they are needed.
     gaps: BTreeMap<DeviceId, Gaps>,
     orphan_runs: BTreeMap<DeviceId, OrphanRuns>,
@@ -85,6 +89,8 @@ impl History {
             .transfer(database, Singleton::Predecessors, direction)?;
         self.common_seqs
             .transfer(database, Singleton::CommonSeqs, direction)?;
+        self.unproven_seqs
+            .transfer(database, Singleton::UnprovenSeqs, direction)?;
         self.stored
             .transfer(database, Singleton::History, direction)
     }

@@ -37,6 +37,7 @@ use self::first_epoch_replay::FirstEpochReplay;
 use self::join_requests::JoinRequests;
 pub(crate) use self::notices::NoticeReads;
 use self::notices::build_removal_notice;
+use self::omissions::Omissions;
 #[cfg(test)]
 pub(crate) use self::{
     first_entry::FirstEntry, records::ImportedRecord, roster::Entry as OldEntry,
@@ -194,6 +195,26 @@ impl Import {
     pub fn record_answer(&mut self, peer_id: DeviceId) -> bool {
         self.awaited_ids.remove(&peer_id);
         self.awaited_ids.is_empty()
+    }
+
+    /// Resolves the omissions of a storage that 0.2.0 has converted. It waits for a connection, so that
+    /// an offline device on a full disk writes nothing.
+    pub fn resolve_omissions(
+        &self,
+        (identities, roster): (&Identities, &Roster),
+        history: &mut History,
+        context: &mut Context,
+    ) -> StorageResult {
+        if !self.is_converted || history.has_resolved_omissions() || !context.session.is_connected()
+        {
+            return Ok(());
+        }
+        let own_ids = identities.get_all().iter().map(|own| own.device_id);
+        let omissions = Omissions {
+            own_ids: own_ids.collect(),
+            pruned_seqs: None,
+        };
+        omissions.resolve_records(roster, history, &mut context.database)
     }
 
     pub fn drive(

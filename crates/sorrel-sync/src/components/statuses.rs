@@ -425,7 +425,7 @@ impl Components {
         let lags = members.filter_map(|(member_index, (member_id, _))| {
             if member_id == group.own_id {
                 let (lost_seq, is_handing_over) = (
-                    stream.find_lost_seq(id.index),
+                    self.history.find_unreceived_seq(id),
                     self.holdings.is_handing_over(),
                 );
                 return build_sender_lag(member_index, seq, lost_seq, is_handing_over);

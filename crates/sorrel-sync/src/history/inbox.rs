@@ -101,7 +101,7 @@ type StoredEntry = (Cursor, StoredContent);
 
 impl Cursor {
     /// Returns the position of the entry after this one, which has `content`.
-    fn derive_next(self, content: StoredContent) -> Self {
+    pub(crate) fn derive_next(self, content: StoredContent) -> Self {
         let entry_hash = match content {
             StoredContent::Blob { id, .. } => id.position.hash.0,
             loss => derive_bytes("loss report", &[&codec::encode(&loss)]),

@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 use super::Import;
 use super::backlog::{Backlog, Peer, store_fragments};
 use super::formats::{self as v1, JoinProgress, MembershipState, decode_prefix};
-use super::headers::remove_headers;
 use super::omissions::Omissions;
 use super::records::ImportedRecord;
 use crate::database::{Database, Direction, Key, PagedScan, Singleton, Table};
@@ -79,26 +78,8 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
         let seqs = stream.branches.iter().map(|branch| branch.pruned_seq);
         (author, Vec::from_iter(seqs))
     }));
-    let mut omissions = Omissions::new(identity.device_id, &core.inbox);
-    let inbox = &mut core.inbox;
-    convert_records(
-        identity.device_id,
-        &mut streams,
-        (inbox, &mut omissions),
-        database,
-    )?;
-    convert_pending(
-        &mut backlog,
-        &mut streams,
-        (inbox, &mut omissions),
-        database,
-    )?;
-    let header_authors = omissions.list_authors();
-    for &author in &header_authors {
-        let seqs = pruned_seqs.get(&author).map_or(&[][..], Vec::as_slice);
-        streams.insert(author, remove_headers(&streams[&author], seqs, database)?);
-    }
-    omissions.report_losses(inbox, database)?;
+    convert_records(identity.device_id, &mut streams, &mut core.inbox, database)?;
+    convert_pending(&mut backlog, &mut streams, &mut core.inbox, database)?;
     take_table::<()>(v1::REDEPOSIT_TABLE, database)?;
 
     let pruned_seq = streams
@@ -116,12 +97,14 @@ pub(crate) fn convert_database(database: &mut Database) -> StorageResult {
     outbox.transfer(database, Direction::Save)?;
     let has_heads = core.progress != JoinProgress::AwaitingHeads;
     let mut history = History::from_imported(core.inbox, has_heads, streams.into_values());
-    if !header_authors.is_empty() {
-        history.record_recoverable_loss();
-    }
-    history.transfer(database, Direction::Save)?;
+    let omissions = Omissions {
+        own_ids: vec![identity.device_id],
+        pruned_seqs: Some(pruned_seqs),
+    };
     let mut roster = Roster::default();
     roster.list_imported_devices(backlog.list_devices(identity.device_id));
+    omissions.resolve_records(&roster, &mut history, database)?;
+    history.transfer(database, Direction::Save)?;
     roster.transfer(database, Direction::Save)?;
 
     let recent = core.generation.saturating_sub(RETAINED_GENERATION_COUNT)..=core.generation;
@@ -205,13 +188,16 @@ fn convert_streams(
 fn convert_records(
     own_id: DeviceId,
     streams: &mut BTreeMap<DeviceId, Stream>,
-    (inbox, omissions): (&mut InboxBounds, &mut Omissions),
+    inbox: &mut InboxBounds,
     database: &mut Database,
 ) -> StorageResult {
     let mut records = PagedScan::<v1::StoredRecord>::with_prefix(Key::new(Table::Record));
     let mut started_branches = BTreeSet::new();
     while let Some((_, old)) = records.read_next(database)? {
-        let (id, mut record) = (old.id, convert_record(old));
+        let (id, is_original, mut record) = (old.id, old.is_original, convert_record(old));
+        if is_original && id.author != own_id {
+            record.origin = Origin::Author;
+        }
         let branches = streams
             .get_mut(&id.author)
             .map(|stream| &mut stream.branches);
@@ -221,10 +207,6 @@ fn convert_records(
             branch.base = record.header.parent;
         }
         // Version 1 has also stored headers of blobs that the members had pruned.
-        omissions.add_record(
-            id,
-            !record.has_payload() && id.position.seq > branch.pruned_seq,
-        );
         if !record.has_payload() {
             branch.pruned_seq = branch.pruned_seq.max(id.position.seq);
         }
@@ -255,13 +237,11 @@ fn convert_records(
 fn convert_pending(
     backlog: &mut Backlog,
     streams: &mut BTreeMap<DeviceId, Stream>,
-    (inbox, omissions): (&mut InboxBounds, &mut Omissions),
+    inbox: &mut InboxBounds,
     database: &mut Database,
 ) -> StorageResult {
     while let Some((_, old)) = database.take_first::<v1::StoredRecord>(Key::new(Table::Orphan))? {
         if old.is_delivered_or_skipped {
-            // Version 1 has pruned no orphan.
-            omissions.add_record(old.id, old.payload_salt.is_none());
             let stream = streams
                 .entry(old.id.author)
                 .or_insert_with(|| Stream::new(old.id.author));

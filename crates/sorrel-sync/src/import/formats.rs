@@ -167,7 +167,8 @@ pub(super) struct StoredRecord {
     pub secret: Option<Secret>,
     pub origin: Origin,
     pub branch_index: usize,
-    _is_original: bool,
+    /// It has arrived as its author's own upload.
+    pub is_original: bool,
     /// It is an orphan that has entered the inbox after skipped history, or is part of that.
     pub is_delivered_or_skipped: bool,
 }

@@ -4,24 +4,29 @@
 //! last holder could be wiped.
 
 use crate::database::{Database, Key, PagedScan, Table};
-use crate::history::{StoredRecord, Stream};
+use crate::history::{Branch, StoredRecord, Stream};
 use crate::record::Position;
 use crate::storage::StorageResult;
 
-/// Rebuilds `old` without the records whose blobs never arrived. `pruned_seqs` has, by branch, the
-/// record through which the app has pruned.
+/// Rebuilds `old` without the records that satisfy `is_header`.
 pub(super) fn remove_headers(
     old: &Stream,
-    pruned_seqs: &[u64],
+    is_header: impl Fn(&StoredRecord) -> bool,
     database: &mut Database,
 ) -> StorageResult<Stream> {
-    let mut stream = Stream::new(old.author);
+    let mut stream = Stream {
+        branches: vec![Branch::default()],
+        claims: old.claims.clone(),
+        lost_ranges: old.lost_ranges.clone(),
+        pruned_seqs: old.pruned_seqs.clone(),
+        ..*old
+    };
     let prefix = Key::new(Table::Record).with_device(old.author);
     let mut records = PagedScan::<StoredRecord>::with_prefix(prefix);
     // The keys are in the order of `seq`, so a record's parent is already rewritten or deleted.
     while let Some((key, mut record)) = records.read_next(database)? {
         let (old_index, position) = (record.branch_index, record.id.position);
-        if !record.has_payload() && Some(&position.seq) > pruned_seqs.get(old_index) {
+        if is_header(&record) {
             database.delete(key)?;
             continue;
         }

@@ -1,69 +1,212 @@
 //! The records that version 1 has applied without an inbox entry or a loss report.
 //!
 //! Those are the headers of blobs that the members had pruned, and history that arrived after the inbox
-//! had skipped it.
+//! had skipped it. The inbox's length gives their number. Below a branch's `pruned_seq`, a header and a
+//! record whose blob the app has pruned are the same stored value. Only the hash in the pruned cursor can
+//! tell them apart. Otherwise they are *unproven*: statuses name them as lost, so that their holders keep
+//! them, and they are not requested, because that could deliver a blob twice.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use crate::database::Database;
-use crate::history::{InboxBounds, StoredContent};
+use super::headers::remove_headers;
+use crate::database::{Database, Key, PagedScan, Table};
+use crate::history::{Cursor, History, Origin, StoredContent, StoredRecord, Stream};
 use crate::identity::DeviceId;
 use crate::record::RecordId;
+use crate::roster::Roster;
 use crate::storage::StorageResult;
 
 pub(super) struct Omissions {
-    own_id: DeviceId,
-    /// The inbox entries that version 1 has ever appended, one per delivered record.
-    delivered_count: u64,
-    /// The records of other authors that are not in `ranges`.
-    record_count: u64,
-    /// The author, and the first and the last number, of records whose blobs never arrived.
-    ranges: Vec<(DeviceId, u64, u64)>,
+    /// The IDs of this storage. The outbox depends on the branch indexes of their streams.
+    pub own_ids: Vec<DeviceId>,
+    /// By author and branch: the record through which the app had pruned in version 1. `None` if 0.2.0
+    /// has converted the storage, and has discarded them.
+    pub pruned_seqs: Option<BTreeMap<DeviceId, Vec<u64>>>,
+}
+
+/// The records of the pruned inbox entries.
+#[derive(Clone, Copy)]
+enum PrunedEntries {
+    Unknown,
+    Empty,
+    /// The consumed records of one stream, from this one on.
+    Suffix(RecordId),
 }
 
 impl Omissions {
-    pub fn new(own_id: DeviceId, inbox: &InboxBounds) -> Self {
-        Self {
-            own_id,
-            delivered_count: inbox.count_appended(),
-            record_count: 0,
-            ranges: Vec::new(),
+    /// Turns the headers in `history` into lost ranges, reports every omission, and stores the unproven
+    /// records' sequence numbers.
+    pub fn resolve_records(
+        &self,
+        roster: &Roster,
+        history: &mut History,
+        database: &mut Database,
+    ) -> StorageResult {
+        let mut omitted_count = self.count_omitted_records(history, database)?;
+        // A peer may have acknowledged headers that a third device gave it, which only its own status shows.
+        if omitted_count > 0 || roster.iterate_listings().count() > 2 {
+            history.record_recoverable_loss();
         }
-    }
-
-    /// Counts an applied record. With `is_header_only`, this device has never had its blob.
-    pub fn add_record(&mut self, id: RecordId, is_header_only: bool) {
-        let seq = id.position.seq;
-        match self.ranges.last_mut() {
-            _ if id.author == self.own_id => {}
-            _ if !is_header_only => self.record_count += 1,
-            Some((author, _, last_seq))
-                if *author == id.author && (*last_seq..=*last_seq + 1).contains(&seq) =>
-            {
-                *last_seq = seq;
+        let mut unproven_seqs = BTreeMap::new();
+        if omitted_count > 0 {
+            let entries = self.find_pruned_entries(history, database)?;
+            let authors = history.iterate_authors();
+            for author in Vec::from_iter(authors.filter(|id| !self.own_ids.contains(id))) {
+                let (header_count, unproven_seq) =
+                    self.resolve_stream(author, entries, history, database)?;
+                omitted_count = omitted_count.saturating_sub(header_count);
+                unproven_seqs.extend(unproven_seq.map(|seq| (author, seq)));
             }
-            _ => self.ranges.push((id.author, seq, seq)),
         }
+        match omitted_count {
+            0 => unproven_seqs.clear(),
+            _ => history.append_loss_report(StoredContent::LostHistory, database)?,
+        }
+        history.set_unproven_seqs(unproven_seqs);
+        Ok(())
     }
 
-    /// Lists the authors of the records whose blobs never arrived.
-    pub fn list_authors(&self) -> BTreeSet<DeviceId> {
-        self.ranges.iter().map(|&(author, ..)| author).collect()
-    }
-
-    /// Once the app has pruned a record, only `delivered_count` shows that some had no inbox entry.
-    pub fn report_losses(self, inbox: &mut InboxBounds, database: &mut Database) -> StorageResult {
-        for (sender, first_seq, last_seq) in self.ranges {
+    /// Returns the number of headers that it has removed, and the last record that may be another.
+    fn resolve_stream(
+        &self,
+        author: DeviceId,
+        entries: PrunedEntries,
+        history: &mut History,
+        database: &mut Database,
+    ) -> StorageResult<(u64, Option<u64>)> {
+        let stream = history.get_stream(author).expect("author was listed");
+        // The custody state of 0.2.0 has branch indexes, which must not come to name other records.
+        let can_rebuild = self.pruned_seqs.is_some() || stream.branches.len() == 1;
+        let is_header = |record: &StoredRecord| {
+            self.is_unpruned_header(record)
+                || can_rebuild
+                    && !record.has_payload()
+                    && entries.contains_record(record, stream) == Some(false)
+        };
+        let (mut ranges, mut header_count, mut unproven_seq) = (Vec::new(), 0, None);
+        let mut records = scan_records(author);
+        while let Some((_, record)) = records.read_next(database)? {
+            let seq = record.id.position.seq;
+            if is_header(&record) {
+                header_count += 1;
+                match ranges.last_mut() {
+                    Some((_, last_seq)) if seq <= *last_seq + 1 => *last_seq = seq,
+                    _ => ranges.push((seq, seq)),
+                }
+            } else if !record.has_payload()
+                // An author has uploaded a header unasked only if no member had its blob.
+                && record.origin == Origin::Holder
+                && entries.contains_record(&record, stream) != Some(true)
+            {
+                unproven_seq = Some(seq);
+            }
+        }
+        if header_count > 0 {
+            history.replace_stream(remove_headers(stream, is_header, database)?);
+        }
+        for (first_seq, last_seq) in ranges {
             let report = StoredContent::Lost {
-                sender,
+                sender: author,
                 first_seq,
                 last_seq,
             };
-            inbox.append(database, report)?;
+            history.append_loss_report(report, database)?;
         }
-        if self.record_count > self.delivered_count {
-            inbox.append(database, StoredContent::LostHistory)?;
+        Ok((header_count, unproven_seq))
+    }
+
+    fn count_omitted_records(
+        &self,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult<u64> {
+        let mut records = PagedScan::<StoredRecord>::with_prefix(Key::new(Table::Record));
+        let mut record_count = 0;
+        while let Some((_, record)) = records.read_next(database)? {
+            // Version 1 has put no own blob into the inbox.
+            let is_own_pruned = self.pruned_seqs.is_some()
+                && self.own_ids.contains(&record.id.author)
+                && !record.has_payload();
+            record_count += u64::from(!record.is_local() && !is_own_pruned);
+        }
+        Ok(record_count.saturating_sub(history.count_imported_blob_entries()))
+    }
+
+    /// Tests for each author whether its last consumed records have the hash of the pruned cursor. The
+    /// order of several authors' entries is not stored.
+    fn find_pruned_entries(
+        &self,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult<PrunedEntries> {
+        let inbox = history.get_inbox();
+        let entry_count = inbox.count_appended() - inbox.count_stored();
+        if entry_count == 0 {
+            return Ok(PrunedEntries::Empty);
+        }
+        for stream in (history.iterate_authors()).filter_map(|author| history.get_stream(author)) {
+            let mut remaining_count = 0;
+            self.visit_consumed_records(stream, database, |_| remaining_count += 1)?;
+            let (mut cursor, mut first_id) = (Cursor::default(), None);
+            self.visit_consumed_records(stream, database, |id| {
+                if remaining_count <= entry_count {
+                    first_id.get_or_insert(id);
+                    let is_recovered = false;
+                    cursor = cursor.derive_next(StoredContent::Blob { id, is_recovered });
+                }
+                remaining_count -= 1;
+            })?;
+            if let Some(first_id) = first_id.filter(|_| cursor == inbox.get_pruned_cursor()) {
+                return Ok(PrunedEntries::Suffix(first_id));
+            }
+        }
+        Ok(PrunedEntries::Unknown)
+    }
+
+    fn visit_consumed_records(
+        &self,
+        stream: &Stream,
+        database: &mut Database,
+        mut visit: impl FnMut(RecordId),
+    ) -> StorageResult {
+        let mut records = scan_records(stream.author);
+        while let Some((_, record)) = records.read_next(database)? {
+            if is_consumed(&record, stream) && !self.is_unpruned_header(&record) {
+                visit(record.id);
+            }
         }
         Ok(())
     }
+
+    fn is_unpruned_header(&self, record: &StoredRecord) -> bool {
+        self.pruned_seqs.as_ref().is_some_and(|pruned_seqs| {
+            let seqs = pruned_seqs.get(&record.id.author);
+            let pruned_seq = seqs.and_then(|seqs| seqs.get(record.branch_index));
+            !record.has_payload() && Some(&record.id.position.seq) > pruned_seq
+        })
+    }
+}
+
+impl PrunedEntries {
+    /// Returns whether `record` of `stream` has had one of these entries, or `None` if that is unknown.
+    fn contains_record(self, record: &StoredRecord, stream: &Stream) -> Option<bool> {
+        match self {
+            Self::Unknown => None,
+            Self::Empty => Some(false),
+            Self::Suffix(first_id) => Some(
+                record.id.author == first_id.author
+                    && record.id >= first_id
+                    && is_consumed(record, stream),
+            ),
+        }
+    }
+}
+
+fn is_consumed(record: &StoredRecord, stream: &Stream) -> bool {
+    let consumed_seq = stream.branches[record.branch_index].consumed_seq;
+    !record.is_local() && record.id.position.seq <= consumed_seq
+}
+
+fn scan_records(author: DeviceId) -> PagedScan<StoredRecord> {
+    PagedScan::with_prefix(Key::new(Table::Record).with_device(author))
 }

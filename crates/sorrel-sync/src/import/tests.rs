@@ -4,6 +4,7 @@ pub(crate) mod builder;
 mod confirmation;
 mod first_epoch;
 mod fixtures;
+mod omissions;
 mod schedules;
 
 use std::collections::BTreeSet;
@@ -222,52 +223,6 @@ fn delivers_only_records_that_removal_keeps() {
         dormant_device.device.get_sync_state(),
         SyncState::Synced { members: 2 }
     );
-}
-
-#[test]
-fn reports_headers_without_blobs_as_lost() {
-    let [founder, added] = [1, 2].map(create_identity);
-    let report = |first_seq| InboxContent::Lost {
-        sender: founder.device_id,
-        first_seq,
-        last_seq: 5,
-    };
-    for (pruned_seq, expected_inbox) in [
-        (0, vec![report(1)]),
-        (2, vec![report(3), InboxContent::LostHistory]),
-    ] {
-        let mut storage = build_storage(&added, &found_group(&[&founder, &added]), &[]);
-        store_headers(&mut storage, &founder, 5, pruned_seq);
-
-        let mut process = TestRelay::default().open_device(&storage).unwrap();
-
-        assert_eq!(process.list_inbox(), expected_inbox);
-    }
-}
-
-#[test]
-fn recovers_blobs_of_headers_from_holder() {
-    let ([author, holder, added], relay) =
-        ([1, 2, 3].map(create_identity), &mut Default::default());
-    let entries = found_group(&[&author, &holder, &added]);
-    (0..5).fold(START, |parent, _| {
-        upload_record(relay, [&author, &holder], parent, "")
-    });
-    let mut storage = build_storage(&added, &entries, &[]);
-    store_headers(&mut storage, &author, 5, 2);
-    let mut holder = upgrade_device(relay, &holder, &entries);
-    let mut added = upgrade_storage(relay, &storage);
-
-    relay.run_devices(&mut [&mut holder, &mut added]);
-
-    let select_seq = |content| match content {
-        InboxContent::Blob {
-            seq, is_recovered, ..
-        } => Some((seq, is_recovered)),
-        _ => None,
-    };
-    let seqs = Vec::from_iter(added.list_inbox().into_iter().filter_map(select_seq));
-    assert_eq!(seqs, [(3, true), (4, true), (5, true)]);
 }
 
 #[test]

@@ -8,11 +8,12 @@ use sorrel_wire::{MailboxId, codec};
 
 use crate::database::{Key, Table};
 use crate::envelope::{CellKey, CellSealer, MessageKind};
+use crate::history::{Cursor, StoredContent};
 use crate::identity::{DeviceId, Identity, Secret};
 use crate::import::formats::{CORE_TABLE, MembershipState, PEER_TABLE, ROSTER_TABLE, STREAM_TABLE};
 use crate::import::roster::{Change, Cutoff, Entry, Roster};
 use crate::outgoing::OutgoingMessage;
-use crate::record::{Position, RecordHeader, compute_payload_hash};
+use crate::record::{Position, RecordHeader, RecordId, compute_payload_hash};
 use crate::session::Address;
 use crate::test_support::{SharedStorage, TestRelay};
 use crate::time::Instant;
@@ -20,6 +21,9 @@ use crate::{DEFAULT_RELEASE_AFTER, Storage};
 
 /// The offset of `progress` in a core whose other fields are zero, and its variant `Joined`.
 const JOINED_PROGRESS: (usize, u8) = (24, 2);
+
+/// The bytes of `inbox` in such a core.
+const INBOX_BYTE_RANGE: std::ops::Range<usize> = 5..9;
 
 /// The offset of `seen_counter` after the membership state, in a peer whose other fields are zero.
 const SEEN_COUNTER_OFFSET: usize = 74;
@@ -103,13 +107,14 @@ fn encode_peer(peer_id: DeviceId, state: MembershipState, seen_counter: u8) -> (
     (key, [codec::encode(&state), fields].concat())
 }
 
-/// Applies `record_count` headers of `author` without blobs, of which the app has pruned `pruned_seq`.
+/// Applies `record_count` records of `author` without blobs, of which the app has pruned `pruned_seq`.
 pub fn store_headers(
     storage: &mut SharedStorage,
     author: &Identity,
     record_count: u64,
     pruned_seq: u64,
-) {
+) -> Vec<RecordId> {
+    let mut ids = Vec::new();
     let (mut head, payload_hash) = (Position::default(), compute_payload_hash(&[0; 16], b""));
     for _ in 0..record_count {
         let (header, position) = sign_record(author, head, b"");
@@ -119,11 +124,25 @@ pub fn store_headers(
         let key = Key::new(Table::Record).with_record(id);
         storage.put(&key, value.into()).unwrap();
         head = position;
+        ids.push(id);
     }
-    let branch = (None::<()>, head, [0u8; 4], pruned_seq);
+    let branch = (None::<()>, head, [0u8; 3], pruned_seq, pruned_seq);
     let value = codec::encode(&(author.device_id, vec![branch], [0u8; 9]));
     let key = Key::from_table_number(STREAM_TABLE).with_device(author.device_id);
     storage.put(&key, value.into()).unwrap();
+    storage.commit().unwrap();
+    ids
+}
+
+/// Stores an empty inbox whose pruned entries had the records `ids`.
+pub fn store_pruned_inbox(storage: &mut SharedStorage, ids: &[RecordId]) {
+    let cursor = ids.iter().fold(Cursor::default(), |cursor, &id| {
+        let is_recovered = false;
+        cursor.derive_next(StoredContent::Blob { id, is_recovered })
+    });
+    let mut core = storage.get(&[CORE_TABLE]).unwrap().unwrap().to_vec();
+    core.splice(INBOX_BYTE_RANGE, codec::encode(&[cursor; 2]));
+    storage.put(&[CORE_TABLE], core.into()).unwrap();
     storage.commit().unwrap();
 }
 
@@ -168,24 +187,34 @@ pub fn upload_status(
     heads: &[Position],
     entries: &[Entry],
 ) {
-    upload_status_message(relay, [sender, recipient], false, heads, entries);
+    upload_status_message(relay, [sender, recipient], false, (sender, heads), entries);
 }
 
 /// Uploads a full status of a sender that has no records.
 pub fn upload_full_status(relay: &mut TestRelay, route: [&Identity; 2]) {
-    upload_status_message(relay, route, true, &[], &[]);
+    upload_status_message(relay, route, true, (route[0], &[]), &[]);
+}
+
+/// Uploads a status that acknowledges the record `head` of `author`.
+pub fn upload_acknowledgment(
+    relay: &mut TestRelay,
+    route: [&Identity; 2],
+    author: &Identity,
+    head: Position,
+) {
+    upload_status_message(relay, route, false, (author, &[head]), &[]);
 }
 
 fn upload_status_message(
     relay: &mut TestRelay,
     [sender, recipient]: [&Identity; 2],
     is_full: bool,
-    heads: &[Position],
+    (author, heads): (&Identity, &[Position]),
     entries: &[Entry],
 ) {
     let summaries = heads
         .iter()
-        .map(|head| (sender.device_id, head, None::<()>));
+        .map(|head| (author.device_id, head, None::<()>));
     let content = [
         vec![0, 0, is_full.into()],
         vec![0; 34],
