@@ -9,4 +9,3 @@ Models saw these while they tested other things. None has been repeated with a c
 | Simulator | A `lifecycle` schedule gave a needless loss report without a size. `assume_restore` may record the new ID of a detected copy as copied. |
 | `promise-check` | With `--volumes`, seed 26072, a stopped device died of SIGHUP as the launching shell exited. The seed passed in the foreground. |
 | Device storage | `device.instance-N` is replaced at a process's first write, so a file-by-file copy at that time can fail with a missing file. |
-| Custody | By the source, the cause of 20.226 also applies to a copy of which only the start was released. A blob of twice the quota was lost with its last holder, but no mailbox could have held it. |

@@ -40,3 +40,29 @@ def test_last_holder_deposits_a_refused_copy_that_it_has_released(root, has_trig
     inbox = laptop.receive_inbox(60)[1]
     assert len(decode_blobs(inbox)) == 1, select_events(inbox, "lost")
     assert decode_blobs(inbox) == [blob]
+
+
+def test_last_holder_deposits_a_copy_whose_prefix_it_has_released(root, has_trigger):
+    cluster = Cluster(root, options=["--mailbox-quota", "512KiB"]).start_all()
+    phone, tablet, desktop, laptop = create_group(cluster, "phone tablet desktop laptop", "20s")
+    # The blob of an offline desktop takes 60% of the quota of the dormant laptop.
+    blobs = [os.urandom(300_000), os.urandom(250_000)]
+    desktop.run_command("send", data=blobs[0])
+    with Session(tablet) as tablet_session:
+        tablet_session.require_event("synced")
+        with Session(phone) as session:
+            session.require_event("sent", key=session.send_blob(blobs[1]))
+            if not has_trigger:
+                # The next custody plan raises the released watermark.
+                time.sleep(45)
+
+    # The phone is the last holder, and stays online for longer than `release_after`.
+    tablet.run_command("leave")
+    with Session(phone):
+        time.sleep(25)
+    for device in (phone, desktop):
+        laptop.remove_device(device.get_id(), "--force")
+
+    inbox = laptop.receive_inbox(60)[1]
+    assert select_events(inbox, "lost") == []
+    assert sorted(decode_blobs(inbox)) == sorted(blobs)

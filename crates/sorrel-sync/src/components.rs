@@ -575,7 +575,7 @@ impl Components {
         self.outbox.update_evictions(|peer_id| {
             self.was_drained
                 && (self.releases.has_copies(peer_id) || self.releases.has_answer(peer_id))
-                && self.exchange.get_refusal(peer_id).is_none()
+                && !self.exchange.has_refusal()
         });
         let identity = self.identities.get_current();
         let inputs = OutboxInputs {

@@ -109,6 +109,7 @@ pub(crate) enum Singleton {
     PrefixReleases = 131,
     RetiredAnswers = 132,
     ShareFailures = 133,
+    FormerHolderSeqs = 150,
     HandoverCalls = 28,
     PressuredOwners = 29,
     Recovery = 90,

@@ -161,6 +161,12 @@ impl Exchange {
         self.peers[&peer_id].confirmed_counter >= counter
     }
 
+    /// Returns whether no status for `peer_id` is due or unconfirmed, in any process.
+    pub fn are_statuses_confirmed(&self, peer_id: DeviceId, timers: &Timers) -> bool {
+        self.is_confirmed(peer_id, self.peers[&peer_id].sent_counter)
+            && !is_status_due(peer_id, timers)
+    }
+
     /// Returns whether every peer's current mailbox has had a full status.
     pub fn has_announced_epoch(&self) -> bool {
         let mut peers = self.peers.values();
@@ -182,6 +188,10 @@ impl Exchange {
 
     pub fn get_refusal(&self, peer_id: DeviceId) -> Option<RefusalReason> {
         self.uploads.get(&peer_id)?.1.get_refusal()
+    }
+
+    pub fn has_refusal(&self) -> bool {
+        (self.uploads.keys()).any(|&peer_id| self.get_refusal(peer_id).is_some())
     }
 
     /// Returns a cell of the last status in the peer's current mailbox, unless the peer has seen it.

@@ -82,6 +82,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         PrefixReleases,
         RetiredAnswers,
         ShareFailures,
+        FormerHolderSeqs,
         UnreportedRejections,
         Recovery,
         ReplayEpoch,
@@ -139,6 +140,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
+        Singleton::FormerHolderSeqs => Fixtures::assert_samples::<custody::FormerHolderSeqs>,
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
         Singleton::UnreportedRejections => {
             Fixtures::assert_samples::<changes::UnreportedRejections>

@@ -27,8 +27,11 @@ pub struct SimulateArguments {
 pub fn run_simulate_command(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(
         !arguments.cluster
-            || !matches!(arguments.profile, Profile::RelayWipe | Profile::ShortSyncs),
-        "--profile relay-wipe needs the model relay, as does short-syncs, so it excludes --cluster"
+            || !matches!(
+                arguments.profile,
+                Profile::RelayWipe | Profile::ShortSyncs | Profile::LastHolder
+            ),
+        "--profile relay-wipe needs the model relay, as do short-syncs and last-holder, so it excludes --cluster"
     );
     let run_seed = |seed| {
         let options = ScheduleOptions {

@@ -17,6 +17,7 @@ mod history;
 mod holders;
 mod losses;
 mod low_memory;
+mod redeposits;
 mod removals;
 mod repair;
 mod restores;

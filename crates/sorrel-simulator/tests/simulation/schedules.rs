@@ -64,6 +64,15 @@ fn delivers_every_blob_in_short_syncs() {
 }
 
 #[test]
+fn last_holder_deposits_every_sent_blob_after_interrupted_releases() {
+    let summaries = run_seeds(0..100, Profile::LastHolder);
+    let evicting_runs = summaries
+        .iter()
+        .filter(|run| run.traffic.released_cells > 0);
+    assert!(evicting_runs.count() >= 50, "the schedules rarely evict");
+}
+
+#[test]
 fn the_same_seed_gives_the_same_trace() {
     let list_digests = || -> Vec<u64> {
         let summaries = run_seeds(0..10, Profile::Lifecycle);

@@ -137,6 +137,12 @@ impl Components {
             .iter()
             .filter(|id| !group.peers.contains_key(id))
         {
+            for stream in self.outbox.get_streams() {
+                let id = stream.get_branch_id();
+                let owner_ids = (group.iterate_peer_ids()).filter(|id| previous_ids.contains(id));
+                let seq = self.history.get_watermarks(id, peer_id).acknowledged;
+                self.releases.record_former_holder(owner_ids, id, seq);
+            }
             self.remove_peer(peer_id);
         }
         // What this device has of other authors was sent before a new member joined.
@@ -225,6 +231,7 @@ impl Components {
         }
         self.history.forget_watermarks(peer_id);
         self.holdings.remove_peer(peer_id);
+        self.releases.remove_peer(peer_id);
         self.repair.end_abandonment(peer_id);
         self.links.require_rekeys();
         self.registration.record_removal();

@@ -4,6 +4,7 @@ mod blockages;
 mod holders;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{
@@ -203,20 +204,37 @@ impl Planner<'_> {
             return false;
         }
         let unheld_seq = self.find_unheld_seq(id, through_seq, owner_id);
+        let seqs = peer.after_seq.max(unheld_seq)..through_seq;
+        let copies = self.announce_release(owner_id, id, seqs, redeposit);
         let inputs = &mut self.inputs;
-        let copies = Copies {
-            branch_id: id,
-            after_seq: peer.after_seq.max(unheld_seq),
-            through_seq,
-            redeposit,
-            status_counter: inputs.exchange.announce(owner_id, &mut self.context.timers),
-        };
         if redeposit.is_none() {
             (inputs.releases).record_spared(owner_id, copies, peer.after_seq..unheld_seq);
         }
         let epochs = inputs.liveness.get_undrained_epoch(owner_id)..=inputs.group.epoch;
         inputs.releases.push_copies(owner_id, epochs, copies);
         true
+    }
+
+    /// Makes the statuses due that must precede the release of the records `seqs`, and returns its copies.
+    fn announce_release(
+        &mut self,
+        owner_id: DeviceId,
+        branch_id: BranchId,
+        seqs: Range<u64>,
+        redeposit: Option<u64>,
+    ) -> Copies {
+        let timers = &mut self.context.timers;
+        let copies = Copies {
+            branch_id,
+            after_seq: seqs.start,
+            through_seq: seqs.end,
+            redeposit,
+            status_counter: self.inputs.exchange.announce(owner_id, timers),
+        };
+        if let Some(author) = copies.find_author_to_notify(self.inputs.group) {
+            timers.start(Timer::Status(author), Duration::ZERO);
+        }
+        copies
     }
 
     /// Releases the copies that this device has uploaded, under any of its identities.

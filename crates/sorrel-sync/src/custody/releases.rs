@@ -22,7 +22,7 @@ use crate::roster::{Epoch, Roster};
 use crate::shares::Dealer;
 use crate::storage::StorageResult;
 use crate::time::Instant;
-use crate::timers::Timer;
+use crate::timers::{Timer, Timers};
 use crate::transfers::derive_redeposit_keys;
 
 /// Cells after which a step takes no further record, and keys after which its requests take no further
@@ -37,6 +37,7 @@ pub(crate) struct Releases {
     /// By mailbox owner, in order.
     tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
     spared: Cached<SparedCopies>,
+    former_holder_seqs: Cached<FormerHolderSeqs>,
     /// The last one in each mailbox of this epoch.
     prefixes: Cached<BTreeMap<DeviceId, PrefixRelease>>,
     active: BTreeMap<DeviceId, Step>,
@@ -46,6 +47,9 @@ pub(crate) struct Releases {
 
 /// By mailbox owner and branch: the original copies that a release has passed and left in the mailbox.
 pub(crate) type SparedCopies = BTreeMap<(DeviceId, BranchId), Vec<(u64, u64)>>;
+
+/// By mailbox owner and own branch: the last record that a former member has acknowledged.
+pub(crate) type FormerHolderSeqs = BTreeMap<(DeviceId, BranchId), u64>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -80,7 +84,7 @@ pub(crate) struct Copies {
     pub through_seq: u64,
     /// The number of their redeposit, or `None` for the original copies.
     pub redeposit: Option<u64>,
-    /// The status that tells the owner what it lacks. It must be confirmed first.
+    /// The status that tells the owner what it lacks. It must be confirmed first. 0 if no status is needed.
     pub status_counter: u64,
 }
 
@@ -110,6 +114,8 @@ impl Releases {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.prefixes
             .transfer(database, Singleton::PrefixReleases, direction)?;
+        self.former_holder_seqs
+            .transfer(database, Singleton::FormerHolderSeqs, direction)?;
         self.spared
             .transfer(database, Singleton::SparedCopies, direction)?;
         self.tasks
@@ -152,6 +158,31 @@ impl Releases {
             let ranges = spared.into_iter().map(|range| (range.start, range.end));
             self.spared.insert(key, ranges.collect());
         }
+    }
+
+    pub fn get_former_holder_seq(&self, owner_id: DeviceId, id: BranchId) -> u64 {
+        let seq = self.former_holder_seqs.get(&(owner_id, id));
+        seq.copied().unwrap_or(0)
+    }
+
+    /// Records that a former member has acknowledged the own branch `id` through `seq`, in an epoch that
+    /// had the members `owner_ids`.
+    pub fn record_former_holder(
+        &mut self,
+        owner_ids: impl Iterator<Item = DeviceId>,
+        id: BranchId,
+        seq: u64,
+    ) {
+        for owner_id in owner_ids {
+            if seq > self.get_former_holder_seq(owner_id, id) {
+                self.former_holder_seqs.insert((owner_id, id), seq);
+            }
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer_id: DeviceId) {
+        self.former_holder_seqs
+            .retain(|&(owner_id, _), _| owner_id != peer_id);
     }
 
     pub fn discard_steps(&mut self) {
@@ -228,7 +259,8 @@ impl Releases {
                 if !self.active.contains_key(&owner_id) {
                     let task = self.tasks.get(&owner_id).and_then(|tasks| tasks.first());
                     let Some(task) = task.filter(|task| {
-                        self.active.len() < MAX_ACTIVE_COUNT && task.is_ready(owner_id, &inputs)
+                        self.active.len() < MAX_ACTIVE_COUNT
+                            && task.is_ready(owner_id, &inputs, &context.timers)
                     }) else {
                         break;
                     };
@@ -310,7 +342,7 @@ impl Releases {
 }
 
 impl Task {
-    fn is_ready(&self, owner_id: DeviceId, inputs: &ReleaseInputs) -> bool {
+    fn is_ready(&self, owner_id: DeviceId, inputs: &ReleaseInputs, timers: &Timers) -> bool {
         match self.cells {
             Cells::Copies(copies) | Cells::Prefix(copies, _)
                 if inputs.group.peers.contains_key(&owner_id) =>
@@ -318,6 +350,8 @@ impl Task {
                 inputs
                     .exchange
                     .is_confirmed(owner_id, copies.status_counter)
+                    && (copies.find_author_to_notify(inputs.group))
+                        .is_none_or(|author| inputs.exchange.are_statuses_confirmed(author, timers))
             }
             _ => true,
         }
@@ -402,6 +436,14 @@ impl Step {
 }
 
 impl Copies {
+    /// Returns the author, if it is a peer whose mailbox must have this device's acknowledgment before the
+    /// release. As the last holder, it deposits only the copies that another device has acknowledged.
+    pub(super) fn find_author_to_notify(&self, group: &Group) -> Option<DeviceId> {
+        let author = self.branch_id.author;
+        (self.redeposit.is_none() && self.status_counter > 0 && group.peers.contains_key(&author))
+            .then_some(author)
+    }
+
     /// Lists the messages of one step, each with the first epoch in which it can have been uploaded.
     /// Returns them and the step's last record.
     fn list_messages(

@@ -8,6 +8,7 @@ mod backlogs;
 mod cluster_rounds;
 mod departures;
 mod idle_clone;
+mod last_holder;
 mod operations;
 mod short_syncs;
 mod wake_ups;
@@ -46,6 +47,8 @@ pub enum Profile {
     Backlog,
     /// Connections of 10 s on slow links, hours apart, beside a member that never stops sending.
     ShortSyncs,
+    /// Interrupted releases from a dormant member's mailbox, and then the loss of one holder after another.
+    LastHolder,
 }
 
 /// Selects one random schedule.
@@ -110,7 +113,7 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
     let mut rng = derive_rng(options.seed, "schedule", 0);
     let mut simulation = Simulation::new(SimulationConfig {
         release_after: match options.profile {
-            Profile::ShortSyncs => DEFAULT_RELEASE_AFTER,
+            Profile::ShortSyncs | Profile::LastHolder => DEFAULT_RELEASE_AFTER,
             _ => sample_release_after(&mut rng),
         },
         // A channel per request triples the time of a run.
@@ -137,6 +140,10 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         copy_count: 0,
         wake_up_check_count: 0,
     };
+    if options.profile == Profile::LastHolder {
+        schedule.check_last_holder();
+        return schedule.summarize_run(false);
+    }
     let is_blocked = !(0..round_count).all(|_| schedule.run_round(options.profile));
     if !is_blocked {
         if options.profile == Profile::WakeUps {

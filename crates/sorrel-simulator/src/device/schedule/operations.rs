@@ -128,7 +128,9 @@ impl Operation {
     /// always present masks the executions that need its absence. Some are more frequent instead.
     pub fn sample_weights(profile: Profile, rng: &mut SeededRng) -> Vec<(Self, u32)> {
         let profile_weights = match profile {
-            Profile::Delivery | Profile::ShortSyncs => &[(Self::Destroy, 1)][..],
+            Profile::Delivery | Profile::ShortSyncs | Profile::LastHolder => {
+                &[(Self::Destroy, 1)][..]
+            }
             Profile::Lifecycle | Profile::WakeUps | Profile::Backlog => LIFECYCLE_WEIGHTS,
             Profile::RelayWipe => RELAY_WIPE_WEIGHTS,
         };

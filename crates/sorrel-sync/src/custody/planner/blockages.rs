@@ -3,7 +3,7 @@
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Planner;
-use crate::custody::{Copies, PrefixRelease};
+use crate::custody::PrefixRelease;
 use crate::identity::DeviceId;
 use crate::message::RecordRange;
 use crate::outbox::OwnStream;
@@ -35,14 +35,8 @@ impl Planner<'_> {
                     .schedule_unless_due(previous.started_at + self.context.timing.release_after)
         });
         if !is_repeat && !self.inputs.releases.has_copies(owner_id) {
+            let copies = self.announce_release(owner_id, id, blob_id.seq - 1..blob_id.seq, None);
             let inputs = &mut self.inputs;
-            let copies = Copies {
-                branch_id: id,
-                after_seq: blob_id.seq - 1,
-                through_seq: blob_id.seq,
-                redeposit: None,
-                status_counter: inputs.exchange.announce(owner_id, &mut self.context.timers),
-            };
             let release = PrefixRelease {
                 blob_id,
                 cell_count,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{LaggingPeer, Planner};
 use crate::custody::Takeover;
 use crate::history::{Branch, BranchId};
-use crate::holders::{Seqs, build_seqs, find_run_end};
+use crate::holders::{Seqs, build_seqs, find_run_end, subtract};
 use crate::identity::DeviceId;
 use crate::timers::Timer;
 
@@ -29,17 +29,17 @@ impl Planner<'_> {
             .filter(|&id| !holders.is_replaced(id))
         {
             let watermarks = branch.get_watermarks(owner_id);
+            let presumed_seq = self.find_presumed_release_seq(id, owner_id);
             let released_seq = if is_author_gone {
                 branch.head.seq
             } else {
-                watermarks.released
+                watermarks.released.max(presumed_seq)
             };
             let after_seq = watermarks.acknowledged.max(branch.pruned_seq);
             if released_seq <= after_seq {
                 continue;
             }
-            let mut kept = holders.list_kept(history, id, owner_id, |id| self.is_reliable(id));
-            kept.extend(self.inputs.releases.list_spared(owner_id, id));
+            let mut kept = self.inputs.releases.list_spared(owner_id, id);
             // The uploader's next release decides on these copies.
             if let Some(stream) = self.inputs.outbox.find_stream(id) {
                 let releasable_seq = self
@@ -47,6 +47,8 @@ impl Planner<'_> {
                     .min(stream.get_head_seq(history));
                 kept.extend(build_seqs(watermarks.released_here..releasable_seq));
             }
+            subtract(&mut kept, build_seqs(0..presumed_seq));
+            kept.extend(holders.list_kept(history, id, owner_id, |id| self.is_reliable(id)));
             let holder_ids =
                 Vec::from_iter(holders.iterate_keeper_ids(owner_id).filter(|&holder_id| {
                     self.is_reliable(holder_id)
@@ -74,6 +76,27 @@ impl Planner<'_> {
                     .poll_fully(owner_id, &mut self.context.timers);
             }
         }
+    }
+
+    /// Returns the record through which the own copies for `owner_id` count as released, because a holder
+    /// that is gone or unreliable has acknowledged them.
+    ///
+    /// Such an acknowledgment precedes every release. The `released` watermark misses that of a prefix, an
+    /// unconfirmed one, and one whose custodian is gone.
+    fn find_presumed_release_seq(&self, id: BranchId, owner_id: DeviceId) -> u64 {
+        let (inputs, history) = (&self.inputs, self.inputs.history);
+        let Some(stream) = inputs.outbox.find_stream(id) else {
+            return 0;
+        };
+        let unreliable_ids = (inputs.group.iterate_peer_ids())
+            .filter(|&peer_id| !self.is_reliable(peer_id) || inputs.holders.is_replaced(peer_id));
+        unreliable_ids
+            .map(|peer_id| history.get_watermarks(id, peer_id).acknowledged)
+            .fold(
+                inputs.releases.get_former_holder_seq(owner_id, id),
+                u64::max,
+            )
+            .min(stream.get_uploaded_seq(owner_id, history))
     }
 
     /// Deposits the blobs that only this device keeps, and that a member may have acknowledged with a

@@ -1,0 +1,120 @@
+//! The last holder deposits copies again whose release has raised none of its watermarks.
+
+use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
+
+use crate::{build_simulation_with_quota, send_until_sent, wait_until_sent};
+
+const QUOTA_CELLS: usize = 400;
+
+/// Lets `last_holder` run for 60 days, destroys it, and requires that `owner` then gets `expected`.
+#[track_caller]
+fn assert_redeposit(
+    simulation: &mut Simulation,
+    [last_holder, owner]: [DeviceHandle; 2],
+    expected: &[BlobId],
+) {
+    simulation.set_presence(last_holder, Presence::Online);
+    simulation.run_sessions(60 * DAY, 60);
+    simulation.destroy(last_holder);
+    simulation.set_presence(owner, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(owner), expected);
+}
+
+#[track_caller]
+fn leave_group(simulation: &mut Simulation, device: DeviceHandle) {
+    let change_id = simulation.request_departure(device, false).unwrap();
+    simulation.wait_for_change(device, change_id).unwrap();
+    simulation.destroy(device);
+}
+
+#[test]
+fn deposits_a_copy_whose_prefix_it_has_released() {
+    let mut simulation = build_simulation_with_quota(1, QUOTA_CELLS);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presence(owner, Presence::Asleep);
+    simulation.inject_poison_cells(owner, 250);
+    let blobs = simulation.send_blobs(author, 1, 200_000);
+    wait_until_sent(&mut simulation, blobs[0]);
+    simulation.set_presence(author, Presence::Asleep);
+    assert!(simulation.get_relay_traffic().released_cells > 0);
+
+    leave_group(&mut simulation, holder);
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+#[test]
+fn deposits_copies_whose_release_was_never_confirmed() {
+    let mut simulation = build_simulation_with_quota(2, QUOTA_CELLS);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presence(owner, Presence::Asleep);
+    simulation.inject_poison_cells(owner, 310);
+    let blobs = send_until_sent(&mut simulation, author, 10);
+    simulation.run_until(|simulation| simulation.get_relay_traffic().released_cells > 0);
+    simulation.set_presence(author, Presence::Asleep);
+
+    leave_group(&mut simulation, holder);
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+#[test]
+fn author_deposits_copies_that_custodians_have_released_while_it_was_dormant() {
+    for do_custodians_leave in [true, false] {
+        let mut simulation = Simulation::from_seed(3);
+        let [author, owner, former_member, custodians @ ..]: [_; 5] = simulation.create_group();
+        simulation.set_presences(&[owner, former_member], Presence::Asleep);
+        simulation.set_presences(&custodians, Presence::Asleep);
+        let blobs = send_until_sent(&mut simulation, author, 10);
+        simulation.set_presence(author, Presence::Asleep);
+        simulation.set_presences(&custodians, Presence::Online);
+        simulation.run_for(MINUTE);
+        // The author does not probe a sealed mailbox.
+        simulation.force_removal(custodians[0], former_member);
+        simulation.run_sessions(15 * DAY, 15);
+        simulation.run_until(|simulation| simulation.count_stored_cells(owner).data_cells == 0);
+
+        for custodian in custodians {
+            match do_custodians_leave {
+                true => leave_group(&mut simulation, custodian),
+                false => simulation.destroy(custodian),
+            }
+        }
+
+        assert_redeposit(&mut simulation, [author, owner], &blobs);
+    }
+}
+
+#[test]
+fn custodians_release_nothing_before_the_author_has_their_acknowledgment() {
+    let mut simulation = Simulation::from_seed(4);
+    let [author, owner, custodians @ ..]: [_; 4] = simulation.create_group();
+    simulation.set_presence(owner, Presence::Asleep);
+    for custodian in custodians {
+        simulation.drop_updates(custodian, author);
+    }
+    send_until_sent(&mut simulation, author, 10);
+    simulation.set_presence(author, Presence::Asleep);
+    simulation.run_sessions(35 * DAY, 35);
+    assert_eq!(simulation.count_stored_cells(owner).data_cells, 10);
+
+    simulation.cancel_update_faults();
+    simulation.run_sessions(35 * DAY, 35);
+    assert_eq!(simulation.count_stored_cells(owner).data_cells, 0);
+}
+
+#[test]
+fn deposits_nothing_after_the_removal_of_a_member_that_never_had_the_blobs() {
+    let mut simulation = Simulation::from_seed(5);
+    let [author, former_member, owner] = simulation.create_group();
+    simulation.set_presences(&[former_member, owner], Presence::Asleep);
+    send_until_sent(&mut simulation, author, 10);
+
+    simulation.force_removal(author, former_member);
+    simulation.run_sessions(60 * DAY, 60);
+
+    assert_eq!(simulation.count_stored_cells(owner).data_cells, 10);
+}
