@@ -8,6 +8,6 @@
 
 **Fix.** The path of a reported head continues below a loss whose last record is the head of another branch (`find_ancestor_seq`). The hashes prove that link.
 
-**Cost.** None. If a fork extends the recovered branch and the member has lost that fork, the blobs still count as exclusive.
+**Cost.** None. A fork that extends the recovered branch breaks that link again ([20.252](bug-20.252-fork-makes-recovered-blobs-exclusive.md)).
 
 **Test.** `holders::counts_the_supplier_of_recovered_blobs_that_has_lost_a_later_blob`.

@@ -8,6 +8,6 @@
 
 **Fix.** A request stays while a part of its answer is stored and it still overlaps a gap. It is not withdrawn for a supplier that lacks one of its records.
 
-**Cost.** That holder is asked for the new gaps only after its answer. A new gap still replaces a request for records that were reported as lost.
+**Cost.** That holder is asked for the new gaps only after its answer. A new gap still replaces a request for records that were reported as lost ([20.253](bug-20.253-new-gaps-restart-a-recovery.md)).
 
 **Test.** `repair::completes_a_large_answer_while_later_blobs_are_evicted` and `completes_a_slow_answer_while_later_blobs_are_evicted`.

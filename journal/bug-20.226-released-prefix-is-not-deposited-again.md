@@ -6,7 +6,7 @@
 
 **Cause.** A regression from the attempt at 20.224. The release of a prefix raises no watermark, and the later plan that does needs a second holder.
 
-**Fix.** That attempt is undone.
+**Fix.** That attempt is undone. [20.250](bug-20.250-last-holder-misses-a-release.md) has since removed the cause.
 
 **Cost.** 20.224 is open again.
 

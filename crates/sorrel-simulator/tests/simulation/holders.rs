@@ -460,6 +460,41 @@ fn counts_the_supplier_of_recovered_blobs_that_has_lost_a_later_blob() {
     assert_eq!(simulation.prune(laptop), BLOB_COUNT as u64);
 }
 
+#[test]
+#[should_panic(expected = "known issue: 20.252")]
+fn counts_a_dormant_supplier_of_recovered_blobs_after_a_fork_has_extended_them() {
+    let (mut simulation, [phone, tablet], blobs) = create_group_with_blobs();
+    simulation.set_presence(tablet, Presence::Asleep);
+    let early_backup = simulation.take_backup(phone);
+    send_until_sent(&mut simulation, phone, 1);
+    let backup = simulation.take_backup(phone);
+    assert_eq!(simulation.prune(phone), BLOB_COUNT as u64);
+    simulation.force_removal(phone, tablet);
+    let laptop = simulation.add_device(phone);
+    send_until_sent(&mut simulation, phone, 1);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.prune(laptop), 2);
+    simulation.destroy(phone);
+    let supplier = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    assert!(simulation.list_inbox(laptop).ends_with(&blobs));
+    assert_eq!(simulation.get_status(laptop).exclusive_count, 0);
+    simulation.set_presence(supplier, Presence::Asleep);
+    let fork = simulation.restore_snapshot(&early_backup);
+    let forked_blob = simulation.send_blob(fork, b"fork");
+    simulation.run_for(MINUTE);
+    simulation.destroy(fork);
+    simulation.force_removal(laptop, fork);
+    simulation.force_removal(laptop, phone);
+    assert!(simulation.list_inbox(laptop).contains(&forked_blob));
+
+    let exclusive_count = simulation.get_status(laptop).exclusive_count;
+    simulation.set_presence(supplier, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_status(laptop).exclusive_count, 0);
+    assert_eq!(exclusive_count, 1, "known issue: 20.252");
+}
+
 /// A client's `handover` times out unless `repair_steps` increases.
 #[test]
 fn counts_the_progress_of_a_successor_that_also_receives_later_blobs() {

@@ -1,6 +1,7 @@
 //! The last holder deposits copies again whose release has raised none of its watermarks.
 
 use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
+use sorrel_sync::BlobState;
 
 use crate::{build_simulation_with_quota, send_until_sent, wait_until_sent};
 
@@ -117,4 +118,24 @@ fn deposits_nothing_after_the_removal_of_a_member_that_never_had_the_blobs() {
     simulation.run_sessions(60 * DAY, 60);
 
     assert_eq!(simulation.count_stored_cells(owner).data_cells, 10);
+}
+
+/// No roster change gives the owner an empty mailbox, so the last holder has no room for a redeposit.
+#[test]
+fn loses_no_sent_blob_beside_a_mailbox_that_another_member_keeps_full() {
+    let mut simulation = build_simulation_with_quota(1, QUOTA_CELLS);
+    let [author, holder, dormant_author, owner] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[author, holder, owner], Presence::Asleep);
+    simulation.send_blobs(dormant_author, 1, 500_000);
+    simulation.run_for(MINUTE);
+    simulation.destroy(dormant_author);
+    simulation.set_presences(&[author, holder], Presence::Online);
+    let mut blobs = simulation.send_blobs(author, 1, 20_000);
+    simulation.run_for(MINUTE);
+
+    simulation.destroy(holder);
+
+    blobs.retain(|&blob| simulation.get_blob_state(blob) >= BlobState::Sent);
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
 }

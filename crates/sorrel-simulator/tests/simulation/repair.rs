@@ -353,3 +353,41 @@ fn completes_a_slow_answer_while_later_blobs_are_evicted() {
 
     assert!(simulation.list_inbox(requester).contains(&large_blob));
 }
+
+/// Returns whether a device recovers a skipped blob of 3 mailboxes in 10 syncs. Its author sends
+/// `blobs_per_sync` blobs before each.
+fn try_recover_large_blob(blobs_per_sync: usize) -> bool {
+    let mut simulation = build_simulation_with_quota(1, 400);
+    let [author, holder] = simulation.create_group();
+    let large_blob = simulation.send_blobs(author, 1, 1_000_000)[0];
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(author), 1);
+    simulation.set_presence(holder, Presence::Asleep);
+    let requester = simulation.add_device(author);
+    simulation.send_blobs(author, 1, SMALL_BLOB_BYTES);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(requester).len(), 1);
+
+    for _ in 0..10 {
+        simulation.set_presence(requester, Presence::Asleep);
+        simulation.set_presences(&[author, holder], Presence::Online);
+        simulation.send_blobs(author, blobs_per_sync, SMALL_BLOB_BYTES);
+        simulation.run_for(5 * MINUTE);
+        simulation.set_presence(holder, Presence::Asleep);
+        simulation.set_presence(requester, Presence::Online);
+        simulation.run_for(MINUTE);
+    }
+
+    simulation.list_inbox(requester).contains(&large_blob)
+}
+
+#[test]
+fn recovers_a_large_skipped_blob_across_syncs() {
+    assert!(try_recover_large_blob(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.253")]
+fn recovers_a_large_skipped_blob_while_each_sync_finds_a_new_gap() {
+    assert!(try_recover_large_blob(1), "known issue: 20.253");
+}

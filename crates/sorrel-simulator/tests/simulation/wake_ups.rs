@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use sorrel_simulator::device::{
-    DAY, DeviceHandle, HOUR, MINUTE, Presence, RelayLimits, SECOND, Simulation,
+    DAY, DeviceHandle, HOUR, LOW_MEMORY_BLOB_BYTES, MINUTE, Presence, ProcessKind, RelayLimits,
+    SECOND, Simulation,
 };
 use sorrel_sync::PushState;
 use sorrel_wire::notifier::{PushEndpoint, PushRejection};
@@ -335,4 +336,39 @@ fn device_that_leaves_wakes_the_members() {
     simulation.run_for(MINUTE);
     assert_eq!(simulation.take_wake_up_count(phone), 1);
     assert_eq!(simulation.count_revoked_tickets(), 1);
+}
+
+/// The requester knows of the blob from the holder. The author's answer omits it, since it is in the outbox.
+#[test]
+fn stops_waking_low_memory_devices_for_a_blob_that_only_the_app_can_upload() {
+    let mut simulation = build_simulation_with_quota(1, 200);
+    let devices @ [author, holder, requester] = simulation.create_group();
+    register_and_suspend(&mut simulation, &devices);
+    for device in devices {
+        simulation.set_ignores_wake_ups(device, true);
+    }
+    simulation.set_presences(&[author, holder], Presence::Online);
+    let blobs = simulation.send_blobs(author, 1, 2 * LOW_MEMORY_BLOB_BYTES);
+    simulation.run_until(|simulation| simulation.get_relay_traffic().released_cells > 0);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    for device in devices {
+        simulation.restart_processes(device, &[ProcessKind::LowMemory]);
+    }
+
+    let mut sync_count = 0;
+    for device in devices.repeat(20) {
+        if simulation.take_wake_up_count(device) > 0 {
+            simulation.run_short_sync(device, 10 * SECOND);
+            sync_count += 1;
+        }
+    }
+
+    assert!((1..10).contains(&sync_count), "sync_count={sync_count}");
+    simulation.set_ignores_wake_ups(requester, false);
+    for device in [author, requester] {
+        simulation.restart_processes(device, &[ProcessKind::App]);
+    }
+    simulation.set_presence(author, Presence::Online);
+    simulation.run_for(10 * MINUTE);
+    assert_eq!(simulation.list_inbox(requester), blobs);
 }

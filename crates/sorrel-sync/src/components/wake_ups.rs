@@ -136,7 +136,9 @@ impl Components {
         let request = self.repair.get_request(peer_id);
         let request = request.filter(|_| self.repair.awaits_answer(peer_id));
         record(Cause::RepairRequest, request.map(|request| request.nonce));
-        let answer = self.transfers.get_answer(peer_id);
+        // An empty answer leaves its records to the outbox. The woken peer would only repeat its request.
+        let answer = (self.transfers.get_answer(peer_id))
+            .filter(|answer| answer.last_sent.is_some() || !answer.lacked.is_empty());
         record(Cause::RepairAnswer, answer.map(|answer| answer.nonce));
         let is_behind = self.liveness.is_behind(peer_id, group);
         record(Cause::RosterChange, is_behind.then_some(group.epoch));
