@@ -14,9 +14,12 @@
 is removed, silent, replaced or about to be wiped. The acknowledgments of former members are stored, also those that are read after the removal. A custodian releases only after
 its own acknowledgment is in the author's mailbox. Other holders already assume that an author that is gone has released everything.
 
+The first version caused another loss: the redeposit put the mailbox under pressure, under which a wiped device counts as a holder, so the author released intact originals.
+Without a reliable holder, its releases now end at the confirmed part of its redeposit.
+
 Raising `released` before a release was rejected: custodians would then skip cells that an interrupted release has left, and it does not cover the third case.
 
-**Cost.** A last holder can deposit blobs whose originals are still stored, until the mailbox is under pressure. A custodian sends one more status per release, and waits
+**Cost.** A last holder can deposit blobs whose originals are still stored, until the mailbox is under pressure, so its new blobs are refused sooner. A custodian sends one more status per release, and waits
 while the author's mailbox is unavailable. Acknowledgments of members that were removed under 0.2.0 are not known.
 
 **Test.** `redeposits::*`, the simulator's `last-holder` profile, and `test_last_holder_deposits_a_copy_whose_prefix_it_has_released`.

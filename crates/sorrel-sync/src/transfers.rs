@@ -303,6 +303,12 @@ impl Transfers {
         }
     }
 
+    /// Returns the last confirmed record of the redeposit of the branch `id` for `owner_id`, if it is unfinished.
+    pub fn find_redeposit_progress(&self, owner_id: DeviceId, id: BranchId) -> Option<u64> {
+        let redeposit = self.stored.redeposits.get(&(owner_id, id))?;
+        (redeposit.confirmed_seq < redeposit.through_seq).then_some(redeposit.confirmed_seq)
+    }
+
     /// Removes and returns the redeposits that satisfy `is_needless`, for their release.
     pub fn take_redeposits(
         &mut self,

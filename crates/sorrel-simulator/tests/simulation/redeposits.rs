@@ -135,7 +135,29 @@ fn loses_no_sent_blob_beside_a_mailbox_that_another_member_keeps_full() {
     simulation.run_for(MINUTE);
 
     simulation.destroy(holder);
+    simulation.run_sessions(60 * DAY, 60);
 
     blobs.retain(|&blob| simulation.get_blob_state(blob) >= BlobState::Sent);
     assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+/// The redeposit puts the mailbox under pressure, under which the wiped device counts as a holder.
+#[test]
+fn releases_no_original_ahead_of_its_redeposit() {
+    let mut simulation = build_simulation_with_quota(6, 4000);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.set_presence(owner, Presence::Asleep);
+    let blobs = simulation.send_blobs(author, 28, 100_000);
+    simulation.run_for(MINUTE);
+    simulation.start_handover(holder, None);
+    simulation.run_until(|simulation| simulation.is_destroyed(holder));
+    let later_blobs = simulation.send_blobs(author, 25, 100_000);
+
+    simulation.run_until(|simulation| simulation.get_relay_traffic().released_cells > 0);
+
+    assert_redeposit(
+        &mut simulation,
+        [author, owner],
+        &[blobs, later_blobs].concat(),
+    );
 }

@@ -265,6 +265,7 @@ impl Planner<'_> {
             let through_seq = self
                 .find_releasable_seq(id, peer_id)
                 .min(uploaded_seq.max(stream.sent_seq));
+            let through_seq = self.limit_to_redeposit(id, through_seq, peer_id);
             if self.start_release(peer, id, through_seq, None) {
                 self.context.timers.stop(timer);
             } else if is_urgent

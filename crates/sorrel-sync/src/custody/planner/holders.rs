@@ -99,6 +99,25 @@ impl Planner<'_> {
             .min(stream.get_uploaded_seq(owner_id, history))
     }
 
+    /// Lowers `through_seq` of a release to the confirmed part of a redeposit, unless a reliable holder keeps
+    /// that record. The pressure of that redeposit would otherwise evict originals that it has not replaced.
+    pub(super) fn limit_to_redeposit(
+        &self,
+        id: BranchId,
+        through_seq: u64,
+        owner_id: DeviceId,
+    ) -> u64 {
+        let inputs = &self.inputs;
+        let confirmed_seq = inputs.transfers.find_redeposit_progress(owner_id, id);
+        let limit = confirmed_seq.filter(|&seq| {
+            seq < through_seq
+                && !(inputs.holders)
+                    .list_kept(inputs.history, id, owner_id, |id| self.is_reliable(id))
+                    .contains(&(through_seq - 1))
+        });
+        limit.unwrap_or(through_seq)
+    }
+
     /// Deposits the blobs that only this device keeps, and that a member may have acknowledged with a
     /// loss report. That member does not wait for them, and this device is about to be wiped.
     pub(super) fn deposit_lost_blobs(&mut self, id: BranchId, branch: &Branch) {
