@@ -1,6 +1,7 @@
 # 20.250 The last holder does not deposit copies whose release it has missed
 
 **Found by** a model that read the cause of [20.226](bug-20.226-released-prefix-is-not-deposited-again.md). Another reproduced it on real processes, and found two more triggers in the simulator.
+A model that tested recorded histories showed the first two on real processes independently.
 
 **Symptom.** An author was the last holder of a `sent` blob that a dormant member's mailbox lacked. It stayed online, deposited nothing, and its destruction lost the blob.
 

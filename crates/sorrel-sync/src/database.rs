@@ -110,6 +110,7 @@ pub(crate) enum Singleton {
     RetiredAnswers = 132,
     ShareFailures = 133,
     FormerHolderSeqs = 150,
+    RewoundOwners = 151,
     HandoverCalls = 28,
     PressuredOwners = 29,
     Recovery = 90,

@@ -83,6 +83,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         RetiredAnswers,
         ShareFailures,
         FormerHolderSeqs,
+        RewoundOwners,
         UnreportedRejections,
         Recovery,
         ReplayEpoch,
@@ -127,7 +128,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Clock => Fixtures::assert_samples::<Clock>,
         Singleton::Timers => Fixtures::assert_samples::<BTreeMap<timers::Timer, Instant>>,
         Singleton::UnreportedRestores => Fixtures::assert_samples::<Vec<(DeviceId, DeviceId)>>,
-        Singleton::PressuredOwners => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
+        Singleton::PressuredOwners | Singleton::RewoundOwners => {
+            Fixtures::assert_samples::<BTreeSet<DeviceId>>
+        }
         Singleton::HandoverCalls => {
             Fixtures::assert_samples::<BTreeMap<u64, holders::HandoverCall>>
         }

@@ -39,6 +39,8 @@ pub(crate) struct Transfers {
     pressured_owners: Cached<BTreeSet<DeviceId>>,
     /// Those of them for which this process has made a status due, to learn whether it lasts.
     probed_ids: BTreeSet<DeviceId>,
+    /// The recipients whose redeposits [`Self::rewind_redeposits_once`] has repeated.
+    rewound_owner_ids: Cached<BTreeSet<DeviceId>>,
     /// By recipient: the refusal of the last attempt, after which a new process starts with one cell.
     refusals: Cached<BTreeMap<DeviceId, RefusalReason>>,
     uploads: BTreeMap<DeviceId, Upload<Label>>,
@@ -84,10 +86,12 @@ enum Label {
         nonce: u64,
         progress: Progress,
     },
-    /// It is void once another process has changed the redeposit's `after_seq`.
+    /// It is void once another process has changed the redeposit's `after_seq`, or has rewound it below
+    /// `previous_seq`.
     Redeposit {
         id: BranchId,
         after_seq: u64,
+        previous_seq: u64,
         seq: u64,
     },
 }
@@ -122,6 +126,8 @@ impl Transfers {
             .transfer(database, Singleton::PartialMessages, direction)?;
         self.pressured_owners
             .transfer(database, Singleton::PressuredOwners, direction)?;
+        self.rewound_owner_ids
+            .transfer(database, Singleton::RewoundOwners, direction)?;
         self.refusals
             .transfer(database, Singleton::TransferRefusals, direction)?;
         self.stored
@@ -303,6 +309,30 @@ impl Transfers {
         }
     }
 
+    /// Makes the redeposits for `owner_id` unconfirmed, because the relay may have lost them. Returns
+    /// whether there are any.
+    pub fn rewind_redeposits(&mut self, owner_id: DeviceId) -> bool {
+        let mut has_redeposit = false;
+        let redeposits = self.stored.redeposits.iter_mut();
+        for (_, redeposit) in redeposits.filter(|(key, _)| key.0 == owner_id) {
+            redeposit.confirmed_seq = redeposit.after_seq;
+            has_redeposit = true;
+        }
+        if has_redeposit {
+            self.uploads.remove(&owner_id);
+            self.partial_messages.remove(&owner_id);
+        }
+        has_redeposit
+    }
+
+    /// Like [`Self::rewind_redeposits`], once until one of them ends. To a probe, the cells that a draining
+    /// owner has acked look lost too, and further repetitions would keep it from ever finishing.
+    pub fn rewind_redeposits_once(&mut self, owner_id: DeviceId) {
+        if !self.rewound_owner_ids.contains(&owner_id) && self.rewind_redeposits(owner_id) {
+            self.rewound_owner_ids.insert(owner_id);
+        }
+    }
+
     /// Returns the last confirmed record of the redeposit of the branch `id` for `owner_id`, if it is unfinished.
     pub fn find_redeposit_progress(&self, owner_id: DeviceId, id: BranchId) -> Option<u64> {
         let redeposit = self.stored.redeposits.get(&(owner_id, id))?;
@@ -323,6 +353,7 @@ impl Transfers {
         );
         for ((owner_id, _), _) in &taken {
             self.uploads.remove(owner_id);
+            self.rewound_owner_ids.remove(owner_id);
         }
         taken
     }
@@ -336,9 +367,15 @@ impl Transfers {
                     Label::Answer { nonce, progress } => self
                         .stored
                         .record_progress(peer_id, nonce, progress, context),
-                    Label::Redeposit { id, after_seq, seq } => {
+                    Label::Redeposit {
+                        id,
+                        after_seq,
+                        previous_seq,
+                        seq,
+                    } => {
                         if let Some(redeposit) = self.stored.redeposits.get_mut(&(peer_id, id))
                             && redeposit.after_seq == after_seq
+                            && previous_seq <= redeposit.confirmed_seq
                         {
                             redeposit.confirmed_seq = redeposit.confirmed_seq.max(seq);
                         }
@@ -499,13 +536,13 @@ impl Transfers {
                         id: queued_id,
                         after_seq,
                         seq,
+                        ..
                     } if (queued_id, after_seq) == (id, redeposit.after_seq) => Some(seq),
                     _ => None,
                 });
             let stream = inputs.history.get_stream_of(id);
-            let after_seq = queued_seq
-                .unwrap_or(redeposit.confirmed_seq)
-                .max(stream.branches[id.index].pruned_seq);
+            let previous_seq = queued_seq.unwrap_or(redeposit.confirmed_seq);
+            let after_seq = previous_seq.max(stream.branches[id.index].pruned_seq);
             let mut reader = stream.read_branch(id.index, after_seq, redeposit.through_seq);
             if let Some(record) = reader.read_next(stream, &mut context.database)? {
                 if record.header.payload_bytes as usize > context.max_blob_bytes {
@@ -529,6 +566,7 @@ impl Transfers {
                     Label::Redeposit {
                         id,
                         after_seq: redeposit.after_seq,
+                        previous_seq,
                         seq: record.id.position.seq,
                     },
                 )));

@@ -1,6 +1,8 @@
 //! The last holder deposits copies again whose release has raised none of its watermarks.
 
-use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
+use sorrel_simulator::device::{
+    BlobId, DAY, DeviceHandle, MINUTE, Presence, ShardLoss, Simulation,
+};
 use sorrel_sync::BlobState;
 
 use crate::{build_simulation_with_quota, send_until_sent, wait_until_sent};
@@ -160,4 +162,60 @@ fn releases_no_original_ahead_of_its_redeposit() {
         [author, owner],
         &[blobs, later_blobs].concat(),
     );
+}
+
+/// Requires that the last holder repeats a finished redeposit after `lose_data`.
+#[track_caller]
+fn assert_redeposit_after_loss(lose_data: impl FnOnce(&mut Simulation)) {
+    let mut simulation = Simulation::from_seed(7);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.set_presence(owner, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 5);
+    crate::evict_copies(&mut simulation, owner);
+    leave_group(&mut simulation, holder);
+    simulation.run_sessions(10 * DAY, 10);
+    assert_eq!(simulation.count_stored_cells(owner).data_cells, 5);
+
+    lose_data(&mut simulation);
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+#[test]
+fn repeats_a_redeposit_after_the_relay_has_lost_everything() {
+    assert_redeposit_after_loss(Simulation::wipe_relay);
+}
+
+#[test]
+fn repeats_a_redeposit_after_a_loss_that_only_a_probe_reveals() {
+    assert_redeposit_after_loss(Simulation::wipe_relay_unnoticed);
+}
+
+#[test]
+fn repeats_a_redeposit_after_the_loss_of_any_shard() {
+    for shard_index in 0..8 {
+        assert_redeposit_after_loss(|simulation| {
+            simulation.lose_relay_shards(1 << shard_index, ShardLoss::Everything)
+        });
+    }
+}
+
+#[test]
+fn deposits_spared_copies_that_the_relay_has_lost() {
+    let mut simulation = Simulation::from_seed(8);
+    let [author, pruner] = simulation.create_group();
+    // Without the acknowledgment, the author uploads its history for the owner.
+    simulation.drop_updates(pruner, author);
+    let blobs = send_until_sent(&mut simulation, author, 3);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.prune(pruner), 3);
+    simulation.set_presence(pruner, Presence::Asleep);
+    simulation.cancel_update_faults();
+    let owner = simulation.add_dormant_device(author);
+    simulation.set_presence(pruner, Presence::Online);
+    simulation.run_sessions(30 * DAY, 30);
+
+    simulation.wipe_relay();
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
 }

@@ -50,6 +50,9 @@ impl Components {
             }
             if result.has_lost_cells {
                 self.outbox.rewind_once(peer_id, &self.history);
+                self.transfers.rewind_redeposits_once(peer_id);
+                self.releases.forget_spared(peer_id);
+                Self::schedule_plan(context);
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
             self.replay_log(peer_id, result.has_unknown_cell);

@@ -32,7 +32,8 @@ impl Components {
             && !self.recovery.restores.is_unchecked()
             && !self.repair.is_mailbox_lost();
         match checkpoint {
-            _ if is_complete => {}
+            // No probe covers a redeposit in a sealed mailbox.
+            _ if is_complete => self.repeat_redeposits(context),
             Some(checkpoint) => self.handle_lost_checkpoint(checkpoint, context),
             None if self.history.has_heads() => {
                 self.handle_lost_checkpoint(Checkpoint::Token(source.epoch), context);
@@ -119,6 +120,15 @@ impl Components {
             self.outbox.rewind(peer_id);
             self.exchange.poll_fully(peer_id, &mut context.timers);
         }
+        self.repeat_redeposits(context);
+    }
+
+    fn repeat_redeposits(&mut self, context: &mut Context) {
+        for peer_id in self.liveness.iterate_peer_ids() {
+            self.transfers.rewind_redeposits(peer_id);
+            self.releases.forget_spared(peer_id);
+        }
+        Self::schedule_plan(context);
     }
 
     /// Returns whether `sender` had built the full `status` after the relay's latest loss. A mailbox that

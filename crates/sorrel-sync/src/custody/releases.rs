@@ -160,6 +160,11 @@ impl Releases {
         }
     }
 
+    /// Makes the spared copies for `owner_id` count as released, because the relay may have lost them.
+    pub fn forget_spared(&mut self, owner_id: DeviceId) {
+        self.spared.retain(|key, _| key.0 != owner_id);
+    }
+
     pub fn get_former_holder_seq(&self, owner_id: DeviceId, id: BranchId) -> u64 {
         let seq = self.former_holder_seqs.get(&(owner_id, id));
         seq.copied().unwrap_or(0)
