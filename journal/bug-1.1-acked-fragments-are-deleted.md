@@ -43,4 +43,8 @@ its leftovers look like the harmless duplicates in other directories.
 
 With the old sweep, `sorrel-sim simulate --profile backlog --seed 0 --count 300` fails 6 seeds (2%) with `premature synced`: 56, 118, 163, 177, 186
 and 247. The first two forms of that profile failed 0 and 1 of 300. Their senders stayed online, and a status led to a repair.
-Those seeds are from the commit of the fix. With the handovers that schedules gained later, the same range fails only seed 22, which the test of 40 seeds includes.
+Those seeds are from the commit of the fix. By c8bab32 the same range failed only seed 97, which is outside of the 40 that CI runs. So each run of that
+profile now ends with one more backlog in a converged group (`check_final_backlog`). The range then fails 31 seeds (10%), among them 8, 12, 14, 30 and 34, and none with the fix.
+
+The revert has two parts: the old sweep replaces `delete_superseded`, and `CompletedMessages::contains` returns false. With only the first, no seed of c8bab32 was falsely `synced`.
+The counts omit 119 seeds that end earlier with `leftover fragments`, since the old sweep kept up to 128 superseded messages.

@@ -29,3 +29,5 @@ A flush in a busy group takes up to three round trips after its uploads. `Device
 
 `busy_groups::syncs_flushes_and_removes_while_a_member_sends`, `flushes_earlier_blobs_while_the_app_sends` and
 `rejects_removal_for_missing_blobs_while_that_member_sends`.
+
+The `short-syncs` profile [fails on 0.2.0](bug-12.1-restored-device-restarts-backlog.md#test), but it waits for no call, so it covers none of 11.1 to 11.7.

@@ -32,3 +32,12 @@ A copy that drains a mailbox of 0.1.0 still has no position, because those canno
 
 `short_syncs::restored_device_continues_the_backlog_of_its_original`, `drains::ordered_subscription_continues_after_any_cell`, and
 `test_restored_device_continues_its_backlog_in_the_next_sync`.
+
+`sorrel-sim simulate --profile short-syncs --seed 0 --count 100` passes at c8bab32, and fails with each of these. All but one of the failures are `no progress`. CI runs seeds 0 to 29.
+
+| Product | Failing seeds | The first ones |
+|---|---|---|
+| This bug: `StoredPosition::find_start` ignores the stored position | 11 | 0, 4, 9, 24, 26 |
+| [12.2](bug-12.2-upload-restarts-at-every-sync.md): `Upload::resume_message` rounds down to 1,024 cells, and always probes | 55 | 1, 3, 6, 7, 9 |
+| [12.3](bug-12.3-first-batch-never-completes.md): `detect_slow_link` does nothing | 71 | 0, 1, 2, 6, 7 |
+| 0.2.0, with the profile copied into its simulator, which counts only uploaded bytes | 84 | 0, 1, 2, 3, 4 |

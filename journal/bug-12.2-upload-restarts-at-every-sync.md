@@ -23,3 +23,5 @@ One write for each commit with a confirmation inside a message. One singleton in
 ## Test
 
 `short_syncs::upload_continues_after_its_acked_cells_are_forgotten`, `repair_of_a_blob_above_the_quota_continues_in_turns`, and `test_upload_continues_in_the_next_sync`.
+
+With the fix reverted, 55 of 100 `short-syncs` seeds fail ([method](bug-12.1-restored-device-restarts-backlog.md#test)).

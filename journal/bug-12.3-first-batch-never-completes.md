@@ -27,3 +27,5 @@ One singleton in `device-entries` 3.
 ## Test
 
 `short_syncs::syncs_at_24_kbit_per_second_download_and_upload` and `test_syncs_on_a_slow_link_make_progress`.
+
+With the fix reverted, 71 of 100 `short-syncs` seeds fail ([method](bug-12.1-restored-device-restarts-backlog.md#test)).

@@ -31,3 +31,6 @@ The simulator had excused every loss of a blob that anyone had pruned, and never
 
 With pruning ignored again in `Holders::list_held`, 12 of the 600 `lifecycle` seeds from 7000000 fail at b20d0a1 (2%): 7000012, 7000109, 7000115, 7000283,
 7000375, 7000401, 7000530 and 7000571 with a loss after a departure, 7000478 and 7000561 with an unsafe wipe, and 7000138 and 7000444 with an unsafe release.
+
+At c8bab32, with the start of both ranges in `Holders::list_possibly_held` set to 0, 6 of the 600 `lifecycle` seeds from 0 fail (1%): 40, 147, 306, 312 and 590 with an unsafe wipe, and 244 with a loss
+after a departure. CI runs the first two. All 600 pass with the fix.

@@ -30,3 +30,7 @@ hash of the lost branch.
 `restores::reports_only_the_lost_blobs_of_a_restored_sender`,
 `restores::reports_a_loss_of_unknown_size_for_a_lost_branch_beside_a_received_one`, and the oracle's
 `rejects_a_loss_that_names_a_received_blob_of_a_sender_with_copies`.
+
+At c8bab32, `check_loss_report` has the same body as before 099136c. With reports that start at 1 again for a sender with copies, 11 of the 400 `lifecycle` seeds from 0 fail with
+`baseless loss`: 6, 86, 101, 147, 217, 219, 242, 247, 256, 270 and 314. The oracle of before 099136c had failed 5 of 400. The check of each blob has one newer exemption, `is_skippable`, and such a blob must still arrive
+([19.5](bug-19.5-checkers-excuse-too-much.md)).

@@ -1,6 +1,7 @@
 //! The operations that only [`Profile::Backlog`](super::Profile::Backlog) has.
 
 use rand::RngExt;
+use rand::seq::SliceRandom;
 use sorrel_sync::{BlobState, DeviceError};
 use sorrel_workload::generate_payload;
 
@@ -16,13 +17,21 @@ use crate::engine::time::SECOND;
 const MAX_BULK_BYTES: u32 = 4_000_000;
 
 impl Schedule {
-    /// Sends hundreds of blobs of several cells and then a larger one to a sleeping device, which
-    /// drains its mailbox while the upload of that one is interrupted.
     pub(super) fn send_backlog(&mut self, sender: DeviceHandle) -> Result<(), DeviceError> {
         let recipient = self.choose_device().filter(|device| *device != sender);
         let Some(recipient) = recipient.filter(|_| self.bulk_bytes < MAX_BULK_BYTES) else {
             return Ok(());
         };
+        self.send_backlog_to(sender, recipient)
+    }
+
+    /// Sends hundreds of blobs of several cells and then a larger one to a sleeping device, which
+    /// drains its mailbox while the upload of that one is interrupted.
+    fn send_backlog_to(
+        &mut self,
+        sender: DeviceHandle,
+        recipient: DeviceHandle,
+    ) -> Result<(), DeviceError> {
         self.simulation.set_presence(recipient, Presence::Asleep);
         self.simulation.set_presence(sender, Presence::Online);
         self.set_mailbox_quota(RelayLimits::default().mailbox_quota_cells);
@@ -58,6 +67,22 @@ impl Schedule {
             self.simulation.run_for(5 * SECOND);
         }
         Ok(())
+    }
+
+    /// Ends a run with a backlog in a converged group. Amid other faults, a repair usually hides the
+    /// loss of acked fragments.
+    pub(super) fn check_final_backlog(&mut self) {
+        let mut members = self.list_synced_devices();
+        members.shuffle(&mut self.rng);
+        let [sender, recipient, ref others @ ..] = members[..] else {
+            return;
+        };
+        self.simulation.set_presences(others, Presence::Asleep);
+        if let Err(error) = self.send_backlog_to(sender, recipient) {
+            self.simulation.fail(format_args!("final backlog: {error}"));
+        }
+        self.simulation.stop_faults();
+        self.simulation.run_until_converged_with_removals();
     }
 
     /// Sends a blob that a low-memory process cannot hold.

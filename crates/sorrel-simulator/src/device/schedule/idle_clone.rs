@@ -12,12 +12,9 @@ impl Schedule {
     /// Requires that a connected, idle clone does not stay synced without a blob that its original sends
     /// while every other member sleeps.
     pub(super) fn check_idle_clone(&mut self) {
+        let members = self.list_synced_devices();
         let (simulation, rng) = (&mut self.simulation, &mut self.rng);
         let devices = simulation.list_live_devices();
-        let mut members = devices.clone();
-        members.retain(|member| {
-            matches!(simulation.get_sync_state(*member), SyncState::Synced { .. })
-        });
         let has_model_relay = simulation.relay.find_cluster().is_none();
         let Some(&original) = members.choose(rng).filter(|_| has_model_relay) else {
             return;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use sorrel_sync::{DEFAULT_RELEASE_AFTER, DeviceError};
+use sorrel_sync::{DEFAULT_RELEASE_AFTER, DeviceError, SyncState};
 use sorrel_workload::{SeededRng, derive_rng};
 
 use self::operations::Operation;
@@ -153,6 +153,9 @@ pub fn run_schedule(options: ScheduleOptions) -> RunSummary {
         if options.profile == Profile::Lifecycle && schedule.rng.random_ratio(1, 4) {
             schedule.check_idle_clone();
         }
+        if options.profile == Profile::Backlog {
+            schedule.check_final_backlog();
+        }
     }
     schedule.check_replicas();
     schedule.summarize_run(is_blocked)
@@ -224,6 +227,17 @@ impl Schedule {
     fn choose_device(&mut self) -> Option<DeviceHandle> {
         let devices = self.simulation.list_live_devices();
         devices.choose(&mut self.rng).copied()
+    }
+
+    fn list_synced_devices(&self) -> Vec<DeviceHandle> {
+        let mut devices = self.simulation.list_live_devices();
+        devices.retain(|&device| {
+            matches!(
+                self.simulation.get_sync_state(device),
+                SyncState::Synced { .. }
+            )
+        });
+        devices
     }
 
     fn summarize_run(mut self, is_blocked: bool) -> RunSummary {
