@@ -11,6 +11,10 @@ A write also fails if the nodes get no CPU time for 2 s.
 **Fix.** The order is checked on the gateway's router in virtual time, with the same workload and bound, for every short write, at four speeds of the node. The test on real processes checks that each
 short write is confirmed, and repeats a failed one as a device does.
 
-**Cost.** No test checks the order of service through real nodes.
+A second test on real processes removes the timing. It pauses the node, which first shrinks the window and then holds 1,440 greedy writes in the gateway, until some are shed. A short write that arrives then
+must be confirmed, before half of them. It usually follows about 60. An attempt is repeated only if the queue did not form, or if the write failed after the shortest timeout, 2 s.
 
-**Test.** `confirms_short_writes_ahead_of_greedy_connections` in `sorrel-gateway`.
+**Cost.** That test has one node, since the scheduler decides the order between several.
+
+**Test.** `confirms_short_writes_ahead_of_greedy_connections` in `sorrel-gateway`, and `confirms_a_short_write_ahead_of_queued_greedy_writes_and_never_sheds_it` in `sorrel`. The latter fails with a queue
+in arrival order (1,346 writes precede), without the memory that is reserved for short writes, and without the window.

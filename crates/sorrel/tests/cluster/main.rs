@@ -19,6 +19,7 @@ mod rejoin;
 mod relay_key;
 mod restore;
 mod rotation;
+mod service_order;
 mod status;
 
 use std::time::Duration;

@@ -46,7 +46,7 @@ async fn write_greedily(connector: GatewayConnector, answered_count: Arc<AtomicU
     }
 }
 
-/// The order of service depends on measured latencies, so the gateway's tests check it in virtual time.
+/// The order of service depends on measured latencies here. [`crate::service_order`] checks it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn confirms_short_writes_beside_greedy_connections_to_a_hot_mailbox() {
     let directory = tempfile::tempdir().unwrap();
