@@ -20,8 +20,18 @@ for every `seq`. `synced` has no exemption after a wipe, and only a fork that ev
 | A skip unblocks a later blob of its branch. This found [20.190](bug-20.190-skip-reports-unrelated-branch.md). | `rejects_a_skip_that_unblocks_no_blob` |
 | An abandoned member counts as lost only for the device that has abandoned it. | `exempts_only_the_device_that_has_abandoned_the_holder` |
 
-`promise-check` still judges `synced` only against the blobs that were `sent` before the process started. The event does not say when its drain began, so a stricter rule needs a new
-key there. Raft is outside every deterministic test. The next section has smaller gaps.
+`promise-check` judged `synced` only against the blobs that were `sent` before the process started. Each epoch has its own mailbox, so a `synced` that follows `member_added`, `member_removed` or the device's own
+addition now also covers the blobs that were `sent` before that command began. In six runs, that added blobs to 500 of 6,097 `synced` events, and rejected none. The test is `test_synced_of_a_running_process_covers_only_blobs_sent_before_a_roster_change`.
+
+The `synced` after a reconnection has no such bound, and needs a new key that says when its drain began. These rules would reject correct histories:
+
+| A `synced` covers the blobs that were `sent` before | Counterexample |
+|---|---|
+| The checker read the previous `synced` | Both lines wait in the pipe while the blob is sent. |
+| The submission of a blob that precedes the previous `synced` | A device that cannot write for a moment, or has spooled fragments, can repeat `synced` without a new subscription. That is argued from `compute_sync_state`. |
+
+The simulator's oracle knows when each drain began, but ignores the blobs that another copy has uploaded under the device's own ID. Only `check_idle_clone` and scripted tests cover those.
+Raft is outside every deterministic test. The next section has smaller gaps.
 
 **Test.** `test_rejects_synced_without_a_blob_that_was_sent_during_the_session` in `promise-check/tests/test_rules.py`, an expected failure.
 
@@ -80,4 +90,4 @@ histories, one for `custody` and one for `loss`.
 | The fault `hidden-rollback` | Fewer than half of its rollbacks within 5 s of the start | `rollbacks_within_5_s_of_a_start_keep_every_promise` has only those. |
 | The tests of lagging nodes | Any number of position reports at no cost | One per peer and step is free. Another test counts all of them, and allows 1.5 s for the detection, because the original 1 s no longer suffices. That is a cost of [8.5](bug-8.5-short-rollback-votes.md). |
 
-The order of service under overload is checked only for the gateway's router, in virtual time. Queueing in sockets or in a real node is not (20.204).
+The order of service under overload is checked in virtual time, and with one real node (20.204). Every test of `copies.rs` and `restores.rs` also runs with restores that keep the instance ID (`snapshots.rs`).

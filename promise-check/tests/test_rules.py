@@ -422,6 +422,41 @@ def test_rejects_doctored_history(rule: str, history: Events) -> None:
     assert list_violated_rules([*history, e.GroupFinished()]) == [rule]
 
 
+LINKED_PAIR = [*COMPLETE_PAIR, e.DeviceLinked("c", "C")]
+
+
+@pytest.mark.parametrize(
+    ("prefix", "request_event", "suffix"),
+    [
+        (
+            LINKED_PAIR,
+            e.CommandStarted("a", "add"),
+            [e.RosterChanged("b", "C", is_addition=True), e.Synced("b", 3)],
+        ),
+        (
+            [*LINKED_PAIR, start_session("c")],
+            e.CommandStarted("a", "add"),
+            [receive_blob(1, "c"), receive_blob(2, "c"), e.Synced("c", 3)],
+        ),
+        (
+            [*LINKED_PAIR, e.DeviceAdded("c", "C", "other code", "a")],
+            e.RemovalStarted("a", "C", is_forced=True),
+            [e.RosterChanged("b", "C", is_addition=False), e.Synced("b", 2)],
+        ),
+    ],
+)
+def test_synced_of_a_running_process_covers_only_blobs_sent_before_a_roster_change(
+    prefix: Events, request_event: e.Event, suffix: Events
+) -> None:
+    assert "durability" in list_violated_rules([*prefix, *send_blob(3), request_event, *suffix])
+    assert "durability" not in list_violated_rules([*prefix, request_event, *send_blob(3), *suffix])
+
+
+def test_accepts_synced_that_precedes_the_line_of_a_roster_change() -> None:
+    history = [*LINKED_PAIR, *send_blob(3), e.CommandStarted("a", "add"), e.Synced("b", 2)]
+    assert "durability" not in list_violated_rules(history)
+
+
 @pytest.mark.xfail(reason="journal/bug-19.5-*.md", raises=AssertionError, strict=True)
 def test_rejects_synced_without_a_blob_that_was_sent_during_the_session() -> None:
     history = [*COMPLETE_PAIR, *send_blob(3), e.Synced("b", 2), e.Synced("b", 2), receive_blob(3)]

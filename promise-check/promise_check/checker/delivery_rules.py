@@ -1,5 +1,6 @@
 """Every sent blob reaches every member, or a loss report that has a permitted cause."""
 
+import math
 from collections.abc import Iterator
 
 from .. import events
@@ -10,8 +11,9 @@ from .state import Blob, DeviceState, GroupState, get_lost_seqs, has_two_holders
 
 
 def check_durability(group: GroupState, event: events.Event) -> Iterator[str]:
-    """`synced` covers every blob that was `sent` before the process started, history included.
+    """`synced` covers every blob that was `sent` before its drain certainly began, history included.
 
+    The drain follows the start of the process, and each roster change that the process has printed.
     Unlike completeness, a later replay or repair cannot satisfy this rule.
     """
     if not isinstance(event, events.Synced):
@@ -93,7 +95,12 @@ def is_next_blob(device: DeviceState, blob: Blob) -> bool:
 def _list_overdue_blobs(group: GroupState, device: DeviceState) -> list[Blob]:
     if device.session is None:
         return []
-    start_time = device.session.start_time
+    # Each epoch has its own mailbox, whose drain follows the roster change that begins it.
+    start_time = max(
+        device.session.start_time,
+        device.session.epoch_start_time,
+        group.change_start_times.get((device.original_id, True), -math.inf),
+    )
     return [
         blob
         for blob in group.blobs.values()

@@ -53,6 +53,8 @@ class Session:
     input_indexes: dict[str, int] = field(default_factory=dict)
     last_queued_index: int = -1
     last_sent_blob: Blob | None = None
+    epoch_start_time: float = -math.inf
+    """A lower bound for the commit of the last roster change that this process has printed."""
 
 
 @dataclass
@@ -163,6 +165,8 @@ class GroupState:
     """Certainly added, and possibly removed since."""
     join_times: dict[str, float] = field(default_factory=dict)
     """When the creation or addition of each ID first returned."""
+    change_start_times: dict[tuple[str, bool], float] = field(default_factory=dict)
+    """By member ID and `is_addition`: the start of the first command that may make that change."""
     listed_rosters: set[frozenset[str]] = field(default_factory=set)
     """Every member list that a device has shown."""
     removals: list[Removal] = field(default_factory=list)

@@ -122,8 +122,14 @@ def _apply_roster_event(
     group: GroupState, device: DeviceState, event: events.DeviceEvent, time: float
 ) -> None:
     match event:
-        case events.RemovalStarted() if not group.is_removed(device):
-            group.removals.append(Removal(device, event.target_id, event.is_forced, time))
+        case events.CommandStarted(command="add"):
+            for other in group.devices.values():
+                if other.original_id not in group.added_ids:
+                    group.change_start_times.setdefault((other.original_id, True), time)
+        case events.RemovalStarted():
+            group.change_start_times.setdefault((event.target_id, False), time)
+            if not group.is_removed(device):
+                group.removals.append(Removal(device, event.target_id, event.is_forced, time))
         case events.RemovalFinished():
             group.successful_removals.add((device.device_id, event.target_id))
             _commit_removal(group, event.target_id, time)
@@ -144,7 +150,12 @@ def _apply_roster_event(
             for member_id in device.former_member_ids & group.list_targeted_ids():
                 _commit_removal(group, member_id, time)
         case events.RosterChanged():
-            device.roster_changes.append((event.member_id, event.is_addition))
+            change = (event.member_id, event.is_addition)
+            device.roster_changes.append(change)
+            # A copy can leave under an ID that no command has named.
+            if (session := device.session) and not group.may_have_forked(event.member_id):
+                start_time = group.change_start_times.get(change, -math.inf)
+                session.epoch_start_time = max(session.epoch_start_time, start_time)
         case events.Synced():
             device.confirmed_id_index = len(device.device_ids) - 1
             device.has_heads = True
