@@ -10,7 +10,7 @@
 Equal nonces then imply equal ciphertexts. Reseeding at each commit was rejected: a snapshot can fall between the reseed and the use.
 
 A node's log still uses plain random nonces under its storage key. The two resumed devices also share their token session, so they may not notice each
-other ([19.6](bug-19.6-argued-defects.md)).
+other ([20.280](bug-20.280-resumed-snapshots-share-token-session.md)).
 
 **Cost.** One BLAKE3 pass over each cell, request, push and encrypted value. Readers are unchanged, so no format changes.
 

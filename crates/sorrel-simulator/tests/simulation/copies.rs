@@ -8,6 +8,7 @@ use sorrel_simulator::device::{
 };
 use sorrel_sync::{BlobState, Event, SyncState};
 
+use super::restore_copy;
 use crate::{
     SMALL_BLOB_BYTES, assert_losses, evict_copies, has_synced, list_sorted_inbox, send_until_sent,
     wait_until_synced, wake_and_converge,
@@ -29,7 +30,7 @@ fn a_restored_device_waits_for_the_blobs_that_its_original_had_acknowledged() {
         simulation.set_presence(laptop, Presence::Asleep);
         simulation.destroy(phone);
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         simulation.run_sessions(30 * DAY, 3);
         assert!(!has_synced(&simulation, restored));
         wake_and_converge(&mut simulation);
@@ -51,7 +52,7 @@ fn recovers_after_a_restore_although_its_first_commits_fail() {
         simulation.run_until_converged();
         simulation.destroy(original);
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         simulation.run_for(SECOND / 50 * seed as u32);
         simulation.set_disk_full(restored, true);
         simulation.run_for(5 * SECOND);
@@ -72,7 +73,7 @@ fn a_restored_device_reports_the_blobs_that_its_peer_has_pruned_and_gets_the_lat
     assert_eq!(simulation.prune(author), 20);
     simulation.destroy(original);
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     let blobs = send_until_sent(&mut simulation, author, 1);
     assert!(simulation.run_until_converged_with_removals());
     assert_eq!(simulation.list_inbox(restored), blobs);
@@ -89,7 +90,7 @@ fn reports_a_loss_when_every_holder_is_restored_to_an_older_backup() {
     crate::evict_copies(&mut simulation, dormant_device);
     for backup in &backups {
         simulation.destroy(backup.get_original());
-        simulation.restore_backup(backup);
+        restore_copy(&mut simulation, backup);
     }
     simulation.stop_faults();
     assert!(simulation.run_until_converged_with_removals());
@@ -101,7 +102,7 @@ fn a_suspended_clone_gets_the_blobs_that_its_original_has_read_meanwhile() {
     let mut simulation = Simulation::from_seed(4);
     let [author, original] = simulation.create_group();
     let backup = simulation.take_backup(original);
-    let clone = simulation.restore_backup(&backup);
+    let clone = restore_copy(&mut simulation, &backup);
     simulation.run_for(MINUTE);
     simulation.set_presence(clone, Presence::Asleep);
     let blobs = send_until_sent(&mut simulation, author, 20);
@@ -118,7 +119,7 @@ fn two_connected_clones_get_every_blob_although_each_acks_cells_that_the_other_m
         let mut simulation = Simulation::from_seed(seed);
         let [author, original] = simulation.create_group();
         let backup = simulation.take_backup(original);
-        let clone = simulation.restore_backup(&backup);
+        let clone = restore_copy(&mut simulation, &backup);
         simulation.set_fault_rates(FaultRates {
             late_push: 0.7,
             lost_ack: 0.2,
@@ -139,7 +140,7 @@ fn every_device_gets_the_blobs_of_two_clones_once_each() {
     let [original, peer] = simulation.create_group();
     let common_blobs = send_until_sent(&mut simulation, original, 5);
     let backup = simulation.take_backup(original);
-    let clone = simulation.restore_backup(&backup);
+    let clone = restore_copy(&mut simulation, &backup);
     let mut blobs = [Vec::new(), Vec::new()];
     for _ in 0..10 {
         for (sender, blobs) in [original, clone].into_iter().zip(&mut blobs) {
@@ -171,7 +172,7 @@ fn delivers_both_branches_when_a_restored_device_reuses_sequence_numbers() {
         simulation.run_sessions(36 * DAY, 3);
     }
     simulation.destroy(original);
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     let branch_blob = simulation.send_blob(restored, b"a second record 91");
     assert_eq!(simulation.get_seq(branch_blob), 91);
     blobs.push(branch_blob);
@@ -201,7 +202,7 @@ fn a_backup_that_knows_no_remaining_member_exchanges_blobs_with_the_present_one(
         simulation.run_until_converged();
         simulation.destroy(laptop);
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         let laptop_blobs = simulation.send_blobs(restored, 1, SMALL_BLOB_BYTES);
         simulation.run_for(MINUTE);
         assert_eq!(simulation.list_inbox(restored), phone_blobs);
@@ -221,7 +222,7 @@ fn a_backup_from_before_joining_fetches_the_blobs_that_only_its_adder_has_pruned
         assert_eq!(simulation.prune(adder), 3);
         simulation.destroy(original);
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         blobs.extend(simulation.send_blobs(adder, 1, SMALL_BLOB_BYTES));
         simulation.run_until_converged();
         assert_eq!(simulation.list_inbox(restored), blobs, "seed={seed}");
@@ -237,7 +238,7 @@ fn a_backup_from_before_it_removed_its_only_peer_sends_nothing_to_that_peer() {
     simulation.remove_device(original, removed).unwrap();
     simulation.destroy(original);
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     let blobs = send_until_sent(&mut simulation, restored, 1);
     simulation.stop_faults();
     assert!(simulation.run_until_converged_with_removals());
@@ -258,7 +259,7 @@ fn a_backup_of_a_group_of_one_reports_nothing_sent_after_its_removal() {
     wait_until_synced(&mut simulation, successor);
     simulation.remove_device(successor, original).unwrap();
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     simulation.set_presence(restored, Presence::Offline);
     let blob = simulation.send_blob(restored, b"note");
     simulation.run_for(MINUTE);
@@ -280,7 +281,7 @@ fn delivers_the_blob_of_a_backup_whose_link_key_the_peer_has_erased() {
         }
         simulation.destroy(original);
         simulation.set_presence(peer, Presence::Asleep);
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         let blobs = send_until_sent(&mut simulation, restored, 1);
         simulation.destroy(restored);
 
@@ -310,7 +311,7 @@ fn a_backup_from_any_moment_of_a_key_exchange_gets_the_blobs_under_the_new_key()
         simulation.run_for(MINUTE);
         blobs.extend(send_until_sent(&mut simulation, peer, 1));
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         simulation.run_until_converged();
         assert_eq!(simulation.list_inbox(restored), blobs);
     }
@@ -328,7 +329,7 @@ fn a_copy_drains_the_mailbox_of_its_previous_id() {
     let peer_blobs = send_until_sent(&mut simulation, peer, 20);
     simulation.destroy(peer);
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     assert!(simulation.run_until_converged_with_removals());
     assert!(is_told_of_copy(&simulation, restored));
     assert_eq!(simulation.list_inbox(restored), peer_blobs);
@@ -353,7 +354,7 @@ fn counts_a_copy_and_its_original_as_two_holders_only_while_both_answer() {
     simulation.run_for(MINUTE);
     simulation.destroy(clone);
     simulation.set_presence(original, Presence::Asleep);
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     simulation.run_for(MINUTE);
     simulation.set_presence(restored, Presence::Asleep);
     simulation.set_presence(original, Presence::Online);
@@ -392,7 +393,7 @@ fn locks_out_a_copy_once_both_of_its_ids_are_removed() {
         simulation.force_removal(peer, device);
     }
     let blobs = send_until_sent(&mut simulation, peer, 1);
-    let second_clone = simulation.restore_backup(&backup);
+    let second_clone = restore_copy(&mut simulation, &backup);
     simulation.run_until_converged();
     assert_eq!(simulation.list_roster(peer), [peer]);
     for device in [original, clone, second_clone] {
@@ -417,7 +418,7 @@ fn applies_a_pending_addition_once_across_two_processes_and_a_backup() {
     simulation.remove_device(peer, visitor).unwrap();
     simulation.destroy(original);
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     simulation.run_until_converged();
     assert!(simulation.get_change_result(restored, change_id).is_some());
     assert!(!simulation.list_roster(peer).contains(&visitor));
@@ -434,7 +435,7 @@ fn a_snapshot_from_before_a_sent_blob_does_not_let_a_new_device_sync_without_it(
     blobs.extend(send_until_sent(&mut simulation, original, 1));
     simulation.destroy(original);
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     let new_device = simulation.add_device(restored);
     simulation.run_for(HOUR);
     assert!(!has_synced(&simulation, new_device));
@@ -449,7 +450,7 @@ fn an_original_acknowledges_the_blob_that_its_clone_has_signed_with_their_id() {
     let backup = simulation.take_backup(original);
     send_until_sent(&mut simulation, peer, 1);
     simulation.run_until_converged();
-    let clone = simulation.restore_backup(&backup);
+    let clone = restore_copy(&mut simulation, &backup);
     // The blob arrives long after the statuses that begin the clone's epoch.
     let link = LinkProperties {
         bits_per_second: 500_000,
@@ -471,7 +472,7 @@ fn create_detected_clone(
     let backup = simulation.take_backup(original);
     send_until_sent(simulation, peer, 1);
     simulation.run_until_converged();
-    let clone = simulation.restore_backup(&backup);
+    let clone = restore_copy(simulation, &backup);
     simulation.run_until_converged();
     assert!(is_told_of_copy(simulation, clone));
     clone
@@ -501,7 +502,7 @@ fn two_copies_send_an_inherited_outbox_that_exceeds_the_quota_of_a_dormant_devic
         simulation
             .run_until(|simulation| simulation.count_stored_cells(dormant_device).data_cells > 0);
         simulation.destroy(original);
-        let copies = [(); 2].map(|()| simulation.restore_backup(&backup));
+        let copies = [(); 2].map(|()| restore_copy(&mut simulation, &backup));
         simulation.run_for(30 * MINUTE);
         for copy in copies {
             assert_eq!(simulation.get_status(copy).queued_count, 0, "seed={seed}");
@@ -529,7 +530,7 @@ fn keeps_the_order_across_ids_if_a_loss_report_has_the_number_of_the_predecessor
         simulation.set_presence(laptop, Presence::Asleep);
         simulation.destroy(phone);
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         let mut blobs = send_until_sent(&mut simulation, restored, 1);
         blobs.extend(send_until_sent(&mut simulation, restored, 1));
         simulation.set_presence(laptop, Presence::Online);

@@ -24,12 +24,13 @@ mod restores;
 mod schedules;
 mod short_syncs;
 mod skips;
+mod snapshots;
 mod traffic;
 mod wake_ups;
 mod wipes;
 
 use sorrel_simulator::device::{
-    BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, RelayLimits, Simulation,
+    Backup, BlobId, DAY, DeviceHandle, LossReason, MINUTE, Presence, RelayLimits, Simulation,
     SimulationConfig,
 };
 use sorrel_sync::{BlobState, ChangeId, Event, SyncState};
@@ -45,6 +46,11 @@ fn build_simulation_with_quota(seed: u64, mailbox_quota_cells: usize) -> Simulat
         },
         ..SimulationConfig::from_seed(seed)
     })
+}
+
+/// Restores `backup` under a new instance ID. [`snapshots`] repeats the callers with the old one.
+fn restore_copy(simulation: &mut Simulation, backup: &Backup) -> DeviceHandle {
+    simulation.restore_backup(backup)
 }
 
 /// Sends small blobs, and runs until the last is reported sent.

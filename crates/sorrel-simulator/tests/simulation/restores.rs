@@ -6,6 +6,7 @@ use sorrel_simulator::device::{
 };
 use sorrel_sync::{InboxContent, Rejection};
 
+use super::restore_copy;
 use crate::{assert_losses, evict_copies, send_until_sent, wait_until_sent, wake_and_converge};
 
 /// Replaces `original` with a backup that lacks a blob of `peer`. Returns the restored device, and the
@@ -20,7 +21,7 @@ fn send_under_both_ids(
     simulation.run_until_converged();
     simulation.destroy(original);
     simulation.set_presence(peer, Presence::Asleep);
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(simulation, &backup);
     let blobs = blob_bytes.map(|blob_bytes| {
         let blob = simulation.send_blobs(restored, 1, blob_bytes)[0];
         wait_until_sent(simulation, blob);
@@ -42,7 +43,7 @@ fn delivers_new_blob_that_repeats_the_bytes_of_the_original() {
     simulation.run_until_converged();
     simulation.destroy(original);
 
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     let second_blob = simulation.send_blob(restored, b"ok");
     simulation.run_for(MINUTE);
 
@@ -93,7 +94,7 @@ fn delivers_blobs_of_the_new_id_after_the_loss_of_their_predecessor() {
     send_until_sent(&mut simulation, peer, 1);
     simulation.run_until_converged();
     simulation.destroy(original);
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     simulation.run_until_converged();
     simulation.remove_device(restored, original).unwrap();
     simulation.run_until_converged();
@@ -133,7 +134,7 @@ fn a_backup_from_any_moment_makes_no_change_that_its_original_has_rejected() {
         simulation.set_presence(peer, Presence::Online);
         simulation.run_for(MINUTE);
 
-        let restored = simulation.restore_backup(&backup);
+        let restored = restore_copy(&mut simulation, &backup);
         let result = simulation.wait_for_change(restored, change_id);
         simulation.run_for(MINUTE);
 
@@ -154,7 +155,7 @@ fn an_idle_clone_gets_the_blobs_that_its_original_sends_while_the_peer_sleeps() 
             true => simulation.take_closed_backup(original),
             false => simulation.take_backup(original),
         };
-        let clone = simulation.restore_backup(&backup);
+        let clone = restore_copy(&mut simulation, &backup);
         simulation.run_for(MINUTE);
 
         let blobs = send_until_sent(&mut simulation, original, 5);
@@ -185,7 +186,7 @@ fn reports_only_the_lost_blobs_of_a_restored_sender() {
     simulation.destroy(original);
     simulation.destroy(holder);
 
-    simulation.restore_backup(&backup);
+    restore_copy(&mut simulation, &backup);
     simulation.stop_faults();
     assert!(simulation.run_until_converged_with_removals());
 
@@ -207,7 +208,7 @@ fn reports_a_loss_of_unknown_size_for_a_lost_branch_beside_a_received_one() {
     simulation.run_until_converged();
     simulation.destroy(original);
     simulation.set_presence(dormant_device, Presence::Asleep);
-    let restored = simulation.restore_backup(&backup);
+    let restored = restore_copy(&mut simulation, &backup);
     let lost_blobs = send_until_sent(&mut simulation, restored, 5);
     evict_copies(&mut simulation, dormant_device);
     simulation.destroy(restored);

@@ -170,6 +170,20 @@ impl Simulation {
         self.restore_with_instance_id(backup, instance_id)
     }
 
+    /// Starts a suspended installation with the disk and the memory of the suspended `original`, as
+    /// from a snapshot of a virtual machine. It takes both from `replay`, which has had the same seed
+    /// and script.
+    pub fn clone_process(&mut self, original: DeviceHandle, mut replay: Self) -> DeviceHandle {
+        assert_eq!(self.trace.get_digest(), replay.trace.get_digest());
+        let mut host = replay.hosts.swap_remove(original.0);
+        assert_eq!((host.presence, host.processes.len()), (Presence::Asleep, 1));
+        let app = self.oracle.get_app(original).clone();
+        let device = self.add_host(host.disk, host.processes.remove(0).device, app);
+        self.log("op", format_args!("{device:?} is cloned from {original:?}"));
+        self.set_presence(device, Presence::Asleep);
+        device
+    }
+
     fn restore_with_instance_id(&mut self, backup: &Backup, instance_id: u128) -> DeviceHandle {
         let disk = Disk::from_backup(backup.storage.clone(), instance_id);
         let opened_device = self.open_device(&disk, 0, ProcessKind::App);
