@@ -11,3 +11,6 @@
 **Cost.** The first device of a group to upgrade is `waiting` until a second one has upgraded. It sends and receives meanwhile. One more singleton in the device entries of version 3, and one more value of `lost_history_epoch` in a status, which 0.2.0 reads as "no heads".
 
 **Test.** `import/tests/confirmation.rs`, and `test_restored_backup_is_not_falsely_synced` in `regressions/tests/test_upgrade.py`.
+
+The tester's script for the stored status, `restored_old_backup_reports_false_synced.py`, needs the first upgraded device to be `synced`. `test_backup_of_an_interrupted_download_is_not_falsely_synced`
+replaces it, and fails on 0.2.0.

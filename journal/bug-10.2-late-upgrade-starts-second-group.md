@@ -11,3 +11,5 @@
 **Cost.** 16 KiB per member of epoch 0 in each recovery of an imported group, and one more read per import. A welcome has a signature after it, which 0.2.0 ignores.
 
 **Test.** `joins_its_group_after_relay_data_loss` and `reports_fork_if_late_device_precedes_recovery` in `import/tests/first_epoch.rs`; `test_device_that_upgrades_after_relay_data_loss_stays_in_its_group` in `regressions/tests/test_upgrade.py`.
+
+The tester's script, `late_upgrade_after_relay_loss_splits_group.py`, needs the first upgraded device to be `synced`. That last test replaces it with the same six deliveries, and fails on 0.2.0.

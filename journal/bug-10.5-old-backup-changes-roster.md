@@ -11,3 +11,5 @@
 **Cost.** 16 KiB per such device. In a group with 64 or more removals, a device that the first entry lacks must be added again with its link code.
 
 **Test.** `backup_adds_no_device_beyond_listed_removals`, `backup_adds_no_removed_device_that_winner_has_not_known` and `backup_follows_author_with_long_chain_of_adders` in `import/tests/first_epoch.rs`; `test_backup_adds_no_removed_device` in `regressions/tests/test_upgrade.py`.
+
+The tester's script, `old_backup_leaves_large_group.py`, needs the first upgraded device to be `synced`. `test_backup_stays_in_a_group_with_a_long_chain_of_adders` replaces it, and fails on 0.2.0.

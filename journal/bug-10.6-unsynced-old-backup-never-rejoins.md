@@ -11,3 +11,5 @@
 **Cost.** One more claim per import.
 
 **Test.** `continues_backup_without_roster_as_copy` in `import/tests/first_epoch.rs`; `test_backup_from_before_its_first_sync_rejoins` in `regressions/tests/test_upgrade.py`.
+
+The tester's script, `restored_old_backup_is_not_in_group.py`, needs the first upgraded device to be `synced`. That last test replaces it, and fails on 0.2.0.

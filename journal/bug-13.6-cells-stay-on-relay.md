@@ -13,3 +13,6 @@ to a new member the blobs that are still in another mailbox, with shares of its 
 **Cost.** Two singletons. An author uploads some history that the new device would have fetched.
 
 **Test.** `blockages.rs` in the simulator's tests, and `test_removal_releases_a_repair_answer_of_an_earlier_epoch` on real processes.
+
+The tester's script, `forwarded_share_leaves_copies_on_relay.py`, has a `leave` that the fix of 2.2 rejects. `test_holders_of_a_forwarded_share_release_the_copies` replaces it, with one more sync
+of the holder, and fails on 0.2.0.

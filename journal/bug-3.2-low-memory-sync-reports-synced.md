@@ -26,3 +26,6 @@ A new error kind and a field of `Progress`. The calls fail even if the app is ru
 
 `memory::reports_the_uploads_that_a_low_memory_client_leaves_to_the_app`. The simulator checks every idle low-memory process, and
 `low_memory::leaves_a_large_blob_in_the_outbox_to_the_app` fails that check without the fix.
+
+The tester's script, `low_memory_sync_reports_synced_without_uploading.py`, now stops at the new error of `flush`. `test_low_memory_sync_reports_no_success_before_its_uploads` replaces it on real
+processes, and fails with the program and the binding of 0.2.0.

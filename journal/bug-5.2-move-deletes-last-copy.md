@@ -26,3 +26,6 @@ loses its disk afterwards, readers miss that cell until the holder returns.
 
 **Test.** `replaced_replica_keeps_the_last_copy_until_the_new_replicas_have_it`, `join_without_a_majority_of_sources_waits_for_the_other_joining_replica`,
 `node_that_returns_after_its_replacement_brings_back_no_removed_cell`, and the simulator's fault `damaged-move`.
+
+The tester's script, `move_deletes_last_intact_copy.py`, makes a node rejoin with a damaged index page, which no longer causes that. `test_drain_of_a_rejoining_node_keeps_the_last_copy` replaces it on real processes.
+Its two cases with `roll_back_one_start` fail on 0.2.0 with a false `synced`. The case without a drain passed there until it added nodes in further zones.

@@ -13,3 +13,6 @@ all storage faults. `SorrelNodeRejoined` and `SorrelDiskStalled` are tickets. Th
 **Cost.** Replacing a disk opens a ticket for an hour.
 
 **Test.** The last cases of `deploy/alerts-test.yml`; `alerts_and_dashboard_use_only_exposed_metrics`; `node_is_unhealthy_while_it_hears_no_majority` for the gauge.
+
+The tester's script, `total_outage_does_not_page.py`, caused the outage with a damaged index page, which no longer stops a shard. `test_outage_of_all_shards_pages_without_traffic` replaces it: it erases
+a disk instead, and evaluates the rules on the nodes' real metrics. It fails with the nodes of 0.2.0.

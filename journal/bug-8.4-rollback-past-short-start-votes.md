@@ -15,3 +15,6 @@ A firewall that rejects connections in both directions still looks like a stoppe
 a second one dies while it is down.
 
 **Test.** `short_start_does_not_vote_unseen_by_a_witness` in `sorrel-relay`.
+
+The tester's script, `rollback_past_short_start_votes.py`, needs a blob that is confirmed within 1.3 s of the pause, which the fix prevents. `test_rollback_past_a_short_start_hides_no_sent_blob` replaces it
+on real processes, with refused connections, and ends the pause at the first `sent`. On 0.2.0 it fails with a false `synced`, and its control passes.

@@ -1,12 +1,13 @@
 """A cluster of `sorrel cluster create`, with one host per node and gateway."""
 
+import contextlib
 import json
 import re
 import shutil
 import signal
 import subprocess
 import urllib.request
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -106,6 +107,18 @@ class Cluster:
             shutil.rmtree(self.get_data_directory(name))
         self.start_processes(*names)
 
+    @contextlib.contextmanager
+    def roll_back_data(self, name: str) -> Iterator[None]:
+        """Undoes the block's changes to the data of `name`, which is stopped before and after it."""
+        data_directory, snapshot_directory = self.get_data_directory(name), self.root / "snapshot"
+        shutil.copytree(data_directory, snapshot_directory)
+        yield
+        # A snapshot of the volume keeps the birth time of the data directory.
+        for path in data_directory.iterdir():
+            path.unlink()
+        shutil.copytree(snapshot_directory, data_directory, dirs_exist_ok=True)
+        shutil.rmtree(snapshot_directory)
+
     def erase_all_nodes(self) -> None:
         self.erase_nodes(*self.nodes)
         self.wait_until_healthy()
@@ -134,6 +147,10 @@ class Cluster:
         """Returns the value of `metric`, without its prefix, or 0 if `name` does not answer."""
         match = re.search(rf"(?m)^sorrel_[a-z]+_{metric} (\d+)", self._fetch_page(name) or "")
         return int(match[1]) if match else 0
+
+    def list_samples(self, name: str) -> list[tuple[str, str]]:
+        """Returns the name and the value of each metric of `name` that has no labels."""
+        return re.findall(r"(?m)^(\w+) (\S+)$", self._fetch_page(name) or "")
 
     def _fetch_page(self, name: str, path: str = "metrics") -> str | None:
         url = f"http://{self.network.get_address(name)}:{PORT + 1}/{path}"

@@ -1,12 +1,13 @@
 """The network and the disks of a test. `regressions/run` gives each test its own namespaces."""
 
+import contextlib
 import errno
 import os
 import shutil
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .processes import require, run_command
@@ -118,6 +119,14 @@ class Network:
         rules = [f"from {source} to {target} blackhole" for source, target in pairs]
         run_ip_commands(*(f"rule add {rule}" for rule in rules))
         self._rules += rules
+
+    @contextlib.contextmanager
+    def refuse_connections(self, name: str) -> Iterator[None]:
+        """Resets the connections to the host `name` and refuses new ones, as a stopped proxy does."""
+        address = f"{self._addresses[name]}/32 dev lo"
+        run_ip_commands(f"address add {address}")
+        yield
+        run_ip_commands(f"address del {address}")
 
     def heal_partitions(self) -> None:
         run_ip_commands(*(f"rule del {rule}" for rule in self._rules))

@@ -57,21 +57,16 @@ def test_outage_of_all_shards_pages_without_traffic(root, has_trigger, timeout_s
     cluster = Cluster(root).start_all()
     phone, _ = create_group(cluster, "phone laptop")
     names = cluster.nodes[:2]
-    require_condition(
-        lambda: all(cluster.get_metric(name, "serving_shards") for name in names),
-        f"one of {names} serves no shard",
-    )
+    require_condition(lambda: all(map(cluster.is_healthy, names)), f"one of {names} is unhealthy")
     cluster.stop_processes("node-2")
     if has_trigger:
         cluster.erase_nodes("node-1")
     is_sent = phone.try_send(b"note", 15 if has_trigger else timeout_s)
     require(is_sent != has_trigger, f"{is_sent=}")
     series = [
-        {
-            "series": f'sorrel_node_serving_shards{{instance="{name}"}}',
-            "values": f"{cluster.get_metric(name, 'serving_shards')}x2",
-        }
+        {"series": f'{metric}{{instance="{name}"}}', "values": f"{value}x2"}
         for name in names
+        for metric, value in cluster.list_samples(name)
     ]
 
     selector = 'alertname="SorrelNoShardServed", severity="page", alertstate="firing"'

@@ -25,6 +25,42 @@ def test_low_memory_sync_serves_repairs_within_15_mib(root, has_trigger):
     assert sync_in_background(phone.directory, is_low_memory=True)["peak_mib"] <= 15
 
 
+def test_low_memory_sync_reports_no_success_before_its_uploads(root, has_trigger):
+    import sorrel
+
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    photo, replies = os.urandom(2 * MIB if has_trigger else MIB // 2), create_notes(5)
+
+    async def send_offline(blobs, is_low_memory):
+        options = sorrel.ClientOptions(is_online=False, is_low_memory=is_low_memory)
+        client = await sorrel.Client.open(str(phone.directory), options)
+        for blob in blobs:
+            await client.send(blob)
+        return client
+
+    async def sync_extension():
+        """Returns whether `sync_once` reported `Synced`, and whether `flush` succeeded."""
+        app = await send_offline([photo], is_low_memory=False)
+        await app.shutdown()
+        extension = await send_offline(replies, is_low_memory=True)
+        is_synced = (await extension.sync_once(TIME_LIMIT)).is_synced()
+        try:
+            await extension.flush(TIME_LIMIT)
+            return is_synced, True
+        except sorrel.SorrelError.Retryable as error:
+            require(error.kind.name == "LOW_MEMORY", str(error))
+            return is_synced, False
+        finally:
+            await extension.shutdown()
+
+    is_synced, is_flushed = asyncio.run(sync_extension())
+
+    is_uploaded = decode_blobs(laptop.receive_inbox()[1]) == [photo, *replies]
+    assert is_synced == is_flushed == is_uploaded
+    phone.receive_inbox()
+    assert decode_blobs(laptop.receive_inbox()[1]) == [photo, *replies]
+
+
 def test_event_stream_that_is_read_does_not_overflow(root, has_trigger):
     import sorrel
 

@@ -5,7 +5,7 @@ import os
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes, select_events, sync_devices
-from harness.processes import MIB, require, require_condition, wait_until
+from harness.processes import MIB, SETUP_TIMEOUT_S, require, require_condition, wait_until
 
 
 def count_cells(cluster):
@@ -147,6 +147,31 @@ def test_removal_releases_a_repair_answer_of_an_earlier_epoch(root, has_trigger,
     Session(phone), Session(tablet)
 
     assert wait_until(lambda: count_cells(cluster) <= 100, timeout_s)
+
+
+def test_holders_of_a_forwarded_share_release_the_copies(root, has_trigger, timeout_s):
+    """In the control, the new phone joins before the blobs are sent, and gets its own share."""
+    cluster = Cluster(root).start_all()
+    # The author keeps 7 days, so it leaves before its own release is due.
+    (old_phone,) = create_group(cluster, "old-phone")
+    old_phone.options = ["--release-after", "5s"]
+    tablet, laptop = map(old_phone.add_device, ("tablet", "laptop"))
+    holders = [tablet] if has_trigger else [tablet, old_phone.add_device("new-phone")]
+    sync_devices([*holders, laptop, old_phone], 3)
+    blobs = [os.urandom(100 * 1024) for _ in range(40)]
+    old_phone.send_blobs(blobs)
+    require_condition(lambda: count_cells(cluster) > 8000, "node-0 lacks the copies")
+    for device in (*holders, old_phone):
+        device.receive_inbox()
+    if has_trigger:
+        holders.append(old_phone.add_device("new-phone"))
+    tablet.receive_inbox()
+    old_phone.run_command("leave", f"--timeout={SETUP_TIMEOUT_S}s")
+
+    _, session = map(Session, holders)
+
+    assert wait_until(lambda: len(session.list_events("blob")) == len(blobs), timeout_s)
+    assert wait_until(lambda: count_cells(cluster) < 500, timeout_s)
 
 
 def test_synced_member_gets_blobs_of_a_restored_device_while_another_is_dormant(

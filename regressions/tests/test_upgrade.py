@@ -15,7 +15,7 @@ from harness.devices import (
     decode_blobs,
     sync_devices,
 )
-from harness.processes import MIB, SORREL, require_condition, wait_until
+from harness.processes import MIB, SORREL, require, require_condition, run_command, wait_until
 
 NOTES = create_notes(5)
 SMALL_QUOTA = ["--mailbox-quota", "1MiB"]
@@ -87,6 +87,36 @@ def test_restored_backup_is_not_falsely_synced(root, first_release, has_trigger,
         assert session.wait_for_event("synced", timeout_s) and session.list_blobs() == NOTES
 
 
+def test_backup_of_an_interrupted_download_is_not_falsely_synced(root, first_release, has_trigger):
+    """The trigger is a stored status of the phone, whose position in the backlog is random."""
+    cluster = Cluster(root, program=first_release).start_all()
+    blobs, groups = [os.urandom(16 * MIB), *NOTES], []
+    for index in range(6):
+        (phone,) = create_group(cluster, f"phone{index}")
+        laptop = phone.add_device(f"laptop{index}")
+        sync_devices([laptop, phone, laptop])
+        with Session(phone) as session:
+            # The phone answers the laptop's last poll with a full status.
+            time.sleep(1)
+            session.require_event("sent", key=session.send_blob(blobs[0]))
+        if has_trigger:
+            # SIGXFSZ ends the download, since the database and its log cannot hold the blob.
+            limits = ["prlimit", f"--fsize={8 * MIB}", "--core=0"]
+            run_command(*limits, *laptop.build_command("recv"), check=False)
+            require(laptop.get_status()["inbox"] == 0, "the download was not interrupted")
+        groups.append((phone, laptop, laptop.copy_directory(f"{laptop.name}-backup")))
+        laptop.receive_inbox()
+        phone.send_blobs(NOTES)
+
+    cluster.upgrade_program()
+
+    for phone, laptop, backup in groups:
+        sync_devices([phone])
+        require(decode_blobs(laptop.receive_inbox()[1]) == blobs, "the original lacks blobs")
+        is_synced, inbox = backup.receive_inbox(3)
+        assert not is_synced or len(decode_blobs(inbox)) == len(blobs)
+
+
 def test_device_that_upgrades_after_relay_data_loss_stays_in_its_group(
     root, first_release, has_trigger, timeout_s
 ):
@@ -94,15 +124,19 @@ def test_device_that_upgrades_after_relay_data_loss_stays_in_its_group(
     phone, tablet, laptop = create_group(cluster, "phone tablet laptop", release_after="8s")
     cluster.upgrade_program()
     sync_devices([phone, tablet] if has_trigger else [phone, tablet, laptop], 2)
+    phone.send_blobs([b"before"])
+    tablet.receive_inbox()
     cluster.erase_all_nodes()
     sessions = [Session(phone), Session(tablet)]
     # Several probe intervals, in which they repeat what the relay has lost.
     time.sleep(15)
 
     sessions.append(Session(laptop))
+    sessions[0].send_blob(b"later")
     sessions[-1].send_blob(b"note")
 
-    assert wait_until(lambda: sessions[0].list_blobs() == [b"note"], timeout_s)
+    expected = [[b"note"], [b"before", b"later", b"note"], [b"before", b"later"]]
+    assert wait_until(lambda: [sorted(s.list_blobs()) for s in sessions] == expected, timeout_s)
 
 
 def test_blobs_that_a_removal_has_voided_are_reported_as_lost(root, first_release, has_trigger):
@@ -178,6 +212,27 @@ def test_backup_adds_no_removed_device(root, first_release, has_trigger, timeout
 
     session.require_event("member_added")
     assert not wait_until(lambda: list_member_ids() & removed_ids, 120 if has_trigger else 20, 1)
+
+
+def test_backup_stays_in_a_group_with_a_long_chain_of_adders(
+    root, first_release, has_trigger, timeout_s
+):
+    """In the control, the founder adds every device."""
+    cluster = Cluster(root, program=first_release).start_all()
+    founder_name, *names = (f"device{index}-".ljust(64, "x") for index in range(50))
+    (founder,) = create_group(cluster, founder_name)
+    newest, backup = founder, founder.copy_directory("backup")
+    for name in names:
+        newest = (newest if has_trigger else founder).add_device(name)
+        newest.receive_inbox()
+    newest.send_blobs([b"note"])
+    founder.receive_inbox()
+
+    cluster.upgrade_program()
+    sync_devices([newest, founder])
+    session, _ = Session(backup), Session(newest)
+
+    assert wait_until(lambda: session.list_blobs() == [b"note"], timeout_s)
 
 
 def test_backup_from_before_its_first_sync_rejoins(root, first_release, has_trigger, timeout_s):
