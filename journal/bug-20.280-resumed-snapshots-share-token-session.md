@@ -10,4 +10,7 @@ the peer gets both blobs, and then repairs both snapshots. If they resume a seco
 
 **Cause.** The token session and the generator of its random number are in memory (`reader/tokens.rs`). While both processes make equal numbers of commits, they make equal tokens, so each covers the other's.
 
-**Test.** `running_snapshots_that_resume_together_are_synced_with_each_others_blobs`, an expected failure. Three passing tests beside it cover the later resume, the repair, and lost pushes and acks.
+**Attempt.** A new token session for each connection, with a random number from outside the process, removes the wrong answer in the simulator. It was not adopted: it changes the tokens of
+every device that reconnects, and it had no independent test on real processes.
+
+**Test.** `running_snapshots_that_resume_together_are_not_falsely_synced`, an expected failure. Three passing tests beside it cover the later resume, the repair, and lost pushes and acks.

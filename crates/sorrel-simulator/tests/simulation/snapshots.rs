@@ -12,10 +12,10 @@ use std::time::Duration;
 use sorrel_simulator::device::{
     Backup, BlobId, DeviceHandle, FaultRates, MINUTE, Presence, SECOND, Simulation,
 };
+use sorrel_sync::SyncState;
 
 use crate::{
-    SMALL_BLOB_BYTES, list_sorted_inbox, send_until_sent, wait_until_sent, wait_until_synced,
-    wake_and_converge,
+    SMALL_BLOB_BYTES, list_sorted_inbox, send_until_sent, wait_until_sent, wake_and_converge,
 };
 
 fn restore_copy(simulation: &mut Simulation, backup: &Backup) -> DeviceHandle {
@@ -51,8 +51,9 @@ fn send_from_both_snapshots(
     simulation.run_for(10 * MINUTE);
     for (clone, blob) in clones.into_iter().zip(blobs) {
         wait_until_sent(&mut simulation, blob);
-        wait_until_synced(&mut simulation, clone);
+        simulation.request_sync(clone);
     }
+    simulation.run_for(MINUTE);
     (simulation, [clones[0], clones[1], peer], blobs)
 }
 
@@ -68,13 +69,15 @@ fn running_snapshots_that_resume_a_second_apart_are_synced_with_each_others_blob
 /// They make equal numbers of commits in one token session, so neither finds a foreign token.
 #[test]
 #[should_panic(expected = "known issue: 20.280")]
-fn running_snapshots_that_resume_together_are_synced_with_each_others_blobs() {
-    let (simulation, [first, ..], blobs) = send_from_both_snapshots(0, Duration::ZERO);
-    assert_eq!(
-        simulation.list_inbox(first),
-        [blobs[1]],
-        "known issue: 20.280"
-    );
+fn running_snapshots_that_resume_together_are_not_falsely_synced() {
+    let (simulation, [first, second, _], blobs) = send_from_both_snapshots(0, Duration::ZERO);
+    for (clone, blob) in [(first, blobs[1]), (second, blobs[0])] {
+        let is_synced = matches!(simulation.get_sync_state(clone), SyncState::Synced { .. });
+        assert!(
+            !is_synced || simulation.list_inbox(clone) == [blob],
+            "known issue: 20.280"
+        );
+    }
 }
 
 #[test]
