@@ -8,6 +8,6 @@
 
 **Fix.** It keeps each author's highest head, then the lowest branches that the recipient lacks, then the newest. That window moves as the recipient acknowledges.
 
-**Cost.** A member counts as the holder only of the branches in its last status, so beyond 2,048 a handover can refuse although it would be safe.
+**Cost.** A member counts as the holder only of the branches in its last status, so beyond 2,048 a handover can refuse although it would be safe ([20.273](bug-20.273-handover-beyond-status-limit.md)).
 
 **Test.** `message::tests::keeps_the_highest_head_and_the_next_branches_that_the_recipient_lacks`.

@@ -11,6 +11,6 @@ smaller mistake of that kind: it sent one more message after the mailbox was und
 An answer begins no further message under pressure.
 
 **Cost.** A new device needs a holder to sync once more for history above 48 MiB. The first 6 MiB of history take about 20 more round trips. One more singleton in the device entries of version 3.
-New blobs have the last quarter of the quota. An answer or a redeposit finishes the blob that it has begun, which can use that quarter.
+New blobs have the last quarter of the quota. An answer or a redeposit finishes the blob that it has begun, which can use that quarter ([20.272](bug-20.272-last-blob-of-answer-fills-mailbox.md)).
 
 **Test.** `history_above_the_quota_blocks_no_send_to_a_dormant_new_device` in the simulator's tests, and `test_history_above_the_quota_blocks_no_send_to_a_new_device` on real processes.

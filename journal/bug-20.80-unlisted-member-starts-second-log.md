@@ -9,7 +9,7 @@ removal, and ended in a group without the others.
 
 **Fix.** A member *endorses* the first entry of another device before it follows it: it proposes the same epoch 0 in the next free slot (`import/endorsement.rs`). If the
 endorsement wins, the unlisted device waits to be added to that log. If that device wins, the member joins its log instead. So the unlisted device waits only if a member has
-upgraded. Letting it always wait was rejected, because a thief could list only a dormant member. [20.181](bug-20.181-removed-device-adds-unlisted-member.md) remains.
+upgraded. Letting it always wait was rejected, because a thief could list only a dormant member. [20.181](bug-20.181-removed-device-adds-unlisted-member.md) covers a member that cannot endorse.
 
 **Cost.** Once per upgraded device: one more slot of 16 KiB, and one read for each member that has upgraded before it. A device that 0.2.0 upgrades endorses nothing.
 

@@ -228,6 +228,31 @@ def test_device_that_is_moved_before_its_first_sync_works(
         assert (is_synced, select_events(inbox, "lost")) == (True, [])
 
 
+@pytest.mark.parametrize("has_old_sync", [False, True])
+def test_app_upgrade_starts_a_recovery_for_a_loss_that_has_left_the_token(
+    root, has_trigger, previous_release, has_old_sync, timeout_s
+):
+    """With `has_old_sync`, the laptop connects after the loss, and before its upgrade."""
+    cluster = Cluster(root).start_all()
+    cluster.program = previous_release
+    phone, laptop = create_group(cluster, "phone laptop")
+    cluster.stop_processes("node-0")
+    phone.send_blobs(NOTES)
+    cluster.program = SORREL
+    if has_trigger:
+        cluster.erase_nodes("node-1", "node-2")
+    cluster.start_processes("node-0")
+    cluster.wait_until_healthy()
+    if has_old_sync:
+        cluster.program = previous_release
+        laptop.send_blobs([b"after the loss"])
+        cluster.program = SORREL
+
+    assert not is_falsely_synced(laptop, 10)
+    with Session(phone):
+        assert decode_blobs(laptop.receive_inbox(timeout_s)[1]) == NOTES
+
+
 @pytest.mark.known_issue("20.152")
 def test_app_upgrade_starts_no_recovery_for_a_loss_before_the_group(
     root, has_trigger, previous_release

@@ -363,6 +363,29 @@ def test_member_that_joined_after_a_removal_does_not_split_the_group(
     assert wait_until(lambda: b"note" in session.list_blobs(), timeout_s)
 
 
+def test_member_that_a_removed_device_has_added_stays_in_the_group(
+    root, first_release, has_trigger, timeout_s
+):
+    cluster = Cluster(root, program=first_release).start_all()
+    phone, tablet = create_group(cluster, "phone tablet", release_after="10s")
+    removed = tablet.copy_directory("removed")
+    laptop = phone.add_device("laptop")
+    sync_devices([laptop, phone, tablet], 3)
+    unaware = laptop.copy_directory("unaware")
+    phone.remove_device(tablet.get_id())
+    desktop = phone.add_device("desktop")
+    sync_devices([desktop, phone, laptop, tablet], 3)
+
+    cluster.upgrade_program()
+    sync_devices([removed, unaware, removed, unaware])
+    sync_devices([desktop, phone] if has_trigger else [phone, desktop])
+    desktop_session, session, _ = map(Session, (desktop, unaware, phone))
+    desktop_session.require_event("synced")
+    desktop_session.send_blob(b"note")
+
+    assert wait_until(lambda: b"note" in session.list_blobs(), timeout_s)
+
+
 def test_backup_from_before_the_first_addition_reports_unreadable_blobs(
     root, first_release, has_trigger
 ):

@@ -6,6 +6,7 @@
 //!    then proposes its own roster's differences from the winner's as ordinary changes. A removed device
 //!    leaves a notice instead.
 
+mod addition_check;
 mod agreement;
 mod backlog;
 mod conversion;
@@ -35,8 +36,8 @@ pub(crate) use self::conversion::convert_database;
 use self::first_entry::derive_group_id;
 use self::first_epoch_replay::FirstEpochReplay;
 use self::join_requests::JoinRequests;
-pub(crate) use self::notices::NoticeReads;
 use self::notices::build_removal_notice;
+pub(crate) use self::notices::{NoticeKind, NoticeReads};
 use self::omissions::Omissions;
 #[cfg(test)]
 pub(crate) use self::{

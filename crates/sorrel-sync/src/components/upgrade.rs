@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::history::StoredRecord;
 use crate::identity::DeviceId;
-use crate::import::NoticeReads;
+use crate::import::{NoticeKind, NoticeReads};
 use crate::message::HeadsState;
 use crate::reader::Source;
 use crate::roster::Change;
@@ -125,7 +125,8 @@ impl Components {
         });
         let (silent_ids, import) = (Vec::from_iter(silent_ids), &mut self.import);
         if !silent_ids.is_empty() && import.notice_reads.is_none() {
-            import.notice_reads = Some(NoticeReads::new(silent_ids, &self.roster));
+            let (kind, group_id) = (NoticeKind::Removal, self.roster.get_group_id());
+            import.notice_reads = Some(NoticeReads::new(kind, group_id, silent_ids, &self.roster));
             (import.first_epoch_replay).check_signal(&mut context.database)?;
         }
         if !self.replay.is_recovering() {

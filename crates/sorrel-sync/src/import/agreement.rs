@@ -8,11 +8,12 @@ use rand::RngExt;
 use sorrel_wire::mailbox::WriteOperation;
 use sorrel_wire::slot::SlotValue;
 
+use super::addition_check::AdditionCheck;
 use super::backlog::Backlog;
 use super::endorsement::{Candidate, Verdict};
 use super::first_entry::{FirstEntry, FirstEpoch, UnverifiedEntry, derive_group_id};
 use super::join_requests::JoinClaim;
-use super::notices::push_revocation;
+use super::notices::{NoticeKind, push_notice, push_revocation};
 use super::roster::Roster as OldRoster;
 use super::skipped_log::SkippedLog;
 use super::welcomes::{OwnWelcome, WelcomeClaims};
@@ -21,7 +22,7 @@ use crate::identities::Identities;
 use crate::identity::{DeviceId, Identity, Secret};
 use crate::membership::get_slot_value;
 use crate::request::Requests;
-use crate::roster::{Roster, Slot};
+use crate::roster::{Members, Roster, Slot};
 use crate::storage::StorageResult;
 
 /// Most overflow slots that are read for one entry.
@@ -42,13 +43,19 @@ pub(super) struct Agreement {
     /// Those of these entries that list this device as removed.
     excluding_epochs: Vec<FirstEpoch>,
     candidate: Option<Candidate>,
+    /// The first skipped entry of a removed device that does not know this one, and lists a member.
+    joinable_epoch: Option<FirstEpoch>,
+    /// A member that `joinable_epoch` lacks has a welcome. It is to that log, unless a later slot starts another.
+    has_added_member: bool,
 }
 
 enum Step {
     ReadWelcome(Requests),
+    CheckAdditions(AdditionCheck),
     /// With the value for the first slot.
     ClaimOverflow(Requests, SlotValue),
-    /// A claim, or a read if a member has welcomed this device or may have endorsed the candidate.
+    /// A claim, or a read if a member has welcomed this device or may have endorsed the candidate, and
+    /// with `has_added_member`.
     AccessSlot(Requests),
     /// With the index of the overflow slot.
     ReadOverflow(Requests, Box<UnverifiedEntry>, u32),
@@ -61,7 +68,8 @@ enum Step {
 struct Finish {
     outcome: Outcome,
     welcomes: Option<WelcomeClaims>,
-    revocations: Requests,
+    /// The revocations and the join notice.
+    claims: Requests,
     join_claim: Option<JoinClaim>,
 }
 
@@ -105,6 +113,11 @@ impl Agreement {
                 | Step::ClaimOverflow(requests, _)
                 | Step::AccessSlot(requests)
                 | Step::ReadOverflow(requests, ..) => requests.poll(context),
+                Step::CheckAdditions(check) => {
+                    let result = check.poll_result(inputs.roster, context);
+                    self.has_added_member = result == Some(true);
+                    result.map(|_| Vec::new())
+                }
                 Step::RemoveExcluded => {
                     let log = self.skipped_logs.last_mut().expect("a log was skipped");
                     log.drive(inputs.identities, context)?.then(Vec::new)
@@ -123,6 +136,10 @@ impl Agreement {
                     self.welcomed_epoch = value.and_then(|value| verify_welcome(&value, inputs));
                     self.start_attempt(inputs, context)
                 }
+                Step::CheckAdditions(_) if self.has_added_member => {
+                    Step::AccessSlot(build_read(&slot))
+                }
+                Step::CheckAdditions(_) => self.propose_epoch(None, inputs, context),
                 Step::ClaimOverflow(_, value) => {
                     let claim = WriteOperation::ClaimSlot(value);
                     Step::AccessSlot(Requests::new(&slot.get_address(), claim))
@@ -136,7 +153,10 @@ impl Agreement {
                     },
                     None => match self.welcomed_epoch.take() {
                         Some(epoch) => self.start_finish(epoch, true, inputs),
-                        None => self.start_attempt(inputs, context),
+                        None => match self.joinable_epoch.take_if(|_| self.has_added_member) {
+                            Some(epoch) => self.start_finish(epoch, false, inputs),
+                            None => self.start_attempt(inputs, context),
+                        },
                     },
                 },
                 Step::ReadOverflow(_, mut entry, index) => {
@@ -154,6 +174,7 @@ impl Agreement {
 
     fn skip_slot(&mut self, inputs: AgreementInputs, context: &mut Context) -> Step {
         self.attempt += 1;
+        self.has_added_member = false;
         if self.candidate.is_none() {
             return self.start_attempt(inputs, context);
         }
@@ -165,16 +186,33 @@ impl Agreement {
     }
 
     /// Proposes the first epoch of the candidate or of an intact skipped log again, or else a new one.
+    /// A new one would split off the members that the log of `joinable_epoch` has added.
     fn start_attempt(&self, inputs: AgreementInputs, context: &mut Context) -> Step {
         let slot = FirstEntry::derive_slot(inputs.backlog, self.attempt);
         if self.welcomed_epoch.is_some() {
             return Step::AccessSlot(build_read(&slot));
         }
-        let identity = inputs.get_identity();
         let endorsed = (self.candidate.as_ref())
             .and_then(|candidate| Some((&candidate.epoch.members, candidate.epoch.get_secret()?)));
         let intact_log = self.skipped_logs.iter().find(|log| log.is_intact);
         let repeated = endorsed.or(intact_log.map(|log| (&log.first_members, &log.first_secret)));
+        let Some(epoch) = self.joinable_epoch.as_ref().filter(|_| repeated.is_none()) else {
+            return self.propose_epoch(repeated, inputs, context);
+        };
+        let member_ids = inputs.roster.iterate_members().map(|(id, _)| id);
+        let unlisted_ids = Vec::from_iter(member_ids.filter(|id| !epoch.members.contains_key(id)));
+        let group_id = derive_group_id(inputs.backlog);
+        Step::CheckAdditions(AdditionCheck::new(group_id, unlisted_ids, inputs.roster))
+    }
+
+    fn propose_epoch(
+        &self,
+        repeated: Option<(&Members, &Secret)>,
+        inputs: AgreementInputs,
+        context: &mut Context,
+    ) -> Step {
+        let slot = FirstEntry::derive_slot(inputs.backlog, self.attempt);
+        let identity = inputs.get_identity();
         let (members, secret) = match repeated {
             Some((members, secret)) => (members.clone(), secret.clone()),
             None => (
@@ -254,6 +292,8 @@ impl Agreement {
             (self.unreadable_members).push(epoch.members.keys().copied().collect());
             if (epoch.removed_ids).contains(&inputs.get_identity().device_id) {
                 self.excluding_epochs.push(epoch);
+            } else if epoch.members.keys().any(|id| member_ids.contains(id)) {
+                self.joinable_epoch.get_or_insert(epoch);
             }
             return Ok(self.skip_slot(inputs, context));
         };
@@ -304,13 +344,13 @@ impl Agreement {
         let is_selected = |id| id == identity.device_id || epoch.author == identity.device_id;
         let welcomes = (epoch.welcome.as_ref())
             .map(|welcome| WelcomeClaims::new(welcome, identity, is_selected));
-        let mut revocations = Requests::default();
+        let mut claims = Requests::default();
         for (device_id, listing) in inputs.roster.iterate_listings() {
             if listing.end_epoch.is_some()
                 && !epoch.members.contains_key(&device_id)
                 && !epoch.removed_ids.contains(&device_id)
             {
-                push_revocation(&listing.member.public_identity, &mut revocations);
+                push_revocation(&listing.member.public_identity, &mut claims);
             }
         }
         let is_omitted =
@@ -318,7 +358,9 @@ impl Agreement {
         let join_claim = is_omitted.then(|| {
             let old_roster = OldRoster::from_stored(inputs.backlog.entries.clone());
             let additions = old_roster.list_additions(identity.device_id);
-            JoinClaim::new(derive_group_id(inputs.backlog), additions)
+            let group_id = derive_group_id(inputs.backlog);
+            push_notice(NoticeKind::Join, identity, group_id, &mut claims);
+            JoinClaim::new(group_id, additions)
         });
         let outcome = Outcome {
             epoch,
@@ -329,7 +371,7 @@ impl Agreement {
         Step::Finish(Box::new(Finish {
             outcome,
             welcomes,
-            revocations,
+            claims,
             join_claim,
         }))
     }
@@ -343,7 +385,7 @@ impl Finish {
         inputs: AgreementInputs,
         context: &mut Context,
     ) -> StorageResult<bool> {
-        let mut is_finished = self.revocations.poll(context).is_some();
+        let mut is_finished = self.claims.poll(context).is_some();
         if let Some(other_welcomes) = self
             .welcomes
             .as_mut()

@@ -1,4 +1,4 @@
-//! Slots that tell members of a removal of version 1 which they have missed.
+//! Slots in which a device of version 1 states that it was removed, or that it waits to be added.
 
 use sorrel_wire::mailbox::WriteOperation;
 use sorrel_wire::signature::Signature;
@@ -9,8 +9,18 @@ use crate::membership::get_slot_value;
 use crate::request::Requests;
 use crate::roster::{GroupId, Roster, Slot};
 
-/// Reads of the removal notices of some peers.
+#[derive(Clone, Copy)]
+pub(crate) enum NoticeKind {
+    /// The signer is no member.
+    Removal,
+    /// The signer has upgraded, and epoch 0 lacks it.
+    Join,
+}
+
+/// Reads of the notices of some peers.
 pub(crate) struct NoticeReads {
+    kind: NoticeKind,
+    group_id: GroupId,
     peer_ids: Vec<DeviceId>,
     requests: Requests,
 }
@@ -24,25 +34,47 @@ pub(super) fn push_revocation(public_identity: &PublicIdentity, requests: &mut R
 
 /// Returns the claims with which `identity` states that it is no member of `group_id`.
 pub(super) fn build_removal_notice(identity: &Identity, group_id: GroupId) -> Requests {
-    let slot = derive_notice_slot(&identity.public_identity);
-    let signature = identity.signing_key.sign(&slot.derive_digest(&group_id));
-    let claim = WriteOperation::ClaimSlot(slot.seal(&signature));
-    let mut requests = Requests::new(&slot.get_address(), claim);
+    let mut requests = Requests::default();
+    push_notice(NoticeKind::Removal, identity, group_id, &mut requests);
     push_revocation(&identity.public_identity, &mut requests);
     requests
 }
 
+pub(super) fn push_notice(
+    kind: NoticeKind,
+    identity: &Identity,
+    group_id: GroupId,
+    requests: &mut Requests,
+) {
+    let slot = derive_notice_slot(kind, &identity.public_identity);
+    let signature = identity.signing_key.sign(&slot.derive_digest(&group_id));
+    requests.push(
+        &slot.get_address(),
+        WriteOperation::ClaimSlot(slot.seal(&signature)),
+    );
+}
+
 impl NoticeReads {
-    pub fn new(mut peer_ids: Vec<DeviceId>, roster: &Roster) -> Self {
+    pub fn new(
+        kind: NoticeKind,
+        group_id: GroupId,
+        mut peer_ids: Vec<DeviceId>,
+        roster: &Roster,
+    ) -> Self {
         let mut requests = Requests::default();
         peer_ids.retain(|&peer_id| {
             let public_identity = roster.get_public_identity(peer_id);
-            let address = public_identity.map(|peer| derive_notice_slot(peer).get_address());
+            let address = public_identity.map(|peer| derive_notice_slot(kind, peer).get_address());
             address
                 .inspect(|address| requests.push(address, WriteOperation::ReadSlot))
                 .is_some()
         });
-        Self { peer_ids, requests }
+        Self {
+            kind,
+            group_id,
+            peer_ids,
+            requests,
+        }
     }
 
     /// Once all are answered, returns the peers that have signed a notice.
@@ -51,18 +83,20 @@ impl NoticeReads {
         let pairs = self.peer_ids.iter().zip(values);
         let signer_ids = pairs.filter_map(|(&peer_id, value)| {
             let public_identity = roster.get_public_identity(peer_id)?;
-            let slot = derive_notice_slot(public_identity);
+            let slot = derive_notice_slot(self.kind, public_identity);
             let signature: Signature = slot.open(&value?)?;
-            let digest = slot.derive_digest(&roster.get_group_id());
+            let digest = slot.derive_digest(&self.group_id);
             (public_identity.verifying_key.verify(&digest, &signature)).then_some(peer_id)
         });
         Some(signer_ids.collect())
     }
 }
 
-fn derive_notice_slot(public_identity: &PublicIdentity) -> Slot {
-    let secret = public_identity
-        .bootstrap_secret
-        .derive("removal notice", &[]);
+fn derive_notice_slot(kind: NoticeKind, public_identity: &PublicIdentity) -> Slot {
+    let label = match kind {
+        NoticeKind::Removal => "removal notice",
+        NoticeKind::Join => "join notice",
+    };
+    let secret = public_identity.bootstrap_secret.derive(label, &[]);
     Slot::for_entry(&secret, 0)
 }

@@ -294,6 +294,43 @@ fn delivers_kept_records_around_gap_and_reports_it() {
     );
 }
 
+/// Returns whether a device is safe to wipe, after it and its peer have each reported 50 losses per author.
+fn hand_over_after_losses(author_count: u8) -> bool {
+    let ([first, second], relay) = ([1, 2].map(create_identity), &mut Default::default());
+    let mut entries = found_group(&[&first, &second]);
+    for author in (3..3 + author_count).map(create_identity) {
+        let head = (0..50).fold(START, |parent, _| {
+            let (_, lost) = sign_record(&author, parent, b"lost");
+            upload_record(relay, [&author, &first], lost, "received");
+            upload_record(relay, [&author, &second], lost, "received")
+        });
+        entries.push(sign_add(&first, &author));
+        entries.push(sign_removal_with_head(&first, &author, head));
+    }
+    let [mut first, mut second] =
+        [&first, &second].map(|owner| upgrade_device(relay, owner, &entries));
+    for _ in 0..3 {
+        relay.run_devices(&mut [&mut first, &mut second]);
+    }
+    for process in [&mut first, &mut second] {
+        assert_eq!(
+            process.device.get_sync_state(),
+            SyncState::Synced { members: 2 }
+        );
+    }
+
+    let _handover = first.device.start_handover(None);
+    relay.run_devices(&mut [&mut first, &mut second]);
+    first.device.check_handover(None).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.273")]
+fn hands_over_to_member_with_more_branches_than_a_status_lists() {
+    assert!(hand_over_after_losses(2));
+    assert!(hand_over_after_losses(42), "known issue: 20.273");
+}
+
 #[test]
 fn waits_for_heads_of_member_and_not_of_removed_device() {
     let [dormant_device, member, removed] = [1, 2, 3].map(create_identity);

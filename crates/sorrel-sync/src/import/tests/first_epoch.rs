@@ -171,24 +171,81 @@ fn keeps_group_whole_when_endorsement_races_with_second_log() {
     }
 }
 
+/// Returns the rosters of `removed`, of `unaware`, which has joined just before that removal, and of the others.
+fn build_rosters_with_unlisted_members(
+    [remover, removed, unaware, later]: &[Identity; 4],
+) -> [Vec<Entry>; 3] {
+    let [stale, mut entries] = build_rosters(&[remover, removed]);
+    entries.insert(stale.len(), sign_add(remover, unaware));
+    entries.push(sign_add(remover, later));
+    let unaware_entries = entries[..=stale.len()].to_vec();
+    [stale, unaware_entries, entries]
+}
+
 #[test]
-#[should_panic(expected = "known issue: 20.181")]
 fn keeps_group_whole_when_removed_device_adds_unlisted_member() {
-    let [remover, removed, unaware, later] = [1, 2, 3, 4].map(create_identity);
-    let [stale, mut entries] = build_rosters(&[&remover, &removed]);
-    entries.insert(stale.len(), sign_add(&remover, &unaware));
-    entries.push(sign_add(&remover, &later));
-    let relay = &mut TestRelay::default();
-    let removed = upgrade_device(relay, &removed, &stale);
-    let mut unaware = upgrade_device(relay, &unaware, &entries[..=stale.len()]);
-    upgrade_storage(relay, removed.device.get_storage());
+    let identities = [1, 2, 3, 4].map(create_identity);
+    let [stale, unaware_entries, entries] = build_rosters_with_unlisted_members(&identities);
+    let [remover, removed, unaware, later] = &identities;
+    for (permutation_index, online_count) in (0..6).flat_map(|i| [(i, 0), (i, 1), (i, 4)]) {
+        println!("permutation_index={permutation_index} online_count={online_count}");
+        let relay = &mut TestRelay::default();
+        let mut upgrades = vec![
+            (unaware, &unaware_entries),
+            (later, &entries),
+            (remover, &entries),
+        ];
+        let mut processes = vec![upgrade_device(relay, removed, &stale)];
 
-    let [mut later, mut remover] =
-        [&later, &remover].map(|owner| upgrade_device(relay, owner, &entries));
+        for divisor in [2, 1, 1] {
+            let (owner, entries) = upgrades.remove(permutation_index / divisor % upgrades.len());
+            processes.push(upgrade_device(relay, owner, entries));
+            for process in processes.iter_mut().take(online_count) {
+                *process = upgrade_storage(relay, process.device.get_storage());
+            }
+        }
 
-    relay.run_devices(&mut [&mut later, &mut remover, &mut unaware]);
-    assert!(remover.events.contains(&Event::UpgradeConflict));
-    assert_eq!(unaware.list_member_ids().len(), 3, "known issue: 20.181");
+        relay.run_devices(&mut Vec::from_iter(&mut processes));
+        assert_eq!(processes[0].device.get_sync_state(), SyncState::Removed);
+        assert_one_group(relay, &mut Vec::from_iter(&mut processes[1..]));
+    }
+}
+
+#[test]
+fn starts_second_log_while_no_unlisted_member_is_added() {
+    let identities = [1, 2, 3, 4].map(create_identity);
+    let [stale, unaware_entries, entries] = build_rosters_with_unlisted_members(&identities);
+    let ([_, removed, unaware, later], relay) = (&identities, &mut TestRelay::default());
+    upgrade_device(relay, removed, &stale);
+    let mut unaware = upgrade_device(relay, unaware, &unaware_entries);
+
+    let mut process = upgrade_device(relay, later, &entries);
+
+    process.device.send(None, "note".into()).unwrap();
+    relay.run_devices(&mut [&mut process, &mut unaware]);
+    assert_eq!(unaware.list_blobs_from(later.device_id), ["note"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.271")]
+fn keeps_group_whole_when_removed_device_lists_no_member() {
+    let identities = [1, 2, 3, 4].map(create_identity);
+    let [stale, unaware_entries, mut entries] = build_rosters_with_unlisted_members(&identities);
+    let ([remover, removed, unaware, later], relay) = (&identities, &mut TestRelay::default());
+    entries.push(sign_remove(later, remover, &entries));
+    let mut removed = upgrade_device(relay, removed, &stale);
+    let mut unaware = upgrade_device(relay, unaware, &unaware_entries);
+    removed = upgrade_storage(relay, removed.device.get_storage());
+
+    let mut process = upgrade_device(relay, later, &entries);
+
+    process.device.send(None, "note".into()).unwrap();
+    relay.run_devices(&mut [&mut process, &mut unaware, &mut removed]);
+    assert_eq!(
+        unaware.list_blobs_from(later.device_id),
+        ["note"],
+        "known issue: 20.271"
+    );
 }
 
 #[test]
