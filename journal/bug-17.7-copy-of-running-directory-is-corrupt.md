@@ -10,5 +10,6 @@ Open.
 
 **Attempt.** The fix of 4.1 discards a log that does not belong to the database, which leaves 1 unusable copy of 48. A checkpoint
 during the copy of the database file itself still mixes two states. Opening that copy fails with a clear error.
+The copying program itself can fail with a missing file, because a process replaces `device.instance-N` at its first write.
 
 **Test.** `test_copy_of_a_running_directory_is_usable` in `regressions/tests/test_client_limits.py`, an expected failure.

@@ -1,8 +1,10 @@
 """A phone that connects for seconds at a time."""
 
+import json
 import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from harness.background_sync import sync_in_background
@@ -138,3 +140,30 @@ def test_small_prune_on_a_full_disk_keeps_the_reserve(root, has_trigger):
         fill_volume(root / "volume", 0)
 
     assert laptop.run_command("prune", "--through", cursors[-1], check=False).returncode == 0
+
+
+@pytest.mark.parametrize(("blob_mib", "batch_count", "volume_mib"), [(16, 1, 110), (4, 5, 105)])
+def test_prune_succeeds_after_a_sync_has_filled_the_disk(
+    root, has_trigger, blob_mib, batch_count, volume_mib
+):
+    """Without the trigger, the volume gains 30 MiB before the `prune`."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    mount_volume(root / "volume", f"{volume_mib + 30}m")
+    (root / "volume/other-file").write_bytes(bytes(30 * MIB))
+    phone.directory = Path(shutil.move(phone.directory, root / "volume"))
+    after, exit_code = [], 0
+    while exit_code == 0:
+        laptop.send_blobs([os.urandom(blob_mib * MIB) for _ in range(batch_count)])
+        result = phone.run_command("recv", "--json", "--timeout=5s", *after, check=False)
+        if result.stdout:
+            after = ["--after", json.loads(result.stdout.splitlines()[-1])["cursor"]]
+        exit_code = result.returncode
+    require("storage is full" in result.stderr, result.stderr)
+    require((phone.directory / "device.reserve").stat().st_size == 20 * MIB, "no full reserve")
+    if not has_trigger:
+        (root / "volume/other-file").unlink()
+
+    results = [phone.run_command("prune", "--through", after[1], check=False) for _ in range(3)]
+
+    file_mib = {path.name: path.stat().st_size // MIB for path in phone.directory.iterdir()}
+    assert results[-1].returncode == 0, f"{results[-1].stderr}: {file_mib=}"

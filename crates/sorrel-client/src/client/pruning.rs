@@ -53,6 +53,8 @@ impl Client {
                 && self.run_between_commits(release_reserve).await
             {
                 *has_released_reserve = true;
+                // A pending checkpoint needs the space first, and returns it with the log.
+                self.run_between_commits(Worker::truncate_wal).await;
                 result = self.call_device(run_step).await;
             }
             let step = result?;

@@ -23,7 +23,21 @@ const RESERVE_BYTES: u64 = 20 << 20;
 /// Covers `device.sqlite-shm`, and a few small commits.
 const OPENING_BYTES: u64 = 256 << 10;
 
+/// The checkpoint of a log of this size and one more transaction fits in the reserve.
+const SMALL_WAL_BYTES: u64 = 2 << 20;
+
 impl SqliteStorage {
+    /// Truncates the write-ahead log if its checkpoint might not fit after the next transaction.
+    /// `prune` frees nothing until that checkpoint has succeeded.
+    pub(super) fn limit_wal_to_free_space(&self) {
+        if let Ok(Some(wal_bytes @ SMALL_WAL_BYTES..)) = read_file_size(&self.wal_path)
+            && read_free_bytes(self.get_directory())
+                .is_ok_and(|free_bytes| free_bytes < wal_bytes + 2 * RESERVE_BYTES)
+        {
+            let _ = self.truncate_wal();
+        }
+    }
+
     /// Creates, refills or deletes the reserve. It never takes over half of the free space.
     pub(crate) fn resize_reserve(&self) {
         let _ =
@@ -65,8 +79,7 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         return fs::remove_file(path);
     }
     let reserve_bytes = read_file_size(&path)?.unwrap_or(0);
-    let statistics = statvfs(directory)?;
-    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let free_bytes = read_free_bytes(directory)?;
     let added_bytes = compute_added_bytes(RESERVE_BYTES.saturating_sub(reserve_bytes), free_bytes);
     if added_bytes == 0 {
         return Ok(());
@@ -78,4 +91,9 @@ fn resize_reserve(directory: &Path, compute_added_bytes: fn(u64, u64) -> u64) ->
         0,
         reserve_bytes + added_bytes,
     )?)
+}
+
+fn read_free_bytes(directory: &Path) -> io::Result<u64> {
+    let statistics = statvfs(directory)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
