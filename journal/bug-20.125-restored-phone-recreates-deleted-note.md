@@ -6,7 +6,7 @@
 
 **Cause.** A regression from 20.148, which also held back a restored device's new files. By the next run the stored device ID had changed, so the file no longer repeated its original's change.
 
-**Fix.** The initial sync begins only if the directory is new, or comes from another device.
+**Fix.** The initial sync begins only if the directory is new, or comes from another device. [20.292](bug-20.292-restored-device-reverts-notes.md) has replaced that.
 
 **Cost.** None.
 

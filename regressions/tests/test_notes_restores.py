@@ -103,3 +103,29 @@ def test_backup_with_new_file_that_was_synced_and_deleted_does_not_recreate_it(r
     sync_notes(laptop)
 
     assert read_notes(laptop) == {"kept.md": "1"}
+
+
+def test_copies_of_earlier_versions_on_a_restored_device_revert_no_note(root, has_trigger):
+    """Without the trigger, the restored device has the history before the app's first run."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    sync_notes(phone)
+    backups = {root / "device-backup": phone.directory, root / "backup": get_notes_directory(phone)}
+    for backup, directory in backups.items():
+        replace_directory(directory, backup)
+    names = [f"note-{index}.md" for index in range(12)]
+    for text in ("old", "new"):
+        for name in names:
+            write_note(laptop, name, text)
+        sync_notes(laptop)
+        sync_notes(phone)
+
+    for backup, directory in backups.items():
+        replace_directory(backup, directory)
+    for name in names:
+        write_note(phone, name, "old")
+    if not has_trigger:
+        sync_devices([phone, laptop], 3)
+    for device in [phone, laptop] * 4:
+        sync_notes(device, check=False)
+
+    assert read_notes(laptop) == dict.fromkeys(names, "new")

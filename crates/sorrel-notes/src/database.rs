@@ -44,7 +44,7 @@ const SCHEMA_V3: &str = "
     -- Has a row if the device has pruned changes that `changes` may lack, until --accept-loss.
     CREATE TABLE pruning_loss (id INTEGER PRIMARY KEY) STRICT;
     -- Has a row until the first complete sync with the device.
-    CREATE TABLE initial_sync (id INTEGER PRIMARY KEY) STRICT;
+    CREATE TABLE initial_sync (id INTEGER PRIMARY KEY, nonce BLOB) STRICT;
 ";
 
 /// What a file held when it was last read or written.
@@ -246,14 +246,23 @@ impl Database {
         Ok(())
     }
 
-    /// Returns whether the directory has had no complete sync with its device, under any of its IDs.
+    /// Returns whether the directory has had no complete sync with its device, under that one's current ID.
     pub fn is_initial_sync(&self) -> Result<bool> {
         Ok(self.0.prepare("SELECT 1 FROM initial_sync")?.exists([])?)
     }
 
-    pub fn begin_initial_sync(&self) -> Result<()> {
-        self.0.execute("REPLACE INTO initial_sync VALUES (0)", [])?;
+    /// Until it ends, local changes have `nonce`, if there is one, instead of that of the stored device.
+    pub fn begin_initial_sync(&self, nonce: Option<ChangeId>) -> Result<()> {
+        self.0
+            .execute("REPLACE INTO initial_sync VALUES (0, ?)", [nonce])?;
         Ok(())
+    }
+
+    pub fn load_initial_nonce(&self) -> Result<Option<ChangeId>> {
+        let nonce = self
+            .0
+            .query_one("SELECT nonce FROM initial_sync", [], |row| row.get(0));
+        Ok(nonce.optional()?.flatten())
     }
 
     pub fn end_initial_sync(&self) -> Result<()> {

@@ -108,24 +108,29 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         "--device must not be inside --notes"
     );
     let mut notebook = Notebook::open(&arguments.notes)?;
+    let mut own_stored_id = None;
     match notebook.database.load_device_id()? {
-        Some(stored_id) if is_own_id(client, stored_id).await? => {}
+        Some(stored_id) if is_own_id(client, stored_id).await? => own_stored_id = Some(stored_id),
         Some(_) => {
             // The edits in a copy of a peer's directory do not repeat those of that peer.
             notebook.nonce = generate_nonce(Some(client.get_device_id()));
-            notebook.database.begin_initial_sync()?;
+            notebook.database.begin_initial_sync(None)?;
         }
-        None => notebook.database.begin_initial_sync()?,
+        None => notebook.database.begin_initial_sync(None)?,
     }
+    let is_restored = || own_stored_id.is_some_and(|id| id != client.get_device_id());
     let differences = notebook.find_differences(arguments.settle_time)?;
     let differences =
         notebook.handle_missing_notes(differences, arguments.get_missing_note_policy())?;
-    let is_initial_sync = notebook.database.is_initial_sync()?;
+    let is_initial_sync = is_restored() || notebook.database.is_initial_sync()?;
     let (edits, new_files) = notebook.separate_new_files(differences, is_initial_sync)?;
     // Before receiving: a file that a killed run wrote is recognized only while it equals the heads.
     notebook.record_differences(&edits);
 
     let outcome = sync_device(client, arguments.timeout).await?;
+    if is_restored() {
+        notebook.database.begin_initial_sync(Some(notebook.nonce))?;
+    }
     let known_own_count = count_known_own_blobs(client, &notebook.database).await?;
     let loss_count = receive_changes(client, &notebook.database).await?;
     recover_own_changes(client, &notebook.database, known_own_count).await?;

@@ -13,9 +13,9 @@ pub struct Notebook {
     pub database: Database,
     pub directory: NotesDirectory,
     /// The extra parent of local changes. It is derived before this run binds the directory to its
-    /// device, whose ID differs from the original's after a restore.
+    /// device, whose ID differs from the original's after a restore, and then stored until the initial sync ends.
     pub nonce: ChangeId,
-    /// Files that failed in this run. They stop no other file, and the next run retries them.
+    /// Files and subdirectories that failed in this run. They stop no other file, and the next run retries them.
     skipped_files: BTreeSet<PathBuf>,
 }
 
@@ -24,8 +24,9 @@ impl Notebook {
         let directory =
             NotesDirectory::open(path).with_context(|| format!("cannot open notes={path:?}"))?;
         let database = Database::open(&path.join(STATE_DIRECTORY).join("state.sqlite"))?;
+        let device_nonce = generate_nonce(database.load_device_id()?);
         Ok(Self {
-            nonce: generate_nonce(database.load_device_id()?),
+            nonce: database.load_initial_nonce()?.unwrap_or(device_nonce),
             database,
             directory,
             skipped_files: BTreeSet::new(),
@@ -59,7 +60,7 @@ impl Notebook {
         // Deletions come first, so that a file can replace a directory and the reverse, and a name
         // can replace one that the file system treats as equal.
         for path in deleted_paths.into_iter().chain(written_paths) {
-            if !self.skipped_files.contains(path.as_path())
+            if !(path.as_path().ancestors()).any(|ancestor| self.skipped_files.contains(ancestor))
                 && let Err(error) = self.update_file(&path)
             {
                 self.skip_file(path.as_path(), &error);
