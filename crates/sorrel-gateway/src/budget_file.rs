@@ -46,6 +46,20 @@ impl BudgetFile {
         }
     }
 
+    /// Lets the remaining usage of each entry refill at `rates` per second from `now` on.
+    pub fn convert_to_rates(&self, rates: [f64; 2], now: SystemTime) {
+        let (mut entries, now_s) = (self.lock_entries(), to_unix_s(now));
+        for full_times in entries.values_mut() {
+            for ((time_s, rate), new_rate) in full_times.iter_mut().zip(rates) {
+                *time_s = now_s + (*time_s - now_s).max(0.0) * *rate / new_rate;
+                *rate = new_rate;
+            }
+        }
+        if !entries.is_empty() {
+            self.write_entries(&entries);
+        }
+    }
+
     pub fn find_refill_times(&self, network: IpAddr, now: SystemTime) -> Option<RefillTimes> {
         let full_times = *self.lock_entries().get(&self.compute_digest(network))?;
         Some(full_times.map(|(time_s, rate)| ((time_s - to_unix_s(now)).max(0.0), rate)))
@@ -125,5 +139,19 @@ mod tests {
 
         file.expire_entries(get_time(1100));
         assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn refills_a_saved_entry_at_the_current_rates() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = || BudgetFile::open(directory.path(), b"a");
+        let get_time = |time_s| UNIX_EPOCH + Duration::from_secs(time_s);
+        let network = IpAddr::from([192, 0, 2, 77]);
+        open_file().save_refill_times(network, [(110.0, 8.0), (30.0, 2.0)], get_time(1000));
+
+        open_file().convert_to_rates([80.0, 1.0], get_time(1010));
+
+        let refill_times = open_file().find_refill_times(network, get_time(1040));
+        assert_eq!(refill_times, Some([(0.0, 80.0), (10.0, 1.0)]));
     }
 }

@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, Once};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use sorrel_net::device::DeviceAcceptor;
 use sorrel_net::link::LinkConnector;
@@ -156,6 +156,11 @@ impl Gateway {
             .map(|(index, established)| gateway.spawn_worker(index, context.clone(), established));
         let secret = format!("{}{}", credentials.to_pem(), socket.local_addr()?);
         let budget_file = BudgetFile::open(Path::new(SHARED_MEMORY_DIRECTORY), secret.as_bytes());
+        let rates = [
+            config.limits.address_bytes_per_s,
+            config.limits.address_reserved_bytes_per_s,
+        ];
+        budget_file.convert_to_rates(rates.map(|rate| rate.as_u64() as f64), SystemTime::now());
         let listener = Listener {
             reachability: context.reachability.subscribe(),
             workers: workers.collect::<io::Result<_>>()?,
