@@ -214,3 +214,17 @@ def test_restored_device_wakes_a_peer_that_registered_after_the_backup(
     backup.run_command("send", "--timeout=120s", data=b"note")
     with Session(backup):
         assert wait_until(lambda: service.paths, timeout_s)
+
+
+@pytest.mark.parametrize("command", ["set-push", "run"])
+def test_command_keeps_the_tokens_of_a_slow_credit_backend(root, command, has_trigger):
+    service, cluster = PushService(), Cluster(root)
+    cluster.add_notifier(service.origin)
+    backend = CreditBackend(cluster, token_count=4)
+    laptop, _ = create_group(cluster.start_all(), "laptop phone")
+    options = [] if command == "run" else ["--web-push", f"{service.origin}/a", "--timeout=120s"]
+
+    laptop.run_command(command, *options, backend.build_option(20 if has_trigger else 1))
+
+    result = laptop.run_command("send", backend.build_option(), data=b"note", check=False)
+    assert result.returncode == 0, result.stderr

@@ -25,7 +25,7 @@ impl Client {
     /// the call.
     pub async fn wait_until_push_updated(&self) -> Result<(), ClientError> {
         let _lease = ConnectionLease::acquire(self);
-        self.limit_time(async {
+        self.limit_time_and_keep_credit(async {
             let sync = self.drain_mailbox().await?;
             let is_answered = |progress: &Progress| {
                 *progress.get_sync_state(&sync) == SyncState::NotInGroup

@@ -103,7 +103,7 @@ impl Client {
 
     /// Like [`Self::limit_time`]. After a success, an open call of the credit source gets the rest of
     /// the time limit, since the app may close the client next.
-    async fn limit_time_and_keep_credit(
+    pub(super) async fn limit_time_and_keep_credit(
         &self,
         call: impl Future<Output = Result<(), ClientError>>,
     ) -> Result<(), ClientError> {

@@ -165,8 +165,8 @@ async fn change_roster<T>(
         }
         Some(ClientError::Rejected(_) | ClientError::Device(_)) => error,
         _ => {
-            // This call follows any proposal, and ends the work on it.
-            client.set_online(false).await?;
+            // This call follows any proposal, and ends the work on it, also if its commit fails.
+            let _ = client.set_online(false).await;
             let status = client.get_status().await?;
             if is_departure {
                 // A copy has taken a new ID meanwhile.

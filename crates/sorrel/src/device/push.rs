@@ -8,7 +8,7 @@ use sorrel_client::{Client, PushEndpoint, PushState, WebPushKeys};
 use sorrel_net::duration::parse_duration;
 
 use super::arguments::DirectoryArguments;
-use super::syncing::{is_unreachable, run_until_stall};
+use super::syncing::{is_unreachable, run_until_stall, wait_for_credit_command};
 
 #[derive(Debug, Args)]
 #[command(group = ArgGroup::new("endpoint").required(true))]
@@ -62,7 +62,9 @@ pub async fn set_push_endpoint(arguments: SetPushArguments) -> anyhow::Result<()
                  retried whenever this device is connected"
             ),
             _ => error,
-        })
+        })?;
+        wait_for_credit_command(client, arguments.timeout).await;
+        Ok(())
     };
     arguments.device.run_with_client(command).await
 }

@@ -34,10 +34,12 @@ pub async fn wait_for_stall(client: &Client, timeout: Duration) {
             && counters.downloaded_bytes == previous_counters.downloaded_bytes;
         let has_arrival = counters.repair_steps > previous_counters.repair_steps
             || has_drain_arrival(&previous, &progress);
-        if has_arrival {
+        // After a failed commit, each connection repeats the same requests and brings the same cells.
+        let can_commit = progress.storage_error.is_none();
+        if can_commit && has_arrival {
             (time_since_step, idle_time) = (Duration::ZERO, Duration::ZERO);
-        } else if has_link_progress
-            || counters.request_steps > previous_counters.request_steps
+        } else if can_commit
+            && (has_link_progress || counters.request_steps > previous_counters.request_steps)
             || counters.outbox_steps > previous_counters.outbox_steps
                 && previous.attempted_blob_count < due_blob_count
         {

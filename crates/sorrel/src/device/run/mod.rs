@@ -9,6 +9,7 @@ mod spool;
 
 use std::io::{self, BufWriter, Stdout, Write};
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Context;
 use serde_json::{Value, json};
@@ -19,7 +20,7 @@ use self::input::LineOutcome;
 use super::arguments::RunArguments;
 use super::formatting::{write_entry_event, write_json_line};
 use super::inbox::InboxReader;
-use super::syncing::{flush_before_exit, report_faults};
+use super::syncing::{flush_before_exit, report_faults, wait_for_credit_command};
 use crate::output::OUTPUT_ERROR;
 
 const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
@@ -44,6 +45,9 @@ pub async fn run_device(arguments: RunArguments) -> anyhow::Result<()> {
         // What does not finish in time stays in the outbox.
         let flush = flush_before_exit(client);
         reporter.report_until(flush).await?;
+        // The client limits the duration of that call.
+        let credit_command = wait_for_credit_command(client, Duration::MAX);
+        reporter.report_until(credit_command).await?;
         client.set_online(false).await?;
         reporter.report_remainder().await
     };
