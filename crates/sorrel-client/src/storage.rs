@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
+use rustix::io::Errno;
 use sorrel_sync::{Storage, StorageError};
 
 pub use self::cipher::StorageKey;
@@ -493,6 +494,9 @@ fn convert_error(error: rusqlite::Error) -> StorageError {
         // The first connection extends `device.sqlite-shm`, and SQLite reports a lack of space for
         // that as an I/O error.
         _ if extended_code == Some(ffi::SQLITE_IOERR_SHMSIZE) => StorageError::Full,
+        Some(ErrorCode::DatabaseCorrupt) if let Some(cause) = find_read_error() => {
+            StorageError::Backend(Box::new(cause))
+        }
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
             StorageError::Corrupt(error.to_string())
         }
@@ -500,6 +504,13 @@ fn convert_error(error: rusqlite::Error) -> StorageError {
         Some(ErrorCode::DatabaseBusy) => StorageError::Backend(Box::new(LockTimeoutError)),
         _ => StorageError::Backend(Box::new(error)),
     }
+}
+
+/// Returns the last error of this thread's system calls, if it is `EIO`. SQLite reports a read that
+/// fails with it as corruption, and keeps no error number then.
+fn find_read_error() -> Option<io::Error> {
+    let error = io::Error::last_os_error();
+    (Errno::from_io_error(&error) == Some(Errno::IO)).then_some(error)
 }
 
 /// The schema is strict and `settings` has one row, so only damage causes these errors.
