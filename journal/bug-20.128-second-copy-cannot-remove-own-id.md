@@ -1,14 +1,14 @@
 # 20.128 The second of two copied devices cannot remove its own ID after relay data loss
 
-Open.
-
 **Found by** a model that tested the changes to devices.
 
 **Symptom.** Two directories were moved to another file system, and the relay lost most disks. Each named its own ID as silent. After the first had removed that ID, the same command
 on the second failed with "a device cannot remove itself". It succeeded after further syncs.
 
-**Cause.** Not diagnosed. `replace_awaited_original` acts only while the ID is silent, which the command's own sync may change.
+**Cause.** `replace_awaited_original` acted only while the ID was listed as silent. After the first removal had begun an epoch, that list had only the members that had not answered in it.
 
-**Attempt.** None yet.
+**Fix.** It acts whenever the device awaits its original.
 
-**Test.** `test_each_moved_device_removes_its_own_id_after_data_loss`, an expected failure that depends on how far each short sync gets.
+**Cost.** The command is accepted before the other members have answered. Like any forced removal during a recovery, it can fork the log.
+
+**Test.** `wipes::backup_removes_its_original_after_another_backup_has_begun_an_epoch`, and `test_each_moved_device_removes_its_own_id_after_data_loss`.

@@ -1,12 +1,10 @@
 """A predecessor that is already reported as lost must not block a removed sender's `sent` blob."""
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import Session, create_group, create_notes, select_events, sync_devices
 from harness.processes import require, require_condition, wait_until
 
 
-@pytest.mark.known_issue("20.227")
 def test_member_gets_blob_of_a_removed_restored_device_while_another_is_dormant(root, has_trigger):
     phone, tablet = create_group(Cluster(root).start_all(), "phone tablet")
     old_id = phone.get_id()

@@ -311,7 +311,6 @@ def test_sync_of_a_departed_member_ends_the_wait_after_data_loss(root, has_trigg
         assert phone.receive_inbox(timeout_s)[0]
 
 
-@pytest.mark.known_issue("20.128", is_intermittent=True)
 def test_each_moved_device_removes_its_own_id_after_data_loss(root, has_trigger):
     """The trigger is the second moved directory."""
     cluster = Cluster(root).start_all()

@@ -106,6 +106,7 @@ pub(crate) enum Singleton {
     UnreportedRejections = 52,
     InitialSyncs = 130,
     AbandonedPeers = 134,
+    PartialHeads = 147,
     PrefixReleases = 131,
     RetiredAnswers = 132,
     ShareFailures = 133,

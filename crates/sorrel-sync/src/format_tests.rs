@@ -79,6 +79,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         SparedCopies,
         InitialSyncs,
         AbandonedPeers,
+        PartialHeads,
         PrefixReleases,
         RetiredAnswers,
         ShareFailures,
@@ -141,6 +142,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         }
         Singleton::RetiredAnswers => Fixtures::assert_samples::<Vec<transfers::UnreadAnswer>>,
         Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
+        Singleton::PartialHeads => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
         Singleton::FormerHolderSeqs => Fixtures::assert_samples::<custody::FormerHolderSeqs>,

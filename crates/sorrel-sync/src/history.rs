@@ -322,9 +322,9 @@ impl History {
         }
     }
 
-    pub fn forget_watermarks(&mut self, device_id: DeviceId) {
+    pub fn forget_watermarks(&mut self, device_id: DeviceId, roster: &Roster) {
         for stream in self.streams.values_mut() {
-            if stream.author != device_id {
+            if !roster.may_have_signed_as(device_id, stream.author) {
                 stream.pruned_seqs.remove(&device_id);
             }
             for branch in &mut stream.branches {

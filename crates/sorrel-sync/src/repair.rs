@@ -43,6 +43,8 @@ const MAX_POLLED_HOLDERS: usize = 8;
 pub(crate) struct Repair {
     stored: Cached<StoredRepair>,
     abandoned_ids: Cached<BTreeSet<DeviceId>>,
+    /// See [`Self::has_partial_heads`].
+    has_partial_heads: Cached<bool>,
     /// Exists while records are missing.
     episode: Option<Episode>,
     has_new_answer: bool,
@@ -109,6 +111,8 @@ impl Repair {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.abandoned_ids
             .transfer(database, Singleton::AbandonedPeers, direction)?;
+        self.has_partial_heads
+            .transfer(database, Singleton::PartialHeads, direction)?;
         self.stored.transfer(database, Singleton::Repair, direction)
     }
 
@@ -239,6 +243,7 @@ impl Repair {
             inputs
                 .history
                 .accept_heads(Some(inputs.group.epoch), &mut context.database)?;
+            self.record_unsized_loss(inputs.group);
             announce_to_all(&mut inputs, context);
             // The gaps that are known by now must be reported at once.
             is_new_drain = true;

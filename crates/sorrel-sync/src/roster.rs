@@ -136,6 +136,15 @@ impl Roster {
         listings.any(|listing| listing.member.previous_id == Some(device_id))
     }
 
+    /// Returns whether `author` is `device_id`, or a known earlier ID of its storage.
+    pub fn may_have_signed_as(&self, device_id: DeviceId, author: DeviceId) -> bool {
+        let get_previous_id = |&id: &DeviceId| self.get_listing(id)?.member.previous_id;
+        // The welcome of a modified member can have a cycle.
+        let mut ids =
+            std::iter::successors(Some(device_id), get_previous_id).take(self.0.listings.len() + 1);
+        ids.any(|id| id == author) || self.get_holder_id(device_id) == author
+    }
+
     pub fn is_member(&self, device_id: DeviceId) -> bool {
         self.get_listing(device_id)
             .is_some_and(|listing| listing.end_epoch.is_none())

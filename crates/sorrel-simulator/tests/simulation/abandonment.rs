@@ -1,7 +1,7 @@
 //! A restricted device that accepts the loss of what silent members hold.
 
-use sorrel_simulator::device::{BlobId, DeviceHandle, MINUTE, Presence, Simulation};
-use sorrel_sync::{DeviceError, SyncState};
+use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, Simulation};
+use sorrel_sync::{DeviceError, InboxContent, SyncState};
 
 use crate::{assert_waiting, evict_copies, send_until_sent, wake_and_converge};
 
@@ -68,4 +68,95 @@ fn abandons_nobody_without_force() {
         );
     }
     assert_waiting(&mut simulation, device, 3);
+}
+
+/// Returns a dormant author, two restricted devices that lack its heads, and its blob. The first of
+/// the two has abandoned every silent member. The second is a copy, and so is the first without `has_wipe`.
+fn create_devices_without_heads(has_wipe: bool) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
+    let mut simulation = Simulation::from_seed(2);
+    let [author] = simulation.create_group();
+    let originals = [(); 2].map(|()| {
+        let (device, link_code) = simulation.link_device();
+        simulation
+            .request_addition(author, &link_code, false)
+            .unwrap();
+        simulation.run_until_converged();
+        device
+    });
+    let backups = originals.map(|device| simulation.take_closed_backup(device));
+    if has_wipe {
+        simulation.set_presence(originals[0], Presence::Asleep);
+    }
+    let blobs = send_until_sent(&mut simulation, author, 1);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(author, Presence::Asleep);
+    simulation.set_presence(originals[0], Presence::Asleep);
+    simulation.destroy(originals[1]);
+    let second = simulation.restore_backup(&backups[1]);
+    simulation.run_for(MINUTE);
+    let first = if has_wipe {
+        simulation.wipe_relay();
+        simulation.run_sessions(DAY, 2);
+        simulation.set_presence(originals[0], Presence::Online);
+        originals[0]
+    } else {
+        simulation.destroy(originals[0]);
+        simulation.restore_backup(&backups[0])
+    };
+    simulation.run_sessions(7 * DAY, 7);
+    abandon_silent_members(&mut simulation, first);
+    (simulation, [author, first, second], blobs)
+}
+
+/// Requires that `device` is `waiting`, and afterwards `synced` with a loss report without a size.
+#[track_caller]
+fn abandon_silent_members(simulation: &mut Simulation, device: DeviceHandle) {
+    let state = simulation.get_sync_state(device);
+    let SyncState::Waiting { silent_members, .. } = state else {
+        panic!("{device:?} has state={state:?}");
+    };
+    for member_id in silent_members {
+        simulation
+            .request_removal(device, member_id, true)
+            .unwrap_err();
+    }
+    simulation.run_for(MINUTE);
+    let state = simulation.get_sync_state(device);
+    assert!(matches!(state, SyncState::Synced { .. }), "{state:?}");
+    let entries = simulation.read_stored_inbox(device);
+    assert!(
+        entries
+            .iter()
+            .any(|entry| entry.content == InboxContent::LostHistory)
+    );
+}
+
+#[test]
+fn abandonment_causes_no_loss_report_on_another_device() {
+    for has_wipe in [false, true] {
+        let (mut simulation, [_, first, second], blobs) = create_devices_without_heads(has_wipe);
+        assert_waiting(&mut simulation, second, 0);
+
+        simulation.stop_faults();
+        assert!(simulation.run_until_converged_with_removals());
+
+        for device in [first, second] {
+            assert_eq!(simulation.list_inbox(device), blobs, "has_wipe={has_wipe}");
+        }
+    }
+}
+
+#[test]
+fn two_devices_that_have_abandoned_every_member_with_heads_exchange_blobs() {
+    for has_wipe in [false, true] {
+        let (mut simulation, [author, first, second], _) = create_devices_without_heads(has_wipe);
+        simulation.destroy(author);
+
+        abandon_silent_members(&mut simulation, second);
+
+        simulation.assert_silence();
+        let blobs = send_until_sent(&mut simulation, first, 1);
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.list_inbox(second), blobs, "has_wipe={has_wipe}");
+    }
 }

@@ -3,7 +3,7 @@
 use sorrel_simulator::device::{BlobId, DAY, DeviceHandle, MINUTE, Presence, SECOND, Simulation};
 use sorrel_sync::{Rejection, SyncState};
 
-use crate::{assert_waiting, send_until_sent, wait_until_synced, wake_and_converge};
+use crate::{assert_waiting, evict_copies, send_until_sent, wait_until_synced, wake_and_converge};
 
 /// Returns an author that has pruned the returned blobs, their dormant holder, and a dormant new device.
 fn create_pruned_history(seed: u64) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
@@ -254,4 +254,109 @@ fn counts_no_member_as_a_holder_of_history_that_it_may_have_skipped() {
         [later_blobs, history].concat()
     );
     assert_eq!(simulation.get_status(holder).exclusive_count, 0);
+}
+
+#[test]
+fn stays_synced_after_a_skip_if_a_copy_of_the_author_recovers_the_history_first() {
+    let mut simulation = Simulation::from_seed(10);
+    let [author, holder] = simulation.create_group();
+    let backup = simulation.take_closed_backup(author);
+    let history = send_until_sent(&mut simulation, author, 3);
+    let adder = simulation.add_device(author);
+    simulation.run_until_converged();
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(adder), 3);
+    simulation.set_presence(holder, Presence::Asleep);
+    let later_blobs = send_until_sent(&mut simulation, author, 1);
+    simulation.run_for(MINUTE);
+    simulation.destroy(author);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    let new_device = simulation.add_device(adder);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+
+    simulation.set_presence(new_device, Presence::Asleep);
+    simulation.drop_updates(holder, new_device);
+    simulation.drop_updates(copy, new_device);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_until(|simulation| simulation.holds_blob(copy, history[0]));
+    simulation.set_presence(new_device, Presence::Online);
+    wait_until_synced(&mut simulation, new_device);
+
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    wake_and_converge(&mut simulation);
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [later_blobs, history].concat()
+    );
+}
+
+#[test]
+fn delivers_the_blob_of_a_silent_copy_whose_predecessor_is_inside_a_lost_range() {
+    for is_removed in [true, false] {
+        let mut simulation = Simulation::from_seed(11);
+        let [original, tablet] = simulation.create_group();
+        send_until_sent(&mut simulation, original, 2);
+        simulation.run_until_converged();
+        let backup = simulation.take_closed_backup(original);
+        send_until_sent(&mut simulation, original, 2);
+        simulation.run_until_converged();
+        simulation.destroy(original);
+        let copy = simulation.restore_backup(&backup);
+        simulation.run_until_converged();
+        simulation.force_removal(copy, original);
+        simulation.run_sessions(DAY, 2);
+        assert_eq!([copy, tablet].map(|d| simulation.prune(d)), [4, 4]);
+        let laptop = simulation.add_device(copy);
+        simulation.run_until_converged();
+        simulation.set_presences(&[tablet, laptop], Presence::Asleep);
+        let blobs = send_until_sent(&mut simulation, copy, 1);
+        simulation.destroy(copy);
+
+        simulation.set_presence(laptop, Presence::Online);
+        if is_removed {
+            simulation.force_removal(laptop, copy);
+        }
+        simulation.run_for(MINUTE);
+
+        assert_eq!(
+            simulation.list_inbox(laptop),
+            blobs,
+            "is_removed={is_removed}"
+        );
+    }
+}
+
+#[test]
+fn waits_for_an_evicted_predecessor_of_a_removed_copy_whose_number_is_reported_as_lost() {
+    let mut simulation = Simulation::from_seed(12);
+    let [original, tablet] = simulation.create_group();
+    let backup = simulation.take_closed_backup(original);
+    send_until_sent(&mut simulation, original, 3);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!([original, tablet].map(|d| simulation.prune(d)), [3, 3]);
+    let laptop = simulation.add_device(original);
+    let mut blobs = send_until_sent(&mut simulation, original, 1);
+    simulation.run_until_converged();
+    simulation.set_presence(laptop, Presence::Asleep);
+    simulation.destroy(original);
+    let copy = simulation.restore_backup(&backup);
+    blobs.extend(send_until_sent(&mut simulation, copy, 1));
+    simulation.force_removal(tablet, original);
+    evict_copies(&mut simulation, laptop);
+    // The copy has skipped the other branch, so it reports the number of its blob as pruned.
+    assert_eq!(simulation.list_inbox(copy), &blobs[..1]);
+    blobs.extend(send_until_sent(&mut simulation, copy, 1));
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.destroy(copy);
+
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(SECOND);
+    simulation.force_removal(laptop, copy);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(laptop), &blobs[..1]);
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(laptop), blobs);
 }

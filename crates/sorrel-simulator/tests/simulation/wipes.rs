@@ -702,14 +702,34 @@ fn backup_reports_each_pruned_blob_that_its_original_has_sent() {
     assert!(entries.iter().any(|entry| entry.content == expected));
 }
 
-/// The known issue 20.153.
 #[test]
-#[should_panic(expected = "premature synced")]
-fn copy_that_has_skipped_history_of_a_forked_stream_is_not_falsely_synced() {
-    run_schedule(ScheduleOptions {
-        seed: 150091,
-        profile: Profile::RelayWipe,
-        cluster: None,
-        is_tracing: false,
+fn backup_removes_its_original_after_another_backup_has_begun_an_epoch() {
+    let mut simulation = Simulation::from_seed(22);
+    let [phone, laptop, tablet] = simulation.create_group();
+    let blobs = send_until_sent(&mut simulation, phone, 1);
+    simulation.run_until_converged();
+    let backups = [laptop, tablet].map(|device| {
+        let backup = simulation.take_closed_backup(device);
+        simulation.destroy(device);
+        backup
     });
+    simulation.wipe_relay();
+    let copies = backups.map(|backup| simulation.restore_backup(&backup));
+    simulation.run_for(MINUTE);
+    let tablet_id = simulation.get_device_id(tablet);
+    let is_tablet_silent = |simulation: &Simulation| {
+        matches!(simulation.get_sync_state(copies[1]),
+            SyncState::Waiting { silent_members, .. } if silent_members.contains(&tablet_id))
+    };
+    assert!(is_tablet_silent(&simulation));
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.force_removal(copies[0], laptop);
+    simulation.run_for(MINUTE);
+    assert!(!is_tablet_silent(&simulation));
+
+    simulation.force_removal(copies[1], tablet);
+
+    wake_and_converge(&mut simulation);
+    assert_ne!(simulation.get_device_id(copies[1]), tablet_id);
+    assert_eq!(simulation.list_inbox(copies[1]), blobs);
 }

@@ -229,7 +229,7 @@ impl Components {
                 self.releases.push_copies(peer_id, epochs.clone(), copies);
             }
         }
-        self.history.forget_watermarks(peer_id);
+        self.history.forget_watermarks(peer_id, &self.roster);
         self.holdings.remove_peer(peer_id);
         self.releases.remove_peer(peer_id);
         self.repair.end_abandonment(peer_id);

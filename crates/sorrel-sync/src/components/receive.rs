@@ -116,8 +116,10 @@ impl Components {
             .delete_superseded(inputs, &mut context.database)?;
         if self.history.has_heads() {
             let has_heads = |peer_id| {
-                self.liveness.get_inventory_epoch(peer_id) == Some(group.epoch)
-                    && !self.repair.is_without_heads(peer_id)
+                // With partial heads, an ordinary full status says the same as a request.
+                self.repair.has_partial_heads()
+                    || self.liveness.get_inventory_epoch(peer_id) == Some(group.epoch)
+                        && !self.repair.is_without_heads(peer_id)
             };
             // A recovery or a confirmation may last for months, and its end is announced.
             let can_provide_heads =

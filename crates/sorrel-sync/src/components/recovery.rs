@@ -206,6 +206,7 @@ impl Components {
         if self.history.has_heads() && !is_complete {
             self.history
                 .report_unsized_loss(group.epoch, &mut context.database)?;
+            self.repair.record_unsized_loss(group);
         }
         self.recovery.finish_recovery();
         self.advance_blob_states(group);
@@ -251,7 +252,7 @@ impl Components {
             HeadsState::Unconfirmed {
                 is_direct: self.import.has_direct_heads(),
             }
-        } else if head_requests.is_asking(peer_id, group.epoch) {
+        } else if self.repair.has_partial_heads() || head_requests.is_asking(peer_id, group.epoch) {
             HeadsState::Missing
         } else {
             HeadsState::Complete { lost_history_epoch }

@@ -109,6 +109,14 @@ impl Components {
         ids.filter(|_| !self.recovery.is_last_epoch())
     }
 
+    /// Returns whether this device waits for its own original.
+    pub fn awaits_own_original(&self) -> bool {
+        self.get_group().is_some_and(|group| {
+            self.iterate_awaited_originals(group)
+                .any(|id| id == group.own_id)
+        })
+    }
+
     fn announce_restore_state(&mut self, context: &mut Context) {
         for peer_id in self.liveness.iterate_peer_ids() {
             self.exchange.announce(peer_id, &mut context.timers);

@@ -89,7 +89,9 @@ impl Components {
         } in &report.summaries
         {
             // What an author has pruned precedes this device, also after that author has left.
-            if is_member(sender) || sender == head.author && sender != own_id {
+            if is_member(sender)
+                || self.roster.may_have_signed_as(sender, head.author) && sender != own_id
+            {
                 self.history.record_pruned(head.author, sender, *pruned_seq);
             }
             let Some(id) = self
@@ -288,6 +290,9 @@ impl Components {
     ) -> StorageResult {
         if !inventory.has_heads || source.owner_id != self.identities.get_current_id() {
             return Ok(());
+        }
+        if self.repair.take_partial_heads() {
+            self.announce_heads(context);
         }
         if !self.history.has_heads() || self.reader.has_unconfirmed_heads() {
             self.reader.record_heads(source.epoch);

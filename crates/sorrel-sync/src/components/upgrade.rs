@@ -183,7 +183,7 @@ impl Components {
         }
     }
 
-    fn announce_heads(&mut self, context: &mut Context) {
+    pub(super) fn announce_heads(&mut self, context: &mut Context) {
         for peer_id in self.liveness.iterate_peer_ids() {
             self.exchange.announce(peer_id, &mut context.timers);
         }

@@ -157,11 +157,12 @@ impl<S: Storage> Device<S> {
         })
     }
 
-    /// Continues as a copy if `device_id` is this device's own ID, and is silent.
+    /// Continues as a copy if `device_id` is this device's own ID, and it awaits its original. The ID need
+    /// not be listed as silent: after each new epoch, that list has only the members that have yet to answer.
     fn replace_awaited_original(&mut self, device_id: DeviceId) -> Result<(), DeviceError> {
         self.transact(|components, context| {
             if device_id == components.identities.get_current_id()
-                && (components.list_silent_members(&mut context.database)?).contains(&device_id)
+                && components.awaits_own_original()
             {
                 if !require_membership(components)?.may_change_roster {
                     components.repair.abandon_peer(device_id);

@@ -144,6 +144,14 @@ impl<S: Storage> Device<S> {
         self.components.roster.get_epoch()
     }
 
+    /// Lists the authors whose stream the device takes for one with copies.
+    pub fn list_copied_ids(&self) -> Vec<DeviceId> {
+        let (history, roster) = (&self.components.history, &self.components.roster);
+        Vec::from_iter(history.iterate_authors().filter(|&id| {
+            id != crate::history::RECOVERABLE_LOSS_ID && history.has_copy(id, roster)
+        }))
+    }
+
     /// Lists the epoch, the owner and the ID of every mailbox of the epochs that had this device.
     pub fn list_mailbox_ids(&mut self) -> Result<Vec<(u64, DeviceId, MailboxId)>, DeviceError> {
         let epochs = self.transact(|components, _| {

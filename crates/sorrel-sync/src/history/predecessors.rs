@@ -81,6 +81,19 @@ impl History {
         Ok(authors)
     }
 
+    /// Returns whether the missing record `id` is a predecessor on a branch that has a loss report.
+    ///
+    /// Its copy has named the head of that branch in the status that said how far it has pruned. Without
+    /// a claim for that head, a loss report lies between the two, and no further answer is needed.
+    pub fn is_pruned_predecessor(&self, id: RecordId) -> bool {
+        let seq = id.position.seq;
+        let mut claims = (self.get_stream(id.author).into_iter()).flat_map(|stream| &stream.claims);
+        !claims.any(|claim| claim.is_acknowledged && claim.position.seq >= seq)
+            && self.predecessors.iter().any(|(first, &predecessor)| {
+                predecessor == id && seq <= self.get_pruned_seq(id.author, first.author)
+            })
+    }
+
     /// Stores the predecessor of the new record `id`. It ignores what only a modified member can send: a
     /// predecessor of a later record, or one that would make streams wait for each other.
     pub fn record_predecessor(&mut self, id: RecordId, predecessor: RecordId) {

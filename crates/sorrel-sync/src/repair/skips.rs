@@ -54,7 +54,9 @@ impl Repair {
             // The holder of a part of a lost range, or a copy that continues from within it, has left this gap.
             let is_reported =
                 stream.is_some_and(|stream| stream.is_reported_lost(last.position.seq));
-            if is_reported && !history.has_copy(author, inputs.roster) {
+            if is_reported
+                && (!history.has_copy(author, inputs.roster) || history.is_pruned_predecessor(last))
+            {
                 return Ok(Some(last));
             }
             if !(inputs.is_initial_sync || is_reported) || !self.precedes_join(last, inputs) {

@@ -71,6 +71,10 @@ impl Oracle {
     pub fn check_status(&mut self, device: DeviceHandle) -> Result<(), Violation> {
         let status = self.inspect(device).get_status();
         let status = status.expect("the disk is intact");
+        let mut copied_ids = self.inspect(device).list_copied_ids().into_iter();
+        if let Some(device_id) = copied_ids.find(|&id| !self.has_copies(id)) {
+            return Err(Violation::BaselessCopy { device, device_id });
+        }
         let own_id = self.get_device_id(device);
         let app = self.get_app(device);
         let retained_blobs = app.retained_blobs.clone();

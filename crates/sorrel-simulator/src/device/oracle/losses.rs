@@ -122,8 +122,7 @@ impl Oracle {
                 seq,
             });
         }
-        let reports = &mut self.installations[device.0].app.loss_reports;
-        reports.push(LossReport::Range { sender_id, seqs });
+        self.record_lost_range(device, sender_id, seqs);
         Ok(())
     }
 
@@ -150,9 +149,27 @@ impl Oracle {
             }
             result?;
         }
+        self.record_lost_range(device, sender_id, seqs);
+        Ok(())
+    }
+
+    /// Stores a report of `seqs`, and which of its blobs are skippable now. A copy of their author that
+    /// recovers one later does not invalidate the skip.
+    fn record_lost_range(
+        &mut self,
+        device: DeviceHandle,
+        sender_id: DeviceId,
+        seqs: RangeInclusive<u64>,
+    ) {
+        let keys = (sender_id, *seqs.start())..=(sender_id, *seqs.end());
+        let blobs = self.blobs_by_seq.range(keys).flat_map(|(_, blobs)| blobs);
+        for blob in Vec::from_iter(blobs.copied()) {
+            if !self.get_app(device).lost_blobs.contains(&blob) && self.is_skippable(device, blob) {
+                self.installations[device.0].app.skipped_blobs.insert(blob);
+            }
+        }
         let reports = &mut self.installations[device.0].app.loss_reports;
         reports.push(LossReport::Range { sender_id, seqs });
-        Ok(())
     }
 
     /// Returns whether the app of `device` has `blob`, or a justified report of its loss.
@@ -180,7 +197,8 @@ impl Oracle {
             return Ok(());
         }
         if let Some(holder_id) = self.find_supplier(device, blob) {
-            if self.is_skippable(device, blob) {
+            if self.get_app(device).skipped_blobs.contains(&blob) || self.is_skippable(device, blob)
+            {
                 return Ok(());
             }
             return Err(Violation::FalseLoss {

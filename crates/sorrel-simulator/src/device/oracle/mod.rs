@@ -57,6 +57,8 @@ pub(super) struct AppState {
     /// The blobs that a loss report names, and that the oracle has proved to be unavailable.
     pub lost_blobs: BTreeSet<BlobId>,
     loss_reports: Vec<LossReport>,
+    /// The blobs that it was allowed to skip when it read a loss report for them.
+    skipped_blobs: BTreeSet<BlobId>,
     /// The members whose loss the user of this restricted device has accepted.
     waived_ids: BTreeSet<DeviceId>,
     /// Every device ID that it has had, oldest first.

@@ -48,6 +48,11 @@ pub enum Violation {
     },
     #[error("baseless loss: {device:?} reports one of unknown size, and a member has the heads")]
     BaselessUnknownLoss { device: DeviceHandle },
+    #[error("baseless copy: {device:?} records a copy of {device_id}, which has had none")]
+    BaselessCopy {
+        device: DeviceHandle,
+        device_id: DeviceId,
+    },
     #[error("false loss: {device:?} reports {blob:?}, which the member {holder_id} holds")]
     FalseLoss {
         device: DeviceHandle,
