@@ -1,7 +1,5 @@
 # 20.280 Two resumed snapshots of one running process do not notice each other
 
-Open.
-
 **Found by** a model that tried a suspicion of [19.6](bug-19.6-argued-defects.md) in the device simulator. It was not run on a virtual machine. `Simulation::clone_process` takes the second process,
 with its memory, from a replay of the same seed.
 
@@ -10,7 +8,8 @@ the peer gets both blobs, and then repairs both snapshots. If they resume a seco
 
 **Cause.** The token session and the generator of its random number are in memory (`reader/tokens.rs`). While both processes make equal numbers of commits, they make equal tokens, so each covers the other's.
 
-**Attempt.** A new token session for each connection, with a random number from outside the process, removes the wrong answer in the simulator. It was not adopted: it changes the tokens of
-every device that reconnects, and it had no independent test on real processes.
+**Fix.** Each connection starts a new token session, with a random number from the operating system. A guest's kernel must reseed after a resume.
 
-**Test.** `running_snapshots_that_resume_together_are_not_falsely_synced`, an expected failure. Three passing tests beside it cover the later resume, the repair, and lost pushes and acks.
+**Cost.** One of the 4,096 stored sessions for each connection that makes a token.
+
+**Test.** `running_snapshots_that_resume_together_are_not_falsely_synced`. Three passing tests beside it cover the later resume, the repair, and lost pushes and acks.

@@ -416,6 +416,10 @@ impl<S: Storage> Driver<S> {
             Ok(socket) => {
                 (self.timeout_factor, self.last_commit_time) = (1, None);
                 self.device.handle_connected();
+                // A resumed snapshot of this process has a copy of each generator in its memory.
+                if let Ok(nonce) = rand::TryRng::try_next_u32(&mut rand::rngs::SysRng) {
+                    self.device.start_token_session(nonce);
+                }
                 (self.device).set_max_ping_interval(socket.get_max_ping_interval());
                 self.link = Link::Connected(socket);
             }

@@ -184,6 +184,12 @@ impl<S: Storage> Device<S> {
         self.context.session.connect();
     }
 
+    /// Makes the next token start a new session. Call it for each connection, with a `nonce` from the
+    /// operating system, so that two resumed snapshots of this process notice each other.
+    pub fn start_token_session(&mut self, nonce: u32) {
+        self.components.reader.tokens.next_nonce = Some(nonce);
+    }
+
     /// Lets the current connection stay silent for up to `max_interval`, which its gateway has
     /// announced. Otherwise the device pings every 25 s.
     pub fn set_max_ping_interval(&mut self, max_interval: Duration) {

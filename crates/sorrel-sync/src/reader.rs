@@ -57,7 +57,7 @@ pub(crate) struct Reader {
     /// Since the checkpoint was set or checked, each subscription has replaced one that was open. A
     /// relay that loses its data ends every subscription.
     is_continuous: bool,
-    tokens: TokenSession,
+    pub tokens: TokenSession,
     /// The head of the own stream at this process's last upload.
     uploaded_head_seq: Option<u64>,
     requested_ticket: Ticket,

@@ -57,6 +57,9 @@ impl Simulation {
         self.connections.insert(connection_id, connection);
         self.log("net", format_args!("{process_id} connected"));
         self.get_process(process_id).device.handle_connected();
+        self.get_process(process_id)
+            .device
+            .start_token_session(connection_id.0 as u32);
         self.step_process(process_id);
     }
 

@@ -66,16 +66,15 @@ fn running_snapshots_that_resume_a_second_apart_are_synced_with_each_others_blob
     }
 }
 
-/// They make equal numbers of commits in one token session, so neither finds a foreign token.
+/// They make equal numbers of commits so only the sessions of their connections tell their tokens apart.
 #[test]
-#[should_panic(expected = "known issue: 20.280")]
 fn running_snapshots_that_resume_together_are_not_falsely_synced() {
     let (simulation, [first, second, _], blobs) = send_from_both_snapshots(0, Duration::ZERO);
     for (clone, blob) in [(first, blobs[1]), (second, blobs[0])] {
         let is_synced = matches!(simulation.get_sync_state(clone), SyncState::Synced { .. });
         assert!(
             !is_synced || simulation.list_inbox(clone) == [blob],
-            "known issue: 20.280"
+            "{clone:?} is synced without {blob:?}"
         );
     }
 }

@@ -35,7 +35,11 @@ pub(super) struct TokenSet {
 
 /// This process's session, from its first token on.
 #[derive(Default)]
-pub(crate) struct TokenSession(Option<TokenFields>);
+pub(crate) struct TokenSession {
+    fields: Option<TokenFields>,
+    /// The next token starts a new session with this nonce.
+    pub next_nonce: Option<u32>,
+}
 
 #[derive(Clone, Copy)]
 struct TokenFields {
@@ -112,7 +116,13 @@ impl TokenSession {
         let is_usable = |fields: &TokenFields| {
             fields.counter < u32::MAX && fields.index + MAX_SESSION_COUNT >= session_count
         };
-        let mut fields = match self.0.filter(is_usable) {
+        let salt = self.next_nonce.unwrap_or(0);
+        let next_nonce = self.next_nonce.take().filter(|_| self.fields.is_some());
+        let mut fields = match self
+            .fields
+            .filter(is_usable)
+            .filter(|_| next_nonce.is_none())
+        {
             Some(fields) => fields,
             None => {
                 database.put(Key::new(Table::TokenSession), &(session_count + 1))?;
@@ -121,13 +131,13 @@ impl TokenSession {
                 }
                 TokenFields {
                     index: session_count,
-                    nonce: context.rng.random(),
+                    nonce: next_nonce.unwrap_or_else(|| context.rng.random::<u32>() ^ salt),
                     counter: 0,
                 }
             }
         };
         fields.counter += 1;
-        self.0 = Some(fields);
+        self.fields = Some(fields);
         database.put(
             get_session_key(fields.index),
             &(fields.nonce, fields.counter),
@@ -136,7 +146,7 @@ impl TokenSession {
 
     /// Returns the token of the last [`Self::advance`].
     fn get_token(&self, key: &TokenKey) -> ReaderToken {
-        let fields = self.0.expect("the session has advanced");
+        let fields = self.fields.expect("the session has advanced");
         let words = [fields.index, fields.nonce, fields.counter, 0].map(u32::to_be_bytes);
         let mut block = [0; 16];
         block.copy_from_slice(words.as_flattened());
