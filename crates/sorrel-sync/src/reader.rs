@@ -375,6 +375,11 @@ impl Reader {
         markers.issue_marker(peer_id, head_seq, &mut self.tokens, context)
     }
 
+    /// The stream of a new identity repeats the sequence numbers of the previous one.
+    pub fn clear_uploaded_head(&mut self) {
+        self.uploaded_head_seq = None;
+    }
+
     pub fn get_checkpoint(&self) -> Option<Checkpoint> {
         let token = self.stored.token_epoch.map(Checkpoint::Token);
         token.or(self.heads_epoch.map(Checkpoint::Heads))

@@ -165,6 +165,30 @@ fn an_idle_clone_gets_the_blobs_that_its_original_sends_while_the_peer_sleeps() 
     }
 }
 
+#[test]
+fn an_idle_clone_gets_a_blob_whose_seq_its_original_has_used_under_an_earlier_id() {
+    let mut simulation = Simulation::from_seed(1);
+    let [original, peer] = simulation.create_group();
+    send_until_sent(&mut simulation, original, 1);
+    simulation.run_until_converged();
+    let backup = simulation.take_backup(original);
+    let first_clone = restore_copy(&mut simulation, &backup);
+    // That token makes the running process of `original` take a new ID.
+    send_until_sent(&mut simulation, first_clone, 1);
+    simulation.run_until_converged();
+    for device in [peer, first_clone] {
+        simulation.set_presence(device, Presence::Asleep);
+    }
+    let backup = simulation.take_backup(original);
+    let clone = restore_copy(&mut simulation, &backup);
+    simulation.run_for(MINUTE);
+
+    let blobs = send_until_sent(&mut simulation, original, 1);
+    simulation.run_for(2 * MINUTE);
+
+    assert_eq!(simulation.list_inbox(clone).last(), blobs.last());
+}
+
 /// Returns whether the inbox of `device` has a loss of unknown size.
 fn has_loss_of_unknown_size(simulation: &mut Simulation, device: DeviceHandle) -> bool {
     let entries = simulation.read_stored_inbox(device);

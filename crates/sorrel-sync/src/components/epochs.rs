@@ -55,6 +55,7 @@ impl Components {
         self.recovery.restores.continue_as_copy();
         self.recovery.request_entry_check();
         self.reader.clear_checkpoint();
+        self.reader.clear_uploaded_head();
         self.changes.mark_inherited_stale();
         self.links.restart_links(context);
         self.exchange.restart_counters();
