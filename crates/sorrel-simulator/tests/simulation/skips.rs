@@ -360,3 +360,33 @@ fn waits_for_an_evicted_predecessor_of_a_removed_copy_whose_number_is_reported_a
     wake_and_converge(&mut simulation);
     assert_eq!(simulation.list_inbox(laptop), blobs);
 }
+
+#[test]
+fn skips_history_of_a_group_of_one_whose_first_cells_follow_the_join() {
+    let mut simulation = Simulation::from_seed(13);
+    let [author] = simulation.create_group();
+    let history = send_until_sent(&mut simulation, author, 1);
+    let backup = simulation.take_closed_backup(author);
+    // The token of the next epoch reveals the clone.
+    simulation.inject_seal(author);
+    simulation.run_for(MINUTE);
+    let clone = simulation.restore_backup(&backup);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(clone), 1);
+    let new_device = simulation.add_dormant_device(clone);
+    // Its repair answer has the first cells of the history.
+    let holder = simulation.add_device(clone);
+    wait_until_synced(&mut simulation, holder);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    let later_blobs = send_until_sent(&mut simulation, clone, 1);
+
+    simulation.set_presence(new_device, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.list_inbox(new_device), later_blobs);
+    wake_and_converge(&mut simulation);
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [later_blobs, history].concat()
+    );
+}

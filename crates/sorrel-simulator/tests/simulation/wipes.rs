@@ -733,3 +733,23 @@ fn backup_removes_its_original_after_another_backup_has_begun_an_epoch() {
     assert_ne!(simulation.get_device_id(copies[1]), tablet_id);
     assert_eq!(simulation.list_inbox(copies[1]), blobs);
 }
+
+/// A departed device that repeated its entry would make the laptop claim the slot after it (20.127).
+#[test]
+fn sync_of_a_departed_device_does_not_fork_a_group_with_a_dormant_member() {
+    let mut simulation = Simulation::from_seed(23);
+    let [phone, laptop, tablet] = simulation.create_group();
+    simulation.set_presence(laptop, Presence::Asleep);
+    let change_id = simulation.request_departure(tablet, false).unwrap();
+    simulation.wait_for_change(tablet, change_id).unwrap();
+    let blobs = send_until_sent(&mut simulation, phone, 1);
+    simulation.set_presence(phone, Presence::Asleep);
+    simulation.wipe_relay();
+
+    simulation.request_sync(tablet);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(laptop), blobs);
+}

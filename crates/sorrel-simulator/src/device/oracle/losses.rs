@@ -220,7 +220,8 @@ impl Oracle {
     fn is_skippable(&mut self, device: DeviceHandle, blob: BlobId) -> bool {
         let (sender_id, epoch) = (
             self.blobs[blob.0].sender_id,
-            self.blobs[blob.0].upload.epoch,
+            (self.blobs[blob.0].sent)
+                .map_or(self.blobs[blob.0].upload.epoch, |sent| sent.upload_epoch),
         );
         let mut authors = self.list_installations_of(sender_id).into_iter();
         !(self.log.list_members(epoch)).contains(&self.get_device_id(device))

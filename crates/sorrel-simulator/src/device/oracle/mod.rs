@@ -99,6 +99,8 @@ pub(super) struct SentReport {
     time: Duration,
     /// It differs from the signer if a copy has signed the blob before it became a new device.
     uploader_id: DeviceId,
+    /// [`UploadStart::epoch`] at `time`. In a group of one, a blob is sent before it has any cells.
+    upload_epoch: u64,
 }
 
 struct Installation {

@@ -89,7 +89,11 @@ impl Oracle {
         let removal = self.find_own_removal(device);
         let blob = &mut self.blobs[blob_id.0];
         let time = self.now;
-        blob.sent.get_or_insert(SentReport { time, uploader_id });
+        blob.sent.get_or_insert(SentReport {
+            time,
+            uploader_id,
+            upload_epoch: blob.upload.epoch,
+        });
         let record_id = blob.record_id;
         // A lower bound for any encoding of a signed record in authenticated cells.
         let required_cells = (blob.blob_bytes + size_of::<Signature>())
