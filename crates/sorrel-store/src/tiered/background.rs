@@ -39,6 +39,8 @@ pub(super) enum Event {
     ManifestWritten {
         result: Result<usize, StoreError>,
         obsolete_runs: Vec<Arc<Run>>,
+        /// What merges had written when the manifest was built.
+        merged_bytes: u64,
     },
     Trimmed(Result<(), StoreError>),
     ReserveGrown(io::Result<()>),
@@ -188,12 +190,14 @@ impl TieredStore {
             Event::ManifestWritten {
                 result,
                 mut obsolete_runs,
+                merged_bytes,
             } => {
                 self.manifest.is_writing = false;
                 self.manifest.is_stale |= result.is_err() || !obsolete_runs.is_empty();
                 self.manifest.obsolete_runs.append(&mut obsolete_runs);
                 self.manifest.file_index = result?;
                 self.manifest.durable_count = self.manifest.started_count;
+                self.merges.committed_bytes = merged_bytes;
             }
             Event::Trimmed(result) => {
                 self.phase = Phase::Idle;

@@ -19,6 +19,7 @@ use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::marker::Generations;
 use super::memtable::{Body, Memtable};
 use super::policy::SpacePressure;
+use super::reserve_file::WriteClass;
 use super::run::Run;
 use super::run::flush::Flush;
 use super::shard::{Frozen, Shard};
@@ -207,29 +208,39 @@ impl TieredStore {
 
     /// Writes a manifest if the runs have changed, and then removes the runs that it no longer names.
     pub(super) fn commit_manifest(&mut self) {
-        if !self.manifest.is_stale || self.manifest.is_writing || self.retry_time.is_some() {
+        // It frees space, so the failure of another job does not delay it.
+        let is_retry = self.manifest.started_count > self.manifest.durable_count;
+        let is_delayed = is_retry && self.retry_time.is_some();
+        if !self.manifest.is_stale || self.manifest.is_writing || is_delayed {
             return;
         }
         let scrub_cursor = self.scrub.save_cursor(self.now);
         let manifest = build_manifest(&self.state, self.checkpoint.clone(), scrub_cursor);
         let mut obsolete_runs = std::mem::take(&mut self.manifest.obsolete_runs);
-        let nonce = self.rng.random();
+        let (nonce, merged_bytes) = (self.rng.random(), self.merges.written_bytes);
         self.manifest.is_stale = false;
         self.manifest.is_writing = true;
         self.manifest.started_count += 1;
         self.spawn_job(TaskQueue::Checkpoint, move |context| {
-            let result = manifest
-                .write_file(&*context.file_system, &context.storage_key, nonce)
-                .map_err(StoreError::from);
             // The last run of a shared file to become obsolete removes it.
             let mut file_ids: BTreeSet<_> =
                 manifest.iterate_runs().map(|run| run.file_id).collect();
             obsolete_runs.retain(|run| file_ids.insert(run.descriptor.file_id));
-            let result = result.and_then(|()| remove_files(context, &mut obsolete_runs));
+            let file_system =
+                (context.reserve_file).wrap_file_system(match obsolete_runs.is_empty() {
+                    true => WriteClass::Manifest,
+                    false => WriteClass::ReclaimingManifest,
+                });
+            (context.reserve_file).set_manifest_bytes(manifest.estimate_disk_bytes());
+            let result = manifest
+                .write_file(&*file_system, &context.storage_key, nonce)
+                .map_err(StoreError::from)
+                .and_then(|()| remove_files(context, &mut obsolete_runs));
             let file_index = manifest.checkpoint.epochs[0].file_index;
             Event::ManifestWritten {
                 result: result.map(|()| file_index),
                 obsolete_runs,
+                merged_bytes,
             }
         });
     }

@@ -74,10 +74,17 @@ impl ColdTier {
             .map(|(index, layer)| (index, &self.layers[index + 1..][..layer.header.input_count]))
     }
 
-    /// Returns the merge that the shard needs now, among the layers above all incomplete merges.
-    pub fn plan_merge(&mut self, unix_time: Duration, pressure: Pressure) -> Option<MergePlan> {
+    /// Returns the merge that the shard needs now, among the layers from `min_index` on that are above
+    /// all incomplete merges.
+    pub fn plan_merge(
+        &mut self,
+        min_index: usize,
+        unix_time: Duration,
+        pressure: Pressure,
+    ) -> Option<MergePlan> {
         let last_merge = self.iterate_merges().last();
         let first_index = last_merge.map_or(0, |(index, inputs)| index + 1 + inputs.len());
+        let first_index = first_index.max(min_index);
         let sizes: Vec<_> = self.layers[first_index..]
             .iter()
             .map(Layer::get_size)

@@ -13,6 +13,7 @@ use sorrel_wire::MailboxId;
 use super::policy::LayerSize;
 use super::run::Run;
 use super::run::filter::{FilterBlocks, FilterProbe};
+use super::run::format::RunId;
 use crate::MailboxRange;
 
 /// What the manifest records about a layer besides its runs.
@@ -82,12 +83,17 @@ impl Layer {
         &self.runs
     }
 
+    /// Returns the layer's file, if that has runs of other shards too.
+    pub fn get_shared_file_id(&self) -> Option<RunId> {
+        let descriptor = &self.runs.first()?.descriptor;
+        descriptor.shared_file_bytes.map(|_| descriptor.file_id)
+    }
+
     pub fn get_size(&self) -> LayerSize {
-        let is_shared = |run: &Arc<Run>| run.descriptor.shared_file_bytes.is_some();
         LayerSize {
             disk_bytes: self.totals.disk_bytes,
             level: self.header.level,
-            is_in_shared_file: self.runs.first().is_some_and(is_shared),
+            is_in_shared_file: self.get_shared_file_id().is_some(),
         }
     }
 

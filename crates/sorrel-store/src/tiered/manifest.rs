@@ -19,7 +19,7 @@ use super::marker::Generations;
 use super::records::RecordTotals;
 use super::run::format::RunDescriptor;
 use super::version_1;
-use crate::fs::{Access, FileSystem, is_disk_full, is_unreadable, sync_or_fail};
+use crate::fs::{Access, BLOCK_BYTES, FileSystem, is_disk_full, is_unreadable, sync_or_fail};
 use crate::{LogPosition, ShardId, StoreConfig, StoreError};
 
 const FILE_NAME: &str = "manifest";
@@ -69,6 +69,14 @@ impl ShardRecord {
 impl Manifest {
     pub fn iterate_runs(&self) -> impl Iterator<Item = &RunDescriptor> {
         self.shards.iter().flat_map(ShardRecord::iterate_runs)
+    }
+
+    /// Returns about the space that [`Self::write_file`] needs, with a block per file for its envelope.
+    pub fn estimate_disk_bytes(&self) -> u64 {
+        let size_flavor = postcard::ser_flavors::Size::default();
+        let byte_count: usize =
+            postcard::serialize_with_flavor(self, size_flavor).expect("the manifest serializes");
+        2 * (byte_count.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES) as u64
     }
 
     /// Returns whether the disk can read the file.

@@ -9,8 +9,9 @@ use rand::RngExt;
 
 use super::TieredStore;
 use super::background::Event;
-use super::cold::{ColdTier, count_disk_bytes};
-use super::layer::{Layer, MergeId, select_runs, select_slice};
+use super::cold::count_disk_bytes;
+use super::layer::{MergeId, select_runs, select_slice};
+use super::merge_budget::MergeBudget;
 use super::policy::{MAX_SLOTS_PER_MAILBOX, Pressure, SpacePressure};
 use super::run::format::RunId;
 use super::run::merge::Merge;
@@ -29,11 +30,15 @@ const DELAY_BYTES_PER_SECOND: f64 = 50e6;
 pub(super) struct Merges {
     /// The merges of which a slice is being written, in [`TaskQueue::Merge`] and [`TaskQueue::LargeMerge`].
     running_ids: [Option<MergeId>; 2],
+    /// The estimated output of each queue's last slice.
+    output_bytes: [u64; 2],
     last_id: MergeId,
     /// The shard that was planned last.
     shard_index: usize,
     /// Bytes that merges have written since the store was opened.
-    written_bytes: u64,
+    pub written_bytes: u64,
+    /// The part of `written_bytes` that a durable manifest names.
+    pub committed_bytes: u64,
 }
 
 /// A slice that a job has merged.
@@ -62,12 +67,19 @@ impl TieredStore {
         if self.retry_time.is_some() {
             return;
         }
+        // `run_timers` reports a failed measurement.
+        let Ok(budget) = &mut self.measure_merge_budget() else {
+            return;
+        };
+        if self.merges.written_bytes - self.merges.committed_bytes > budget.max_uncommitted_bytes {
+            return;
+        }
         // While the queue is busy flushes accumulate, and then take one merge.
-        if self.merges.running_ids[0].is_none() && !self.start_slice(false) {
-            self.plan_merges();
+        if self.merges.running_ids[0].is_none() && !self.start_slice(false, budget) {
+            self.plan_merges(budget);
         }
         if self.merges.running_ids[1].is_none() {
-            self.start_slice(true);
+            self.start_slice(true, budget);
         }
     }
 
@@ -107,18 +119,20 @@ impl TieredStore {
     }
 
     /// Visits the shards in turn until one has started a small merge.
-    fn plan_merges(&mut self) {
+    fn plan_merges(&mut self, budget: &mut MergeBudget) {
         let pressure = self.measure_pressure();
         for _ in 0..self.state.shards.len() {
             self.merges.shard_index = (self.merges.shard_index + 1) % self.state.shards.len();
-            if self.plan_merge(self.merges.shard_index, pressure) && self.start_slice(false) {
+            if self.plan_merge(self.merges.shard_index, pressure, budget)
+                && self.start_slice(false, budget)
+            {
                 return;
             }
         }
     }
 
     /// Returns whether the shard has a new merge.
-    fn plan_merge(&mut self, shard_index: usize, pressure: Pressure) -> bool {
+    fn plan_merge(&mut self, shard_index: usize, pressure: Pressure, budget: &MergeBudget) -> bool {
         let shard = &mut self.state.shards[shard_index];
         if shard.get_visible_layers().is_empty()
             || shard.cold.is_corrupt
@@ -126,12 +140,17 @@ impl TieredStore {
         {
             return false;
         }
-        let Some(plan) = shard.cold.plan_merge(self.now, pressure) else {
+        let cold = &mut shard.cold;
+        let mut plan = cold.plan_merge(0, self.now, pressure);
+        if plan.is_some_and(|plan| !budget.has_space_for_slice(cold, &cold.layers[plan.start..])) {
+            // Otherwise its flushes would accumulate, until the shard refuses deliveries.
+            plan = cold.plan_merge(budget.find_fallback_index(cold), self.now, pressure);
+        }
+        let Some(plan) = plan else {
             return false;
         };
-        let cold = &self.state.shards[shard_index].cold;
         let inputs = &cold.layers[plan.start..];
-        if !self.has_space_for_slice(cold, inputs) {
+        if !budget.has_space_for_slice(cold, inputs) {
             return false;
         }
         let delayed_bytes = count_disk_bytes(inputs).saturating_sub(self.options.slice_bytes);
@@ -143,13 +162,23 @@ impl TieredStore {
         true
     }
 
-    fn has_space_for_slice(&self, cold: &ColdTier, inputs: &[Layer]) -> bool {
-        let output_bytes = count_disk_bytes(inputs).min(cold.count_live_bytes());
-        output_bytes.min(self.options.slice_bytes) <= self.space.get_mergeable_bytes()
+    /// Many slices can finish between two measurements of `space`, so this one queries the disk.
+    fn measure_merge_budget(&self) -> Result<MergeBudget, StoreError> {
+        let slices = self.merges.running_ids.iter().zip(self.merges.output_bytes);
+        let mut budget = MergeBudget::new(
+            self.context.file_system.get_available_bytes()?,
+            slices.filter_map(|(id, bytes)| id.map(|_| bytes)).sum(),
+            &self.context.reserve_file,
+            self.options.slice_bytes,
+        );
+        if self.space.is_low() {
+            budget.select_reclaimable_files(&self.state.shards);
+        }
+        Ok(budget)
     }
 
     /// Returns the shard and the output layer of the merge that a queue should advance.
-    fn select_merge(&self, is_large: bool) -> Option<(usize, usize)> {
+    fn select_merge(&self, is_large: bool, budget: &MergeBudget) -> Option<(usize, usize)> {
         let is_space_short = self.space.get_pressure() != SpacePressure::None;
         let mut candidates = Vec::new();
         for (shard_index, shard) in self.state.shards.iter().enumerate() {
@@ -161,7 +190,7 @@ impl TieredStore {
                 if is_large == (input_bytes > self.options.slice_bytes / SMALL_MERGE_DIVISOR)
                     && !self.merges.running_ids.contains(&Some(output.merge_id))
                     && (is_space_short || output.start_time <= self.now)
-                    && self.has_space_for_slice(&shard.cold, inputs)
+                    && budget.has_space_for_slice(&shard.cold, inputs)
                 {
                     // A started merge occupies space, and one of the oldest layer frees it.
                     let is_started = inputs[0].header.first_id != MailboxRange::ALL.first;
@@ -174,8 +203,8 @@ impl TieredStore {
     }
 
     /// Returns whether the queue has a job now.
-    fn start_slice(&mut self, is_large: bool) -> bool {
-        let Some((shard_index, index)) = self.select_merge(is_large) else {
+    fn start_slice(&mut self, is_large: bool, budget: &mut MergeBudget) -> bool {
+        let Some((shard_index, index)) = self.select_merge(is_large, budget) else {
             return false;
         };
         let cold = &self.state.shards[shard_index].cold;
@@ -197,6 +226,9 @@ impl TieredStore {
         };
         let (merge_id, deletion_count) = (output.merge_id, cold.deletion_count);
         self.merges.running_ids[usize::from(is_large)] = Some(merge_id);
+        let output_bytes = budget.estimate_output_bytes(cold, inputs);
+        self.merges.output_bytes[usize::from(is_large)] = output_bytes;
+        budget.allocate_bytes(output_bytes);
         let queue = if is_large {
             TaskQueue::LargeMerge
         } else {

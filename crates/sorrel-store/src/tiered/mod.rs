@@ -19,6 +19,7 @@ mod log_follower;
 mod manifest;
 mod marker;
 mod memtable;
+mod merge_budget;
 mod merges;
 mod open;
 mod options;

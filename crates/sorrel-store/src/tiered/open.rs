@@ -20,7 +20,7 @@ use super::manifest::Manifest;
 use super::merges::Merges;
 use super::recovery::{load_manifest, load_state, open_log_file, replay_epoch, rewrite_last_frame};
 use super::repairs::Repairs;
-use super::reserve_file::{ReserveFile, VOLUME_DIVISOR};
+use super::reserve_file::{ReserveFile, VOLUME_DIVISOR, WriteClass};
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
 use super::salvage::salvage_store;
@@ -83,7 +83,7 @@ impl TieredStore {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let reserve_file = ReserveFile::new(file_system, options.reserve_file_bytes);
         let context = Arc::new(Context {
-            file_system: reserve_file.wrap_file_system(),
+            file_system: reserve_file.wrap_file_system(WriteClass::Manifest),
             reserve_file,
             config,
             storage_key: storage_key.clone(),
@@ -95,6 +95,7 @@ impl TieredStore {
         });
         let mut manifest = load_manifest(&context, &mut rng)?;
         context.reserve_file.open_and_grow()?;
+        (context.reserve_file).set_manifest_bytes(manifest.estimate_disk_bytes());
         let mut repairs = Repairs::default();
         repairs.fault_count += u64::from(Manifest::restore_copy(&*context.file_system)?);
         let (mut state, files, tail) = match load_contents(&context, &manifest, &options) {

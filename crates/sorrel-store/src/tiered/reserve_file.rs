@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use super::log;
+use super::run::format::RunId;
 use crate::executor::lock_mutex;
 use crate::fs::{Access, File, FileSystem, is_disk_full};
 
@@ -16,8 +17,8 @@ const FILE_NAME: &str = "reserve";
 /// The file takes at most this fraction of its volume, which is a quarter of a store's margin there.
 pub(super) const VOLUME_DIVISOR: u64 = 64;
 
-/// This fraction of the file is for the log alone, because every vote waits for its commits.
-pub(super) const LOG_SHARE_DIVISOR: u64 = 4;
+/// This fraction of the file is for the log, because every vote waits for its commits.
+const LOG_SHARE_DIVISOR: u64 = 4;
 
 /// Released in addition to the size of a write, for the file system's metadata.
 const RELEASE_OVERHEAD_BYTES: u64 = 16 << 10;
@@ -28,13 +29,28 @@ pub(super) struct ReserveFile {
     /// `None` until [`Self::open_and_grow`] has succeeded. Locked while the length changes.
     file: Mutex<Option<Arc<dyn File>>>,
     length: AtomicU64,
+    /// The space that replacing the manifest takes.
+    manifest_bytes: AtomicU64,
+}
+
+/// Determines how far a write may shrink the file. Each class may use more than the previous one.
+#[derive(Clone, Copy)]
+pub(super) enum WriteClass {
+    /// It leaves space for a manifest, without which no run frees any.
+    Run,
+    Manifest,
+    /// A manifest after which run files are removed. It may use half of the log's share, because the log
+    /// may have taken the space that runs left for it.
+    ReclaimingManifest,
+    Log,
 }
 
 /// A file system or a file whose writes may use a [`ReserveFile`].
 struct WithReserve<T: ?Sized> {
     inner: Arc<T>,
     reserve: Arc<ReserveFile>,
-    is_log: bool,
+    /// For a file system, the class of the files that are neither runs nor logs.
+    class: WriteClass,
 }
 
 impl ReserveFile {
@@ -44,15 +60,16 @@ impl ReserveFile {
             max_bytes,
             file: Mutex::default(),
             length: AtomicU64::new(0),
+            manifest_bytes: AtomicU64::new(0),
         })
     }
 
     /// Returns the file system through which the store must write.
-    pub fn wrap_file_system(self: &Arc<Self>) -> Arc<dyn FileSystem> {
+    pub fn wrap_file_system(self: &Arc<Self>, manifest_class: WriteClass) -> Arc<dyn FileSystem> {
         Arc::new(WithReserve {
             inner: self.file_system.clone(),
             reserve: self.clone(),
-            is_log: false,
+            class: manifest_class,
         })
     }
 
@@ -62,6 +79,25 @@ impl ReserveFile {
 
     pub fn get_max_length(&self) -> u64 {
         self.max_bytes
+    }
+
+    pub fn get_manifest_bytes(&self) -> u64 {
+        self.manifest_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn set_manifest_bytes(&self, byte_count: u64) {
+        self.manifest_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    /// Returns the length below which a write of `class` does not shrink the file.
+    pub fn get_min_length(&self, class: WriteClass) -> u64 {
+        let log_bytes = self.max_bytes / LOG_SHARE_DIVISOR;
+        match class {
+            WriteClass::Run => log_bytes + self.get_manifest_bytes(),
+            WriteClass::Manifest => log_bytes,
+            WriteClass::ReclaimingManifest => log_bytes / 2,
+            WriteClass::Log => 0,
+        }
     }
 
     /// Grows the file toward `max_bytes`, as far as the disk has space.
@@ -101,10 +137,10 @@ impl ReserveFile {
     }
 
     /// Frees space for a write of `byte_count` bytes. Returns false if there is none to free.
-    fn release_bytes(&self, byte_count: u64, is_log: bool) -> io::Result<bool> {
+    fn release_bytes(&self, byte_count: u64, class: WriteClass) -> io::Result<bool> {
         let file = lock_mutex(&self.file);
         let length = self.get_length();
-        let min_length = u64::from(!is_log) * self.max_bytes / LOG_SHARE_DIVISOR;
+        let min_length = self.get_min_length(class);
         let Some(file) = file.as_ref().filter(|_| length > min_length) else {
             return Ok(false);
         };
@@ -118,13 +154,13 @@ impl ReserveFile {
     fn retry_write<T>(
         &self,
         byte_count: usize,
-        is_log: bool,
+        class: WriteClass,
         write: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
         loop {
             let result = write();
             if !result.as_ref().is_err_and(is_disk_full)
-                || !self.release_bytes(byte_count as u64, is_log)?
+                || !self.release_bytes(byte_count as u64, class)?
             {
                 return result;
             }
@@ -133,11 +169,21 @@ impl ReserveFile {
 }
 
 impl WithReserve<dyn FileSystem> {
+    fn classify_file(&self, name: &str) -> WriteClass {
+        if log::FILE_NAMES.contains(&name) {
+            WriteClass::Log
+        } else if RunId::is_file_name(name) {
+            WriteClass::Run
+        } else {
+            self.class
+        }
+    }
+
     fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
         Arc::new(WithReserve {
             inner: file,
             reserve: self.reserve.clone(),
-            is_log: log::FILE_NAMES.contains(&name),
+            class: self.classify_file(name),
         })
     }
 }
@@ -148,7 +194,8 @@ impl FileSystem for WithReserve<dyn FileSystem> {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = (self.reserve).retry_write(0, self.is_log, || self.inner.create_file(name))?;
+        let class = self.classify_file(name);
+        let file = (self.reserve).retry_write(0, class, || self.inner.create_file(name))?;
         Ok(self.wrap_file(name, file))
     }
 
@@ -161,7 +208,7 @@ impl FileSystem for WithReserve<dyn FileSystem> {
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
-        (self.reserve).retry_write(0, self.is_log, || self.inner.rename_file(name, new_name))
+        (self.reserve).retry_write(0, self.class, || self.inner.rename_file(name, new_name))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -192,7 +239,7 @@ impl File for WithReserve<dyn File> {
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         let write = || self.inner.write_all_at(buffer, offset);
-        self.reserve.retry_write(buffer.len(), self.is_log, write)
+        self.reserve.retry_write(buffer.len(), self.class, write)
     }
 
     fn write_padding_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use super::context::Context;
 use super::log::Log;
 use super::policy::SpacePressure;
-use super::reserve_file::LOG_SHARE_DIVISOR;
+use super::reserve_file::WriteClass;
 use super::run::format::{BODY_BYTES, ENTRY_BYTES};
 use super::shard::Shard;
 use super::state::State;
@@ -24,7 +24,7 @@ const RESERVE_MARGIN_DIVISOR: u64 = 4;
 
 /// Sixteenths of the reserve file's size that must be left for any update or merge. Below that are the
 /// log's share, and space for the checkpoints that empty the log.
-const MIN_UPDATE_SIXTEENTHS: u64 = 5;
+pub(super) const MIN_UPDATE_SIXTEENTHS: u64 = 5;
 
 /// The same for a removal, whose tombstones must leave space for deliveries and merges.
 const MIN_REMOVAL_SIXTEENTHS: u64 = 11;
@@ -44,6 +44,8 @@ pub(super) struct DiskSpace {
     /// `free_bytes` and the length of the reserve file.
     usable_bytes: u64,
     max_reserve_bytes: u64,
+    /// The part of the reserve file that no run may use.
+    min_reserve_bytes: u64,
     /// The part of `margin_bytes` that is in the reserve file.
     allocated_margin_bytes: u64,
     /// Cells that only [`SpaceClass::Delivery`] has admitted, less the cells removed since.
@@ -121,6 +123,7 @@ impl DiskSpace {
             free_bytes,
             usable_bytes,
             max_reserve_bytes: reserve_file.get_max_length(),
+            min_reserve_bytes: reserve_file.get_min_length(WriteClass::Run),
             allocated_margin_bytes: (usable_bytes - free_bytes)
                 .min(margin_bytes / RESERVE_MARGIN_DIVISOR),
             delivery_bytes: self.delivery_bytes,
@@ -147,11 +150,11 @@ impl DiskSpace {
 
     /// Returns the bytes that a flush may write.
     pub fn get_flushable_bytes(&self) -> u64 {
-        (self.usable_bytes).saturating_sub(self.max_reserve_bytes / LOG_SHARE_DIVISOR)
+        (self.usable_bytes).saturating_sub(self.min_reserve_bytes)
     }
 
-    /// Returns the bytes that a merge may write.
-    pub fn get_mergeable_bytes(&self) -> u64 {
+    /// Returns the bytes that a delivery may write.
+    fn get_deliverable_bytes(&self) -> u64 {
         (self.usable_bytes).saturating_sub(self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS))
     }
 
@@ -202,7 +205,7 @@ impl DiskSpace {
         if byte_count > self.count_bytes_above(margin_bytes) {
             let max_delivery_bytes = self.count_reserve_bytes(MAX_DELIVERY_SIXTEENTHS);
             if class != SpaceClass::Delivery
-                || byte_count > self.get_mergeable_bytes()
+                || byte_count > self.get_deliverable_bytes()
                 || self.delivery_bytes + byte_count > max_delivery_bytes
             {
                 return false;

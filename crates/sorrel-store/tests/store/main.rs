@@ -7,6 +7,7 @@ mod corruption;
 mod crashes;
 mod fixtures;
 mod layout;
+mod merge_space;
 mod merges;
 mod node;
 mod records;

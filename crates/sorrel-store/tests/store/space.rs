@@ -105,20 +105,20 @@ fn disk_filled_by_another_program_delays_confirmation_and_loses_nothing() {
     assert_eq!(node.append_cells(0, 0..11).unwrap().inserted_mask, 1 << 10);
 }
 
-const RESERVE_FILE_BYTES: u64 = 1 << 20;
+pub const RESERVE_FILE_BYTES: u64 = 1 << 20;
 
-fn create_reserve_options() -> StoreOptions {
+pub fn create_reserve_options() -> StoreOptions {
     StoreOptions {
         reserve_file_bytes: RESERVE_FILE_BYTES,
         ..StoreOptions::default()
     }
 }
 
-fn get_reserve_length(node: &Node) -> u64 {
+pub fn get_reserve_length(node: &Node) -> u64 {
     node.disk.read_files()["reserve"].len() as u64
 }
 
-fn assert_log_commits(node: &mut Node) {
+pub fn assert_log_commits(node: &mut Node) {
     let value = node.now.as_secs().to_le_bytes();
     let position = node.store.set_metadata(b"key", Some(&value)).unwrap();
     node.run_seconds(1);

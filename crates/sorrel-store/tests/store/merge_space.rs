@@ -1,0 +1,140 @@
+//! The disk space that merges use until their inputs are removed.
+
+use std::time::Duration;
+
+use sorrel_store::executor::TaskQueue;
+use sorrel_store::{ShardId, Store, StoreOptions};
+
+use crate::common::{SHARD_COUNT, create_config, create_mailbox_id};
+use crate::node::Node;
+use crate::space::{
+    RESERVE_FILE_BYTES, assert_log_commits, create_reserve_options, get_reserve_length,
+};
+
+/// Returns the index of one mailbox per shard.
+fn list_mailbox_indexes() -> Vec<u32> {
+    let get_shard = |index: &u32| create_config().layout.get_shard(&create_mailbox_id(*index));
+    let find_index = |shard| (0..).find(|index| get_shard(index) == ShardId(shard));
+    (0..SHARD_COUNT).filter_map(find_index).collect()
+}
+
+/// Returns a node whose only run file has `cell_count` cells of each shard.
+fn create_node_with_shared_file(cell_count: u32) -> Node {
+    let mut node = Node::create(StoreOptions {
+        merge_interval: Duration::from_secs(1 << 20),
+        ..create_reserve_options()
+    });
+    for mailbox_index in list_mailbox_indexes() {
+        for index in 0..cell_count {
+            node.append_cells(mailbox_index, index..index + 1).unwrap();
+        }
+    }
+    node.store.write_checkpoint().unwrap();
+    assert_eq!(node.list_run_names().len(), 1);
+    node
+}
+
+/// Returns a node without a shared file, each of whose shards needs a merge once space is low.
+fn create_node_with_garbage(cell_count: u32) -> Node {
+    let mut node = create_node_with_shared_file(cell_count);
+    node = Node::open(node.disk.clone(), create_reserve_options(), 1).unwrap();
+    node.run_seconds(StoreOptions::default().merge_interval.as_secs() + 2);
+    for mailbox_index in list_mailbox_indexes() {
+        node.remove_cells(mailbox_index, 0..cell_count / 20)
+            .unwrap();
+        node.store.write_checkpoint().unwrap();
+    }
+    assert_eq!(node.list_run_names().len(), 2 * usize::from(SHARD_COUNT));
+    node
+}
+
+fn set_free_bytes(node: &Node, free_bytes: u64) {
+    (node.disk).set_capacity(Some(node.disk.get_used_bytes() + free_bytes));
+}
+
+/// Runs all merges that start before the next maintenance, and so before their manifest.
+fn run_merge_tasks(node: &mut Node) {
+    while node.executor.run_task(TaskQueue::Merge) {
+        node.store.poll_durable_position().unwrap();
+    }
+}
+
+/// Commits log frames of about `byte_count` bytes, without maintenance.
+fn write_log_bytes(node: &mut Node, byte_count: u64) {
+    let value = vec![0; byte_count as usize];
+    node.store.set_metadata(b"key", Some(&value)).unwrap();
+    let position = node.store.set_metadata(b"key", None).unwrap();
+    node.store.request_sync();
+    while node.executor.run_task(TaskQueue::Log) {}
+    assert_eq!(node.store.poll_durable_position().unwrap(), position);
+}
+
+fn assert_garbage_is_freed(node: &mut Node) {
+    node.run_seconds(10);
+    assert_eq!(get_reserve_length(node), RESERVE_FILE_BYTES);
+    assert_eq!(node.list_run_names().len(), usize::from(SHARD_COUNT));
+    assert_log_commits(node);
+}
+
+#[test]
+fn merges_wait_for_a_manifest_before_they_fill_the_disk() {
+    let mut node = create_node_with_garbage(400);
+    set_free_bytes(&node, 800 << 10);
+    node.store.run_maintenance(node.now).unwrap();
+    run_merge_tasks(&mut node);
+    assert_eq!(get_reserve_length(&node), RESERVE_FILE_BYTES);
+    assert_garbage_is_freed(&mut node);
+}
+
+#[test]
+fn merges_leave_space_for_their_manifest_on_a_filled_disk() {
+    for cell_count in (150..650).step_by(25) {
+        let mut node = create_node_with_garbage(cell_count);
+        set_free_bytes(&node, 0);
+        node.store.run_maintenance(node.now).unwrap();
+        run_merge_tasks(&mut node);
+        write_log_bytes(&mut node, RESERVE_FILE_BYTES / 16);
+        assert_garbage_is_freed(&mut node);
+    }
+}
+
+#[test]
+fn manifest_frees_merged_runs_after_the_log_has_taken_its_space() {
+    let mut node = create_node_with_garbage(600);
+    set_free_bytes(&node, 0);
+    node.store.run_maintenance(node.now).unwrap();
+    run_merge_tasks(&mut node);
+    let byte_count = get_reserve_length(&node) - RESERVE_FILE_BYTES / 4;
+    write_log_bytes(&mut node, byte_count + (16 << 10));
+    assert_garbage_is_freed(&mut node);
+}
+
+#[test]
+fn shared_file_is_not_copied_into_the_reserve_until_all_its_runs_fit() {
+    let mut node = create_node_with_shared_file(300);
+    set_free_bytes(&node, 0);
+    node.run_seconds(10);
+    assert_eq!(get_reserve_length(&node), RESERVE_FILE_BYTES);
+
+    let initial_bytes = node.disk.get_used_bytes();
+    for mailbox_index in &list_mailbox_indexes()[1..] {
+        node.remove_cells(*mailbox_index, 0..300).unwrap();
+        node.run_seconds(5);
+    }
+    assert_eq!(get_reserve_length(&node), RESERVE_FILE_BYTES);
+    assert!(node.disk.get_used_bytes() < initial_bytes - (850 << 10));
+}
+
+#[test]
+fn new_layers_are_merged_while_the_oldest_layer_does_not_fit() {
+    for create_node in [create_node_with_shared_file, create_node_with_garbage] {
+        let mut node = create_node(1000);
+        set_free_bytes(&node, 0);
+        for index in 100..200 {
+            (node.remove_cells(list_mailbox_indexes()[0], index..index + 1)).unwrap();
+            node.run_seconds(1);
+        }
+        let layer_count = node.store.get_usage().merges.max_layer_count;
+        assert!(layer_count <= 3, "layer_count={layer_count}");
+    }
+}
