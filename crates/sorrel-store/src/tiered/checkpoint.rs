@@ -23,7 +23,6 @@ use super::reserve_file::WriteClass;
 use super::run::Run;
 use super::run::flush::Flush;
 use super::shard::{Frozen, Shard};
-use super::space::count_live_bytes;
 use super::state::State;
 use super::summaries::list_changed_rows;
 use crate::executor::{TaskQueue, lock_mutex};
@@ -141,8 +140,7 @@ impl TieredStore {
 
     fn has_space_for_flush(&self) -> bool {
         let frozen_shards = self.state.shards.iter().flat_map(|shard| &shard.frozen);
-        let counts = frozen_shards.map(|frozen| frozen.memtable.count_bodies() as u64);
-        count_live_bytes(counts.sum(), [0; 2]) <= self.space.get_flushable_bytes()
+        estimate_flush_bytes(frozen_shards) <= self.space.get_flushable_bytes()
     }
 
     fn spawn_flush(&mut self) {
@@ -308,6 +306,10 @@ pub(super) fn build_manifest(
     }
 }
 
+fn estimate_flush_bytes<'a>(frozen_shards: impl Iterator<Item = &'a Frozen>) -> u64 {
+    (frozen_shards.map(|frozen| frozen.memtable.estimate_run_bytes())).sum()
+}
+
 /// Writes one run per shard that has changes. On failure it leaves no file.
 pub(super) fn flush_shards(
     context: &Context,
@@ -316,12 +318,14 @@ pub(super) fn flush_shards(
     mut flush: Flush<'_>,
 ) -> Result<Vec<Run>, StoreError> {
     let _flush_guard = lock_mutex(&context.flush_lock);
+    let file_system =
+        (context.reserve_file).start_flush(estimate_flush_bytes(frozen_shards.iter()));
     for (shard, frozen) in context.config.layout.list_shards().zip(frozen_shards) {
         let changed_rows = list_changed_rows(&frozen.memtable, MailboxRange::ALL);
         let summaries = frozen.previous_summaries.apply_rows(changed_rows);
         // The send fails only if the store is gone.
         event_sender.send(Event::Summarized(shard, summaries)).ok();
-        flush.add_memtable(shard, &frozen.memtable, frozen.generations)?;
+        flush.add_memtable(&file_system, shard, &frozen.memtable, frozen.generations)?;
     }
     flush.finish_flush()
 }

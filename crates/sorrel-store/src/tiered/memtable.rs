@@ -11,6 +11,7 @@ use super::flat_table::FlatTable;
 use super::key_hasher::KeyHasher;
 use super::marker::Marker;
 use super::records::count_record_bytes;
+use super::run::format::{BODY_BYTES, ENTRY_BYTES};
 use crate::{CellKey, Record, Summary};
 
 pub(super) type Body = Box<[u8; CELL_BYTES]>;
@@ -87,8 +88,10 @@ pub(super) fn to_cell_id(sort_key: u128) -> CellId {
 }
 
 impl Memtable {
-    pub fn count_bodies(&self) -> usize {
-        self.body_count
+    /// Returns about the size of its run, without the directory.
+    pub fn estimate_run_bytes(&self) -> u64 {
+        let index_bytes = self.entries.get_entry_count() * ENTRY_BYTES;
+        (self.body_count * BODY_BYTES + index_bytes + self.record_bytes) as u64
     }
 
     pub fn is_empty(&self) -> bool {

@@ -31,11 +31,16 @@ pub(super) struct ReserveFile {
     length: AtomicU64,
     /// The space that replacing the manifest takes.
     manifest_bytes: AtomicU64,
+    /// What the running flush has yet to write.
+    flush_bytes: AtomicU64,
 }
 
 /// Determines how far a write may shrink the file. Each class may use more than the previous one.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum WriteClass {
+    /// A run of a flush. It releases nothing unless the rest of the flush fits, because another program
+    /// can take the blocks of a failed one.
+    Flush,
     /// It leaves space for a manifest, without which no run frees any.
     Run,
     Manifest,
@@ -49,7 +54,7 @@ pub(super) enum WriteClass {
 struct WithReserve<T: ?Sized> {
     inner: Arc<T>,
     reserve: Arc<ReserveFile>,
-    /// For a file system, the class of the files that are neither runs nor logs.
+    /// For a file system, the default of [`Self::classify_file`].
     class: WriteClass,
 }
 
@@ -61,15 +66,16 @@ impl ReserveFile {
             file: Mutex::default(),
             length: AtomicU64::new(0),
             manifest_bytes: AtomicU64::new(0),
+            flush_bytes: AtomicU64::new(0),
         })
     }
 
     /// Returns the file system through which the store must write.
-    pub fn wrap_file_system(self: &Arc<Self>, manifest_class: WriteClass) -> Arc<dyn FileSystem> {
+    pub fn wrap_file_system(self: &Arc<Self>, class: WriteClass) -> Arc<dyn FileSystem> {
         Arc::new(WithReserve {
             inner: self.file_system.clone(),
             reserve: self.clone(),
-            class: manifest_class,
+            class,
         })
     }
 
@@ -89,11 +95,17 @@ impl ReserveFile {
         self.manifest_bytes.store(byte_count, Ordering::Relaxed);
     }
 
+    /// Returns the file system for the runs of a flush of about `byte_count` bytes.
+    pub fn start_flush(self: &Arc<Self>, byte_count: u64) -> Arc<dyn FileSystem> {
+        self.flush_bytes.store(byte_count, Ordering::Relaxed);
+        self.wrap_file_system(WriteClass::Flush)
+    }
+
     /// Returns the length below which a write of `class` does not shrink the file.
     pub fn get_min_length(&self, class: WriteClass) -> u64 {
         let log_bytes = self.max_bytes / LOG_SHARE_DIVISOR;
         match class {
-            WriteClass::Run => log_bytes + self.get_manifest_bytes(),
+            WriteClass::Flush | WriteClass::Run => log_bytes + self.get_manifest_bytes(),
             WriteClass::Manifest => log_bytes,
             WriteClass::ReclaimingManifest => log_bytes / 2,
             WriteClass::Log => 0,
@@ -141,7 +153,14 @@ impl ReserveFile {
         let file = lock_mutex(&self.file);
         let length = self.get_length();
         let min_length = self.get_min_length(class);
-        let Some(file) = file.as_ref().filter(|_| length > min_length) else {
+        let remaining_bytes = match class {
+            WriteClass::Flush => self.flush_bytes.load(Ordering::Relaxed),
+            _ => 0,
+        };
+        let Some(file) = file
+            .as_ref()
+            .filter(|_| length > min_length + remaining_bytes)
+        else {
             return Ok(false);
         };
         let new_length = min_length.max(length.saturating_sub(byte_count + RELEASE_OVERHEAD_BYTES));
@@ -157,6 +176,12 @@ impl ReserveFile {
         class: WriteClass,
         write: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
+        if class == WriteClass::Flush {
+            // One thread writes a flush.
+            let flush_bytes = self.flush_bytes.load(Ordering::Relaxed);
+            let remaining_bytes = flush_bytes.saturating_sub(byte_count as u64);
+            self.flush_bytes.store(remaining_bytes, Ordering::Relaxed);
+        }
         loop {
             let result = write();
             if !result.as_ref().is_err_and(is_disk_full)
@@ -172,7 +197,7 @@ impl WithReserve<dyn FileSystem> {
     fn classify_file(&self, name: &str) -> WriteClass {
         if log::FILE_NAMES.contains(&name) {
             WriteClass::Log
-        } else if RunId::is_file_name(name) {
+        } else if RunId::is_file_name(name) && self.class != WriteClass::Flush {
             WriteClass::Run
         } else {
             self.class

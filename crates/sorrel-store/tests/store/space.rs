@@ -288,9 +288,7 @@ fn assert_flush_keeps_reserve(node: &mut Node) {
     );
 }
 
-/// Known issue 20.232.
 #[test]
-#[should_panic(expected = "reserve file shrank")]
 fn flush_that_starts_before_the_disk_fills_does_not_release_the_reserve_file() {
     let mut node = create_node_with_unflushed_cells();
     (0..15).for_each(|_| node.run_second_without(TaskQueue::Checkpoint));

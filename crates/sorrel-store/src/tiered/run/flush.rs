@@ -13,6 +13,7 @@ use super::Run;
 use super::format::RunId;
 use super::output::Output;
 use super::writer::RunWriter;
+use crate::fs::FileSystem;
 use crate::tiered::context::Context;
 use crate::tiered::marker::Generations;
 use crate::tiered::memtable::{Memtable, prefetch_body, to_sort_key};
@@ -50,6 +51,7 @@ impl<'a> Flush<'a> {
     /// Writes the surviving cells, the markers and the records of `memtable`, if there are any.
     pub fn add_memtable(
         &mut self,
+        file_system: &Arc<dyn FileSystem>,
         shard: ShardId,
         memtable: &Memtable,
         generations: Generations,
@@ -60,7 +62,12 @@ impl<'a> Flush<'a> {
         let is_shared = self.can_share_file && memtable.get_footprint_bytes() <= MAX_SHARED_BYTES;
         let output = match self.shared_output.take_if(|_| is_shared) {
             Some(output) => output,
-            None => Output::create(self.context, RunId(self.rng.random()), SYNC_BYTES)?,
+            None => Output::create_in(
+                file_system,
+                self.context,
+                RunId(self.rng.random()),
+                SYNC_BYTES,
+            )?,
         };
         let id = RunId(self.rng.random());
         let entry_count = Some(memtable.entries.get_entry_count() as u32);

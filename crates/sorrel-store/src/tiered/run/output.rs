@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use super::format::{BODY_BYTES, MIN_DIRECT_BYTES, RunId, count_index_bytes};
 use crate::StoreError;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, sync_or_fail};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, sync_or_fail};
 use crate::tiered::context::Context;
 
 /// Bytes per write. With one more body they fit half a MiB, and so the L2 cache.
@@ -17,6 +17,7 @@ pub const WRITE_BYTES: usize = (512 << 10) - BLOCK_BYTES;
 /// Holds one run after another. Dropping it without [`Self::keep_file`] removes the file.
 pub struct Output {
     pub context: Arc<Context>,
+    file_system: Arc<dyn FileSystem>,
     pub file_id: RunId,
     pub file: Arc<dyn File>,
     /// Opened for the first run whose bodies may fill a direct write.
@@ -39,10 +40,20 @@ impl Output {
         file_id: RunId,
         max_unsynced_bytes: u64,
     ) -> Result<Self, StoreError> {
+        Self::create_in(&context.file_system, context, file_id, max_unsynced_bytes)
+    }
+
+    pub fn create_in(
+        file_system: &Arc<dyn FileSystem>,
+        context: &Arc<Context>,
+        file_id: RunId,
+        max_unsynced_bytes: u64,
+    ) -> Result<Self, StoreError> {
         Ok(Self {
+            file_system: file_system.clone(),
             context: context.clone(),
             file_id,
-            file: context.file_system.create_file(&file_id.to_file_name())?,
+            file: file_system.create_file(&file_id.to_file_name())?,
             direct_file: None,
             is_complete: false,
             index_offset: 0,
@@ -66,7 +77,7 @@ impl Output {
             self.body_offset = self.body_offset.next_multiple_of(BLOCK_BYTES as u64);
             if self.direct_file.is_none() {
                 let name = self.file_id.to_file_name();
-                self.direct_file = Some(self.context.file_system.open_file(&name, Access::Direct)?);
+                self.direct_file = Some(self.file_system.open_file(&name, Access::Direct)?);
             }
         }
         // Growing the buffer later would discard its contents.
