@@ -26,7 +26,7 @@ use super::shard::{Frozen, Shard};
 use super::state::State;
 use super::summaries::list_changed_rows;
 use crate::executor::{TaskQueue, lock_mutex};
-use crate::{LogPosition, MailboxRange, StoreError};
+use crate::{LogPosition, MailboxRange, ShardId, StoreError};
 
 /// The checkpoint interval is divided by this while a checkpoint would free needed space.
 const URGENT_INTERVAL_DIVISOR: u32 = 20;
@@ -276,23 +276,27 @@ pub(super) struct ManifestStatus {
     pub obsolete_runs: Vec<Arc<Run>>,
 }
 
+pub(super) fn describe_shard(id: ShardId, shard: &Shard) -> ShardRecord {
+    let describe_layer = |layer: &Layer| {
+        let descriptors = layer.get_runs().iter().map(|run| run.descriptor);
+        (layer.header, descriptors.collect())
+    };
+    ShardRecord {
+        shard: id,
+        generations: shard.cold.generations,
+        record_totals: shard.cold.record_totals.clone(),
+        layers: shard.cold.layers.iter().map(describe_layer).collect(),
+    }
+}
+
 /// Describes the layers of `state`, which are at `checkpoint`.
 pub(super) fn build_manifest(
     state: &State,
     checkpoint: Checkpoint,
     scrub_cursor: u128,
 ) -> Manifest {
-    let describe_layer = |layer: &Layer| {
-        let descriptors = layer.get_runs().iter().map(|run| run.descriptor);
-        (layer.header, descriptors.collect())
-    };
     let shards = state.config.layout.list_shards().zip(&state.shards);
-    let records = shards.map(|(id, shard)| ShardRecord {
-        shard: id,
-        generations: shard.cold.generations,
-        record_totals: shard.cold.record_totals.clone(),
-        layers: shard.cold.layers.iter().map(describe_layer).collect(),
-    });
+    let records = shards.map(|(id, shard)| describe_shard(id, shard));
     Manifest {
         is_outdated: false,
         config: state.config,

@@ -23,7 +23,7 @@ use super::repairs::Repairs;
 use super::reserve_file::{ReserveFile, VOLUME_DIVISOR, WriteClass};
 use super::run::filter::FilterBudget;
 use super::run::page_cache::PageCache;
-use super::salvage::salvage_store;
+use super::salvage::{PROGRESS_KEY, salvage_store};
 use super::scrub::Scrub;
 use super::space::DiskSpace;
 use super::state::State;
@@ -101,7 +101,7 @@ impl TieredStore {
         let (mut state, files, tail) = match load_contents(&context, &manifest, &options) {
             Err(StoreError::Corrupt { .. }) if !options.is_only_replica => {
                 repairs.fault_count += 1;
-                manifest = salvage_store(&context, &manifest, &options, &mut rng)?;
+                manifest = salvage_store(&context, &mut manifest, &options, &mut rng)?;
                 load_contents(&context, &manifest, &options)?
             }
             result => result?,
@@ -210,6 +210,10 @@ fn load_contents(
     manifest: &Manifest,
     options: &StoreOptions,
 ) -> Result<(State, LogFiles, LogTail), StoreError> {
+    if manifest.checkpoint.metadata.contains_key(PROGRESS_KEY) {
+        let detail = "the repair of a damaged or missing file is incomplete".into();
+        return Err(StoreError::Corrupt { detail });
+    }
     let mut state = load_state(context, manifest, options)?;
     let open_file = |file_index| open_log_file(&*context.file_system, file_index, Access::Direct);
     let files = [open_file(0)?, open_file(1)?];

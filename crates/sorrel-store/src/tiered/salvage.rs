@@ -2,7 +2,8 @@
 //! a file is missing. It keeps every cell, record and frame that is intact.
 //!
 //! One manifest commits the result together with its [`LostData`]. Until then no file of the old one is
-//! changed, so after a crash the next start repeats it.
+//! changed, so after a crash the next start repeats it. If the disk has no space for that, intermediate
+//! manifests with [`PROGRESS_KEY`] replace the shards that are rewritten so far.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -12,12 +13,12 @@ use std::sync::mpsc::channel;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::checkpoint::{build_manifest, flush_shards};
+use super::checkpoint::{build_manifest, describe_shard, flush_shards};
 use super::context::Context;
 use super::log::frame::FrameReader;
 use super::log::record::{Control, Record, decode_record};
 use super::log::{self, LogEpoch};
-use super::manifest::{Checkpoint, Manifest};
+use super::manifest::{Checkpoint, Manifest, ShardRecord};
 use super::records::{RecordChange, find_in_memtables, read_from_layers};
 use super::recovery::{load_shard, open_log_file, remove_unlisted_runs};
 use super::run::Run;
@@ -26,11 +27,15 @@ use super::run::page_cache::PageCache;
 use super::run::rebuild::Rebuild;
 use super::state::State;
 use super::view::MailboxView;
-use crate::fs::{Access, BLOCK_BYTES};
+use crate::fs::{Access, BLOCK_BYTES, is_disk_full};
 use crate::lost_data::METADATA_KEY;
 use crate::{
     EntryState, LogPosition, LostData, LostRange, ReadMode, ShardId, StoreError, StoreOptions,
 };
+
+/// Metadata of an incomplete salvage: the [`LostData`] of the shards that it has rewritten. Their runs do
+/// not match the effects that the log records, so only a salvage may open such a manifest.
+pub(super) const PROGRESS_KEY: &[u8] = b"store/salvage";
 
 struct Salvage<'a> {
     context: &'a Arc<Context>,
@@ -38,31 +43,67 @@ struct Salvage<'a> {
     page_cache: PageCache,
     position: LogPosition,
     lost_data: LostData,
+    /// The shards that this attempt has rewritten, as they were before the replay.
+    rewritten_records: Vec<ShardRecord>,
 }
 
 /// Replaces `manifest` on the disk with one that opens, and returns that.
 pub(super) fn salvage_store(
     context: &Arc<Context>,
-    manifest: &Manifest,
+    manifest: &mut Manifest,
     options: &StoreOptions,
     rng: &mut ChaCha20Rng,
 ) -> Result<Manifest, StoreError> {
-    let mut damaged_shards = BTreeSet::new();
+    run_attempts(context, manifest, options, rng).map_err(|error| match error {
+        StoreError::Io(error) if is_disk_full(&error) => {
+            let message = format!(
+                "a run or log file is damaged or missing, and the repair needs free space for one shard and \
+                 the log's cells: {error}; free space or enlarge the volume, and start again"
+            );
+            io::Error::new(error.kind(), message).into()
+        }
+        error => error,
+    })
+}
+
+fn run_attempts(
+    context: &Arc<Context>,
+    manifest: &mut Manifest,
+    options: &StoreOptions,
+    rng: &mut ChaCha20Rng,
+) -> Result<Manifest, StoreError> {
+    let (mut damaged_shards, mut committed_shards) = (BTreeSet::new(), BTreeSet::new());
     loop {
         // The output of an earlier attempt would use up the space for this one.
         remove_unlisted_runs(context, manifest)?;
+        context.reserve_file.open_and_grow()?;
+        let mut metadata = manifest.checkpoint.metadata.clone();
         let mut salvage = Salvage {
             context,
             state: State::new(context, options),
             page_cache: PageCache::new(),
             position: manifest.checkpoint.position,
-            lost_data: LostData::default(),
+            lost_data: LostData::decode(metadata.remove(PROGRESS_KEY).as_deref())?,
+            rewritten_records: Vec::new(),
         };
-        salvage.state.metadata = manifest.checkpoint.metadata.clone();
-        let result = (salvage.load_shards(manifest, &damaged_shards, options, rng))
-            .and_then(|()| salvage.replay_log(manifest));
+        salvage.state.metadata = metadata;
+        let pending_shards = &damaged_shards - &committed_shards;
+        let result = (salvage.load_shards(manifest, &pending_shards, options, rng))
+            .and_then(|()| salvage.replay_log(manifest))
+            .and_then(|()| salvage.flush_state(manifest.scrub_cursor, rng));
+        let rewritten_shards: BTreeSet<_> = salvage
+            .rewritten_records
+            .iter()
+            .map(|record| record.shard)
+            .collect();
         match result {
-            Ok(()) => return salvage.commit_state(manifest.scrub_cursor, rng),
+            Ok(new_manifest) => return salvage.commit_state(new_manifest, rng),
+            Err(StoreError::Io(error))
+                if is_disk_full(&error) && !rewritten_shards.is_subset(&committed_shards) =>
+            {
+                salvage.commit_progress(manifest, rng)?;
+                committed_shards.extend(rewritten_shards);
+            }
             // The replay has met a damaged page.
             Err(StoreError::CorruptShard { shard }) if damaged_shards.insert(shard) => {}
             Err(error @ StoreError::UnreadableShard { .. }) => {
@@ -107,6 +148,8 @@ impl Salvage<'_> {
                 .extend_from_slice(&rebuilt.lost_ranges);
             // Opening the new manifest removes the old runs.
             shard.install_rebuild(self.context.config.layout, rebuilt, &mut Vec::new());
+            self.rewritten_records
+                .push(describe_shard(record.shard, shard));
         }
         Ok(())
     }
@@ -202,17 +245,32 @@ impl Salvage<'_> {
         Ok(())
     }
 
-    /// Writes a checkpoint with new epochs, whose keys open none of the old frames.
-    fn commit_state(
-        mut self,
+    /// Replaces the rewritten shards in `manifest`, so that their old runs can be removed. It keeps the
+    /// position and the epochs, so the next attempt replays the whole log again.
+    fn commit_progress(self, manifest: &mut Manifest, rng: &mut ChaCha20Rng) -> io::Result<()> {
+        let mut new_records = self.rewritten_records.into_iter().peekable();
+        for record in &mut manifest.shards {
+            if let Some(new_record) = new_records.next_if(|new| new.shard == record.shard) {
+                *record = new_record;
+            }
+        }
+        (manifest.checkpoint.metadata).insert(PROGRESS_KEY.to_vec(), self.lost_data.encode());
+        let context = self.context;
+        manifest.write_file(&*context.file_system, &context.storage_key, rng.random())
+    }
+
+    /// Writes the runs of a checkpoint with new epochs, whose keys open none of the old frames.
+    fn flush_state(
+        &mut self,
         scrub_cursor: u128,
         rng: &mut ChaCha20Rng,
     ) -> Result<Manifest, StoreError> {
         let (context, state) = (self.context, &mut self.state);
         let earlier = LostData::decode(state.metadata.get(METADATA_KEY).map(Vec::as_slice))?;
-        self.lost_data.has_log_gap |= earlier.has_log_gap;
-        self.lost_data.ranges.extend(earlier.ranges);
-        (state.metadata).insert(METADATA_KEY.to_vec(), self.lost_data.encode());
+        let mut lost_data = self.lost_data.clone();
+        lost_data.has_log_gap |= earlier.has_log_gap;
+        lost_data.ranges.extend(earlier.ranges);
+        (state.metadata).insert(METADATA_KEY.to_vec(), lost_data.encode());
 
         state.freeze_memtables();
         let frozen_shards = state.shards.iter().filter_map(|shard| shard.frozen.clone());
@@ -227,7 +285,15 @@ impl Salvage<'_> {
             metadata: state.metadata.clone(),
             epochs: [0, 1].map(|file_index| LogEpoch::generate(file_index, rng)),
         };
-        let manifest = build_manifest(state, checkpoint, scrub_cursor);
+        Ok(build_manifest(state, checkpoint, scrub_cursor))
+    }
+
+    fn commit_state(
+        self,
+        manifest: Manifest,
+        rng: &mut ChaCha20Rng,
+    ) -> Result<Manifest, StoreError> {
+        let context = self.context;
         manifest.write_file(&*context.file_system, &context.storage_key, rng.random())?;
         // A missing log is created only now, or a crash would hide that it was missing.
         for name in log::FILE_NAMES {

@@ -7,7 +7,8 @@ use sorrel_store::fs::{Access, BLOCK_BYTES, FileSystem};
 use sorrel_store::{
     EntryState, LostData, MailboxRange, ShardId, Store, StoreError, StoreOptions, Summary, Update,
 };
-use sorrel_store_fakes::MemoryStore;
+use sorrel_store_fakes::{MemoryStore, SimulatedFileSystem};
+use sorrel_wire::Cell;
 
 use crate::common::{
     assert_same_contents, create_cell, create_config, create_mailbox_id, create_record,
@@ -479,6 +480,88 @@ fn start_with_a_damaged_directory_needs_space_for_one_copy_and_leaks_none() {
         if is_complete {
             return;
         }
+    }
+}
+
+/// Returns a disk without the file of the last checkpoint, which had a run of every shard. Its log
+/// removes cells of that file, and appends `log_cell_count` cells to each of 32 mailboxes.
+fn create_disk_without_shared_file(log_cell_count: u32) -> SimulatedFileSystem {
+    let mut node = Node::create(StoreOptions::default());
+    for index in 0..32 {
+        node.append_cells(index, 0..32).unwrap();
+    }
+    node.run_seconds(2 * StoreOptions::default().merge_interval.as_secs());
+    let previous_names = node.list_run_names();
+    for index in 0..32 {
+        node.append_cells(index, 32..34).unwrap();
+    }
+    node.store.write_checkpoint().unwrap();
+    for index in 0..32 {
+        node.remove_cells(index, 31..33).unwrap();
+        node.append_cells(index, 34..34 + log_cell_count).unwrap();
+    }
+    sync_log(&mut node);
+    let mut names = node.list_run_names();
+    names.retain(|name| !previous_names.contains(name));
+    assert_eq!(names.len(), 1);
+    node.disk.remove_file(&names[0]).unwrap();
+    node.disk.sync_directory().unwrap();
+    node.disk
+}
+
+/// Returns the readable cells, the summary and the lost data after a start on `disk`.
+fn read_salvaged_contents(disk: SimulatedFileSystem) -> (Vec<Vec<Cell>>, Summary, LostData) {
+    let mut store = Node::open(disk, StoreOptions::default(), 2).unwrap().store;
+    let cell_ids: Vec<_> = (0..64).map(|index| create_cell(index).id).collect();
+    let pages = (0..32).map(|index| store.read_cells(&create_mailbox_id(index), &cell_ids));
+    (
+        pages.map(|page| page.unwrap().cells).collect(),
+        store.summarize_range(MailboxRange::ALL),
+        LostData::load(&store).unwrap(),
+    )
+}
+
+#[test]
+fn start_without_a_shared_file_needs_space_for_one_shard_and_survives_power_loss() {
+    let damaged_disk = create_disk_without_shared_file(2);
+    let expected = read_salvaged_contents(damaged_disk.recover_after_power_loss(0));
+    assert_eq!(expected.1.cell_count, 32 * 33);
+    assert_eq!(expected.2.ranges.len(), 4);
+    for operation_count in 0.. {
+        let disk = damaged_disk.recover_after_power_loss(0);
+        disk.set_capacity(Some(disk.get_used_bytes() / 2 * 3));
+        disk.fail_after_operations(Some(operation_count));
+        let is_complete = Node::open(disk.clone(), StoreOptions::default(), 1).is_ok();
+        for seed in 0..4 {
+            let actual =
+                read_salvaged_contents(disk.recover_after_power_loss(4 * operation_count + seed));
+            assert!(actual == expected, "operation_count={operation_count}");
+        }
+        if is_complete {
+            disk.fail_after_operations(None);
+            let node = Node::open(disk, StoreOptions::default(), 3).unwrap();
+            return assert_eq!(node.store.get_usage().fault_count, 0);
+        }
+    }
+}
+
+#[test]
+fn salvage_without_space_names_the_damage_and_resumes_on_a_larger_disk() {
+    let damaged_disk = create_disk_without_shared_file(30);
+    let expected = read_salvaged_contents(damaged_disk.recover_after_power_loss(0));
+    // The second has space for each shard, but not for the log's cells.
+    for free_bytes in [64 << 10, 640 << 10] {
+        let disk = damaged_disk.recover_after_power_loss(0);
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+        let result = Node::open(disk.clone(), StoreOptions::default(), 1);
+        let message = result.err().unwrap().to_string();
+        assert!(message.contains("damaged or missing"), "{message}");
+
+        disk.set_capacity(None);
+        assert!(
+            read_salvaged_contents(disk) == expected,
+            "free_bytes={free_bytes}"
+        );
     }
 }
 
