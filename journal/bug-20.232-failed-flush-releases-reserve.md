@@ -1,4 +1,4 @@
-# 20.232 A flush that cannot fit releases the reserve file to another program
+# 20.232 The store releases its reserve file to a program that keeps writing
 
 Open.
 
@@ -12,8 +12,12 @@ Delivery continued, but no node removed a cell.
 **Attempt.** The first flush is checked too (`admit_flush` in `tiered/checkpoint.rs`). If a new measurement confirms that it cannot fit, it counts as failed without a write.
 So a node that runs as root no longer starts such a flush in the blocks that ext4 keeps for root. The test on real processes then failed in 3 of 10 runs, instead of 4 of 4.
 
-**Remainder.** A flush still releases the reserve if the disk fills between the last measurement and the flush's end, or if only its markers, records and directories do not fit.
-Low space starts a checkpoint, which makes the first case likelier. A running flush would have to stop once its remaining bytes exceed the reserve.
+**Second attempt.** A running flush releases nothing unless its remaining bytes fit (`WriteClass::Flush` in `tiered/reserve_file.rs`), and its size includes markers and records. The case above then held in 14 of 14 runs.
+With 2 MiB of cells it failed in 4 of 4: that flush fits, and the other program took the trimmed log before the reserve could grow. Now the log is truncated in small steps while the reserve is incomplete
+(`truncate_file`), at up to 64 more syncs. That case then failed in 1 of 6 runs.
 
-**Test.** In `sorrel-store`, `flush_that_exceeds_the_reserve_file_does_not_release_it` passes, and `flush_that_starts_before_the_disk_fills_does_not_release_the_reserve_file` is a strict expected failure.
+**Remainder.** Blocks are free for a moment whenever they move between the reserve and another file: before each write that uses the reserve, and after the removal of merged runs. A program that writes then takes them.
+Below 11/16 of the reserve, removals stop, and below 5/16 all updates. Closing that gap needs runs and logs that reuse allocated files, which is another layout.
+
+**Test.** In `sorrel-store`, `space::flush_that_*` and `trimmed_log_restores_the_reserve_file_despite_a_concurrent_write` pass, and `merged_runs_restore_the_reserve_file_despite_a_concurrent_write` is a strict expected failure.
 `test_removals_continue_if_disks_fill_before_a_checkpoint` in `regressions/tests/test_full_disks.py` is an intermittent one.

@@ -24,6 +24,8 @@ struct Disk {
     capacity_bytes: Option<u64>,
     /// Operations that still succeed before every one fails.
     remaining_operation_count: Option<u64>,
+    /// Operations until another program takes the free space.
+    fill_operation_count: Option<u64>,
     should_fail_sync: bool,
     are_reads_failing: bool,
     blocking_read_count: u64,
@@ -102,6 +104,17 @@ impl SimulatedFileSystem {
     /// Sets the disk size, which may be below the current use. `None` is unlimited.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         lock_mutex(&self.0).capacity_bytes = capacity_bytes;
+    }
+
+    /// Reduces the capacity to the used bytes once, after `operation_count` more operations, which
+    /// here include queries of the free space.
+    pub fn fill_after_operations(&self, operation_count: u64) {
+        lock_mutex(&self.0).fill_operation_count = Some(operation_count);
+    }
+
+    /// Returns whether the last [`Self::fill_after_operations`] has yet to take effect.
+    pub fn is_fill_pending(&self) -> bool {
+        lock_mutex(&self.0).fill_operation_count.is_some()
     }
 
     /// Empties the page cache of every file that has a name.
@@ -185,7 +198,16 @@ impl SimulatedFileSystem {
 }
 
 impl Disk {
+    fn advance_fill(&mut self) {
+        if self.fill_operation_count == Some(0) {
+            self.capacity_bytes = Some(self.get_used_bytes());
+        }
+        self.fill_operation_count =
+            (self.fill_operation_count).and_then(|count| count.checked_sub(1));
+    }
+
     fn begin_operation(&mut self) -> io::Result<()> {
+        self.advance_fill();
         if let Some(count) = &mut self.remaining_operation_count {
             *count = count
                 .checked_sub(1)
@@ -320,7 +342,9 @@ impl FileSystem for SimulatedFileSystem {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        Ok(lock_mutex(&self.0).get_available_bytes())
+        let mut disk = lock_mutex(&self.0);
+        disk.advance_fill();
+        Ok(disk.get_available_bytes())
     }
 }
 

@@ -253,9 +253,9 @@ impl TieredStore {
             self.log_progress.used_bytes[file_index]
         };
         let file = self.log.files[file_index].clone();
-        self.spawn_job(TaskQueue::Checkpoint, move |_| {
+        self.spawn_job(TaskQueue::Checkpoint, move |context| {
             let trim_file = || match file.get_length()? > 2 * max_bytes {
-                true => file.set_length(max_bytes),
+                true => context.reserve_file.truncate_file(&*file, max_bytes),
                 false => Ok(()),
             };
             Event::Trimmed(trim_file().map_err(StoreError::from))

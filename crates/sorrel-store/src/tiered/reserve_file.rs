@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use super::log;
 use super::run::format::RunId;
 use crate::executor::lock_mutex;
-use crate::fs::{Access, File, FileSystem, is_disk_full};
+use crate::fs::{Access, BLOCK_BYTES, File, FileSystem, is_disk_full, sync_or_fail};
 
 const FILE_NAME: &str = "reserve";
 
@@ -22,6 +22,9 @@ const LOG_SHARE_DIVISOR: u64 = 4;
 
 /// Released in addition to the size of a write, for the file system's metadata.
 const RELEASE_OVERHEAD_BYTES: u64 = 16 << 10;
+
+/// [`ReserveFile::truncate_file`] frees the size of the reserve file in this many steps.
+const TRUNCATION_STEP_COUNT: u64 = 64;
 
 pub(super) struct ReserveFile {
     file_system: Arc<dyn FileSystem>,
@@ -121,6 +124,24 @@ impl ReserveFile {
             Err(error) if is_disk_full(&error) => Ok(()),
             result => result,
         }
+    }
+
+    /// Shrinks `file` to `new_length`. It frees the space that the reserve file lacks in small steps, so
+    /// that a write of another program can take only one of them.
+    pub fn truncate_file(&self, file: &dyn File, new_length: u64) -> io::Result<()> {
+        let step_bytes =
+            (self.max_bytes / TRUNCATION_STEP_COUNT).next_multiple_of(BLOCK_BYTES as u64);
+        let mut length = file.get_length()?;
+        for _ in 0..TRUNCATION_STEP_COUNT {
+            if self.get_length() >= self.max_bytes || length <= new_length + step_bytes {
+                break;
+            }
+            length -= step_bytes;
+            file.set_length(length)?;
+            sync_or_fail(file.sync_data())?;
+            self.open_and_grow()?;
+        }
+        file.set_length(new_length)
     }
 
     fn grow_file(&self, file: &mut Option<Arc<dyn File>>) -> io::Result<()> {

@@ -8,7 +8,8 @@ use sorrel_store::{ShardId, Store, StoreOptions};
 use crate::common::{SHARD_COUNT, create_config, create_mailbox_id};
 use crate::node::Node;
 use crate::space::{
-    RESERVE_FILE_BYTES, assert_log_commits, create_reserve_options, get_reserve_length,
+    RESERVE_FILE_BYTES, assert_log_commits, assert_reserve_survives_a_concurrent_write,
+    create_reserve_options, get_reserve_length,
 };
 
 /// Returns the index of one mailbox per shard.
@@ -107,6 +108,13 @@ fn manifest_frees_merged_runs_after_the_log_has_taken_its_space() {
     let byte_count = get_reserve_length(&node) - RESERVE_FILE_BYTES / 4;
     write_log_bytes(&mut node, byte_count + (16 << 10));
     assert_garbage_is_freed(&mut node);
+}
+
+/// Known issue 20.232.
+#[test]
+#[should_panic(expected = "reserve file shrank")]
+fn merged_runs_restore_the_reserve_file_despite_a_concurrent_write() {
+    assert_reserve_survives_a_concurrent_write(|| create_node_with_garbage(400));
 }
 
 #[test]

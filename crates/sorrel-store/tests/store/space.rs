@@ -295,6 +295,37 @@ fn flush_that_starts_before_the_disk_fills_does_not_release_the_reserve_file() {
     assert_flush_keeps_reserve(&mut node);
 }
 
+/// Runs the pending work of a new node on a full disk, once for each operation before which another
+/// program can take the free space.
+pub fn assert_reserve_survives_a_concurrent_write(create_node: impl Fn() -> Node) {
+    for operation_count in 0.. {
+        let mut node = create_node();
+        node.disk.set_capacity(Some(node.disk.get_used_bytes()));
+        node.disk.fill_after_operations(operation_count);
+        node.run_seconds(5);
+        let length = get_reserve_length(&node);
+        assert!(
+            length > RESERVE_FILE_BYTES / 4 * 3,
+            "reserve file shrank to length={length} with operation_count={operation_count}"
+        );
+        if node.disk.is_fill_pending() {
+            return assert!(operation_count > 10);
+        }
+    }
+}
+
+#[test]
+fn trimmed_log_restores_the_reserve_file_despite_a_concurrent_write() {
+    assert_reserve_survives_a_concurrent_write(|| {
+        let mut node = Node::create(create_reserve_options());
+        for index in 0..32 {
+            node.append_cells(index, 0..12).unwrap();
+        }
+        node.run_seconds(1);
+        node
+    });
+}
+
 #[test]
 fn flush_that_exceeds_the_reserve_file_does_not_release_it() {
     let mut node = create_node_with_unflushed_cells();
