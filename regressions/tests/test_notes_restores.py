@@ -129,3 +129,22 @@ def test_copies_of_earlier_versions_on_a_restored_device_revert_no_note(root, ha
         sync_notes(device, check=False)
 
     assert read_notes(laptop) == dict.fromkeys(names, "new")
+
+
+def test_file_with_the_name_of_a_directory_blocks_no_note_below_it(root, has_trigger):
+    """Without the trigger, the tablet's file has another name."""
+    phone, laptop, tablet = create_group(Cluster(root).start_all(), "phone laptop tablet")
+    (get_notes_directory(phone) / "work").mkdir()
+    write_note(phone, "work/todo.md", "old")
+    write_note(tablet, "work" if has_trigger else "other", "a file")
+    for device in (phone, laptop, tablet):
+        sync_notes(device, check=False)
+
+    write_note(phone, "work/todo.md", "new")
+    write_note(phone, "work/added.md", "added")
+    sync_notes(phone, check=False)
+    results = [sync_notes(laptop, check=False) for _ in range(3)]
+
+    paths = (get_notes_directory(laptop) / "work").iterdir()
+    notes = {path.name: path.read_text() for path in paths}
+    assert notes == {"todo.md": "new", "added.md": "added"}, results[-1].stderr

@@ -133,6 +133,7 @@ impl Notebook {
         }
         for (directory, error) in listing.iter_failures() {
             self.skip_file(directory, error);
+            self.unlisted_directories.push(directory.into());
         }
         paths.retain(|path| !listing.has_failed_ancestor(path.as_path()));
         let mut differences = Vec::new();

@@ -15,6 +15,8 @@ pub struct Notebook {
     /// The extra parent of local changes. It is derived before this run binds the directory to its
     /// device, whose ID differs from the original's after a restore, and then stored until the initial sync ends.
     pub nonce: ChangeId,
+    /// Subdirectories that could not be listed in this run. The state of their files is unknown.
+    pub unlisted_directories: Vec<PathBuf>,
     /// Files and subdirectories that failed in this run. They stop no other file, and the next run retries them.
     skipped_files: BTreeSet<PathBuf>,
 }
@@ -29,6 +31,7 @@ impl Notebook {
             nonce: database.load_initial_nonce()?.unwrap_or(device_nonce),
             database,
             directory,
+            unlisted_directories: Vec::new(),
             skipped_files: BTreeSet::new(),
         })
     }
@@ -60,7 +63,9 @@ impl Notebook {
         // Deletions come first, so that a file can replace a directory and the reverse, and a name
         // can replace one that the file system treats as equal.
         for path in deleted_paths.into_iter().chain(written_paths) {
-            if !(path.as_path().ancestors()).any(|ancestor| self.skipped_files.contains(ancestor))
+            if !self.skipped_files.contains(path.as_path())
+                && !(self.unlisted_directories.iter())
+                    .any(|directory| path.as_path().starts_with(directory))
                 && let Err(error) = self.update_file(&path)
             {
                 self.skip_file(path.as_path(), &error);
