@@ -4,7 +4,7 @@ Open.
 
 **Found by** a model that tested recorded histories.
 
-**Symptom.** 24 of 72 copies were corrupt. None gave a wrong inbox.
+**Symptom.** 24 of 72 copies were corrupt. The wrong answers of others were [20.299](bug-20.299-torn-copy-is-synced-with-a-gap.md).
 
 **Cause**, read from the source. The database and its log are copied at different times.
 

@@ -6,7 +6,7 @@
 
 **Cause.** SQLite reports `EIO` on a read as corruption. Since the fix of 4.1, that verdict discards a log without commit IDs.
 
-**Fix.** If the thread's last system error is `EIO`, the result is an I/O error, and the log stays.
+**Fix.** If the thread's last system error is `EIO` or `ENXIO`, or the integrity check could not read a page, the result is an I/O error, and the log stays.
 
 **Cost.** An unreadable sector is an I/O error on every attempt, instead of `Corrupt`.
 

@@ -6,12 +6,13 @@ from harness.devices import Session, create_group, decode_blobs
 from harness.processes import SORREL, require, run_command
 
 
-def test_one_failed_read_is_not_reported_as_corruption(root, has_trigger):
+@pytest.mark.parametrize("error_name", ["EIO", "ENXIO"])
+def test_one_failed_read_is_not_reported_as_corruption(root, error_name, has_trigger):
     laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
     phone.send_blobs([b"note"])
     errors = []
     for index in range(1, 30):
-        injection = f"-einject=pread64:error=EIO:when={index}"
+        injection = f"-einject=pread64:error={error_name}:when={index}"
         prefix = ["strace", "-f", "-qq", "-o/dev/null", injection] * has_trigger
         errors.append(run_command(*prefix, *laptop.build_command("recv"), check=False).stderr)
     require(decode_blobs(laptop.receive_inbox()[1]) == [b"note"], "the directory is damaged")
@@ -19,9 +20,10 @@ def test_one_failed_read_is_not_reported_as_corruption(root, has_trigger):
     assert [error for error in errors if "corrupt" in error or "panicked" in error] == []
 
 
+@pytest.mark.parametrize("error_name", ["EIO", "ETIMEDOUT"])
 @pytest.mark.parametrize("writer", ["current", "previous"])
 def test_failed_reads_do_not_discard_the_write_ahead_log(
-    root, writer, has_trigger, previous_release
+    root, writer, error_name, has_trigger, previous_release
 ):
     """`writer` is the release whose killed process has left a `queued` blob in the log."""
     cluster = Cluster(root, program=previous_release if writer == "previous" else SORREL)
@@ -39,7 +41,11 @@ def test_failed_reads_do_not_discard_the_write_ahead_log(
     # Each trial fails exactly two reads of the log.
     for when in (f"{i}..{i + step}+{step}" for i in range(4, 20) for step in range(4, 20)):
         copy = laptop.copy_directory(f"copy{when}")
-        options = ["-P", copy.directory / wal_path.name, f"-einject=pread64:error=EIO:when={when}"]
+        options = [
+            "-P",
+            copy.directory / wal_path.name,
+            f"-einject=pread64:error={error_name}:when={when}",
+        ]
         prefix = ["strace", "-f", "-qq", "-o/dev/null", *options] * has_trigger
         result = run_command(*prefix, *copy.build_command("status"), check=False)
         if copy.get_status()["outbox"]["queued"] != 1:

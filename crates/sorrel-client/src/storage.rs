@@ -4,6 +4,7 @@ mod cipher;
 mod commit;
 mod commit_id;
 mod commit_watcher;
+mod digest;
 mod files;
 mod instance_id;
 mod integrity;
@@ -171,6 +172,7 @@ impl SqliteStorage {
             Err(error) => return Err(error.into()),
         }
         storage.complete_instance_id()?;
+        storage.verify_copy()?;
         storage.may_continue_backup.set(storage.is_wal_empty());
         storage.has_closed_instance_file.set(storage.is_wal_empty());
         // Overwrites values that a killed process had erased. Durability does not depend on it.
@@ -323,6 +325,7 @@ impl SqliteStorage {
                 (self.connection.execute_batch(UPGRADE_FROM_VERSION_1)).map_err(convert_error)?;
             }
             self.advance_commit_id().map_err(convert_error)?;
+            self.record_instance()?;
             self.is_write_prepared.set(true);
         }
         Ok(())
@@ -412,11 +415,11 @@ impl Storage for SqliteStorage {
 
     fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
         self.prepare_write()?;
-        let checksum = self.cipher.is_none().then(|| compute_checksum(key, &value));
+        let stored_value = self.encode_value(key, value);
         self.execute(
             "INSERT INTO entries VALUES (?1, ?2, ?3)
              ON CONFLICT (key) DO UPDATE SET value = ?2, checksum = ?3",
-            (key, &*self.encode_value(key, value), checksum),
+            (key, &*stored_value, compute_checksum(key, &stored_value)),
         )
     }
 
@@ -506,11 +509,11 @@ fn convert_error(error: rusqlite::Error) -> StorageError {
     }
 }
 
-/// Returns the last error of this thread's system calls, if it is `EIO`. SQLite reports a read that
-/// fails with it as corruption, and keeps no error number then.
+/// Returns the last error of this thread's system calls, if it is `EIO` or `ENXIO`. SQLite reports such a
+/// failed read as corruption, and keeps no error number then.
 fn find_read_error() -> Option<io::Error> {
     let error = io::Error::last_os_error();
-    (Errno::from_io_error(&error) == Some(Errno::IO)).then_some(error)
+    matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::NXIO)).then_some(error)
 }
 
 /// The schema is strict and `settings` has one row, so only damage causes these errors.

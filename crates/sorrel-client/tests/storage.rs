@@ -512,3 +512,38 @@ fn reports_emptied_database_as_corrupt_and_leaves_it_unchanged() {
     }
     assert_eq!(read_files(directory.path()), expected_files);
 }
+
+#[test]
+fn refuses_a_copy_that_has_pages_of_two_commits() {
+    for options in [StorageOptions::default(), build_encrypted_options(1)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut storage = create_storage(directory.path(), &options);
+        // Values of equal size leave the structure of the file unchanged.
+        let [old_bytes, new_bytes] = [1, 2].map(|value_byte| {
+            for key_byte in 0..8 {
+                commit_value(&mut storage, &[key_byte], &[value_byte; 3000]);
+            }
+            assert!(storage.truncate_wal().unwrap());
+            fs::read(directory.path().join("device.sqlite")).unwrap()
+        });
+        let mut opened_values = Vec::new();
+
+        for offset in (0..=old_bytes.len()).step_by(4096) {
+            let copy = tempfile::tempdir().unwrap();
+            let bytes = [&old_bytes[..offset], &new_bytes[offset..]].concat();
+            fs::write(copy.path().join("device.sqlite"), bytes).unwrap();
+            match SqliteStorage::open(copy.path(), &options) {
+                Ok(mut copy) => {
+                    let values =
+                        (0..8).map(|key_byte| read_value(&mut copy, &[key_byte]).unwrap()[0]);
+                    opened_values.push(Vec::from_iter(values));
+                }
+                Err(OpenError::Storage(StorageError::Corrupt(_))) => {}
+                Err(error) => panic!("offset={offset}: {error}"),
+            }
+        }
+
+        opened_values.dedup();
+        assert_eq!(opened_values, [[2; 8], [1; 8]]);
+    }
+}

@@ -17,7 +17,8 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 use sorrel_sync::StorageError;
 
 use super::commit_id::{COMMIT_ID_OFFSET, CommitId};
-use super::{OpenError, convert_error, files, find_read_error, wrap_io_error};
+use super::integrity::{is_corrupt, is_intact};
+use super::{OpenError, convert_error, files, wrap_io_error};
 
 // <https://www.sqlite.org/fileformat2.html#the_write_ahead_log>
 const WAL_HEADER_BYTES: usize = 32;
@@ -103,7 +104,7 @@ fn try_discard_stale_wal(directory: &Path) -> Result<(), CheckError> {
 fn is_stale(
     database_path: &Path,
     wal_path: &Path,
-    is_intact_with_wal: impl FnOnce() -> Result<bool, CheckError>,
+    is_intact_with_wal: impl FnOnce() -> rusqlite::Result<bool>,
 ) -> Result<bool, CheckError> {
     let connection = connect_without_wal(database_path)?;
     // After an interrupted checkpoint, the header may count more pages than the file has.
@@ -152,20 +153,6 @@ fn read_wal_summary(wal_path: &Path) -> io::Result<WalSummary> {
         }
         _ => Ok(summary),
     }
-}
-
-fn is_intact(connection: &Connection) -> Result<bool, CheckError> {
-    let result = connection.query_one("PRAGMA integrity_check(1)", [], |row| {
-        row.get::<_, String>(0)
-    });
-    if !is_corrupt(&result) && result? == "ok" {
-        return Ok(true);
-    }
-    find_read_error().map_or(Ok(false), |error| Err(error.into()))
-}
-
-fn is_corrupt<T>(result: &rusqlite::Result<T>) -> bool {
-    matches!(result, Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
 }
 
 /// The connection changes neither file.
