@@ -105,6 +105,7 @@ pub(crate) enum Singleton {
     SparedCopies = 51,
     UnreportedRejections = 52,
     InitialSyncs = 130,
+    OriginalPrunedSeqs = 170,
     AbandonedPeers = 134,
     PartialHeads = 147,
     PrefixReleases = 131,

@@ -3,6 +3,8 @@
 //! The submodules add the app's calls. `components` has the protocol.
 
 mod config;
+#[cfg(test)]
+mod copy_tests;
 mod credits;
 #[cfg(test)]
 mod damage_tests;

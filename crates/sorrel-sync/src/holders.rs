@@ -60,6 +60,8 @@ struct Member<'a> {
     has_reported_losses: bool,
     /// The heads that it has reported, while it may be in its initial sync.
     initial_seqs: Option<&'a ReportedSeqs>,
+    /// By author, what it has pruned itself, if it has reported since a copy of its storage joined.
+    original_pruned_seqs: Option<&'a BTreeMap<DeviceId, u64>>,
 }
 
 impl<'a> Holders<'a> {
@@ -81,12 +83,14 @@ impl<'a> Holders<'a> {
         let listings =
             listings.filter(|(id, listing)| *id != own_id && listing.end_epoch.is_none());
         let members = listings.map(|(id, listing)| {
+            let original_pruned_seqs = holdings.get_original_pruned_seqs(id);
             let (initial_seqs, holdings) = (holdings.get_initial_seqs(id), holdings.get_peer(id));
             let holdings_epoch = holdings.map(|holdings| holdings.epoch);
             let reported_epoch = holdings_epoch.max(liveness.get_inventory_epoch(id));
             let is_new = reported_epoch.is_none() && Some(listing.first_epoch) > own_epoch;
             let member = Member {
                 initial_seqs: initial_seqs.or(is_new.then_some(&NO_REPORTED_SEQS)),
+                original_pruned_seqs,
                 holdings,
                 first_epoch: listing.first_epoch,
                 reported_epoch,
@@ -174,16 +178,33 @@ impl<'a> Holders<'a> {
 
     /// Lists the blobs of the branch `id` that the member `device_id` has neither lost nor pruned.
     pub fn list_held(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
-        let seqs = self.list_possibly_held(history, id, device_id);
+        let pruned_seq = history.get_pruned_seq(id.author, device_id);
+        let seqs = self.list_acknowledged(history, (id, device_id), pruned_seq, |branch| {
+            branch.pruned_seq
+        });
         self.omit_possible_skips(seqs, id.author, device_id)
     }
 
-    /// Like [`Self::list_held`], and with the blobs that `device_id` may have skipped.
+    /// Like [`Self::list_held`], and with the blobs that `device_id` may have skipped, or that only a
+    /// copy of it has pruned.
     fn list_possibly_held(&self, history: &History, id: BranchId, device_id: DeviceId) -> Seqs {
-        let pruned_seq = history.get_pruned_seq(id.author, device_id);
+        let pruned_seq = self.get_surely_pruned_seq(history, id.author, device_id);
         self.list_acknowledged(history, (id, device_id), pruned_seq, |branch| {
             branch.pruned_seq
         })
+    }
+
+    /// Returns the record of `author` through which the storage that has kept `device_id` has pruned.
+    fn get_surely_pruned_seq(
+        &self,
+        history: &History,
+        author: DeviceId,
+        device_id: DeviceId,
+    ) -> u64 {
+        match self.members[&device_id].original_pruned_seqs {
+            Some(seqs) => seqs.get(&author).copied().unwrap_or(0),
+            None => history.get_pruned_seq(author, device_id),
+        }
     }
 
     /// Returns the record through which this device may prune the branch `id`: every member has
@@ -271,7 +292,7 @@ impl<'a> Holders<'a> {
             let mut possessed = self.list_possibly_held(history, id, target_id);
             // It may have fetched blobs since its last report.
             if self.members[&target_id].reported_epoch.is_some() {
-                let pruned_seq = history.get_pruned_seq(id.author, target_id);
+                let pruned_seq = self.get_surely_pruned_seq(history, id.author, target_id);
                 possessed.extend(build_seqs(pruned_seq..branch.head.seq));
             }
             let pruned = &possessed & &build_seqs(branch.base.seq..branch.pruned_seq);

@@ -521,3 +521,56 @@ fn counts_the_progress_of_a_successor_that_also_receives_later_blobs() {
         assert!(has_advanced, "minute={minute}");
     }
 }
+
+/// Returns an original that alone has the blobs, its clone that has pruned them before its first
+/// connection, and a dormant new member.
+fn prune_on_undetected_clone(
+    original_presence: Presence,
+) -> (Simulation, [DeviceHandle; 3], Vec<BlobId>) {
+    let (mut simulation, [original, laptop], blobs) = create_group_with_blobs();
+    simulation.prune(laptop);
+    let backup = simulation.take_backup(original);
+    let tablet = simulation.add_dormant_device(original);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(original, original_presence);
+    let clone = simulation.restore_backup(&backup);
+    assert_eq!(simulation.prune(clone), BLOB_COUNT as u64);
+    simulation.run_for(MINUTE);
+    (simulation, [original, clone, tablet], blobs)
+}
+
+#[test]
+fn rejects_the_removal_of_an_original_that_holds_what_its_clone_has_pruned() {
+    let (mut simulation, [original, clone, tablet], blobs) =
+        prune_on_undetected_clone(Presence::Online);
+
+    assert_eq!(simulation.remove_device(clone, original), EXCLUSIVE_BLOBS);
+
+    wake_and_converge(&mut simulation);
+    assert_eq!(simulation.list_inbox(tablet), blobs);
+    assert_eq!(simulation.remove_device(clone, original), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.311")]
+fn rejects_the_removal_of_an_offline_original_that_holds_what_its_clone_has_pruned() {
+    let (mut simulation, [original, clone, _], _) = prune_on_undetected_clone(Presence::Asleep);
+
+    let result = simulation.remove_device(clone, original);
+
+    assert_eq!(result, EXCLUSIVE_BLOBS, "known issue: 20.311");
+}
+
+#[test]
+fn removes_a_destroyed_original_that_had_pruned_before_its_backup() {
+    let (mut simulation, [original, laptop], _) = create_group_with_blobs();
+    simulation.prune(laptop);
+    simulation.prune(original);
+    let backup = simulation.take_backup(original);
+    simulation.add_dormant_device(original);
+    simulation.destroy(original);
+    let restored = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.remove_device(restored, original), Ok(()));
+}

@@ -20,6 +20,9 @@ use crate::timers::Timers;
 pub(crate) struct Holdings {
     stored: Cached<StoredHoldings>,
     initial_syncs: Cached<InitialSyncs>,
+    /// By author, the `pruned_seq` in the last full status of each peer that has reported since a copy
+    /// of its storage joined. [`History::get_pruned_seq`] may be that of the copy.
+    original_pruned_seqs: Cached<BTreeMap<DeviceId, BTreeMap<DeviceId, u64>>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,6 +77,8 @@ impl Holdings {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.initial_syncs
             .transfer(database, Singleton::InitialSyncs, direction)?;
+        self.original_pruned_seqs
+            .transfer(database, Singleton::OriginalPrunedSeqs, direction)?;
         self.stored
             .transfer(database, Singleton::Holdings, direction)
     }
@@ -105,6 +110,14 @@ impl Holdings {
         self.initial_syncs.peers.get(&peer_id)
     }
 
+    /// Returns what `peer_id` has pruned by author, if it has reported since a copy of its storage joined.
+    pub(super) fn get_original_pruned_seqs(
+        &self,
+        peer_id: DeviceId,
+    ) -> Option<&BTreeMap<DeviceId, u64>> {
+        self.original_pruned_seqs.get(&peer_id)
+    }
+
     pub fn get_peer(&self, peer_id: DeviceId) -> Option<&PeerHoldings> {
         self.stored.peers.get(&peer_id)
     }
@@ -120,6 +133,7 @@ impl Holdings {
     pub fn remove_peer(&mut self, peer_id: DeviceId) {
         self.stored.peers.remove(&peer_id);
         self.initial_syncs.peers.remove(&peer_id);
+        self.original_pruned_seqs.remove(&peer_id);
     }
 
     /// Applies a full `status` of the member `sender`, unless a later one is known.
@@ -140,6 +154,14 @@ impl Holdings {
                 Some(seqs) => self.initial_syncs.peers.insert(sender, seqs),
                 None => self.initial_syncs.peers.remove(&sender),
             };
+        }
+        if has_later_copy(roster, sender, epoch) {
+            let mut seqs = BTreeMap::<DeviceId, u64>::new();
+            for summary in &status.report.summaries {
+                let seq = seqs.entry(summary.head.author).or_default();
+                *seq = summary.pruned_seq.max(*seq);
+            }
+            self.original_pruned_seqs.insert(sender, seqs);
         }
         let mut members = roster.iterate_members_of(epoch);
         let sender_index = members.position(|(id, _)| id == sender);
@@ -259,6 +281,16 @@ impl ReportedBranch {
         let local_lost_seq = self.index.map_or(0, |index| stream.find_lost_seq(index));
         seq <= self.head.seq && !(seq < local_lost_seq && local_lost_seq <= self.lost_seq)
     }
+}
+
+/// Returns whether a copy of the storage of `device_id` has joined after it, in `epoch` or earlier.
+fn has_later_copy(roster: &Roster, device_id: DeviceId, epoch: u64) -> bool {
+    roster.get_listing(device_id).is_some_and(|original| {
+        roster.iterate_listings().any(|(_, copy)| {
+            copy.member.holder_id == original.member.holder_id
+                && (original.first_epoch + 1..=epoch).contains(&copy.first_epoch)
+        })
+    })
 }
 
 /// Returns the entry for the sender itself in the summary of a branch with the head `seq`, if it needs
