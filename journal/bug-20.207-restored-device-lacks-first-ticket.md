@@ -10,4 +10,9 @@ Open.
 
 **Attempt.** None was built. The same slots would do if every first registration claimed one, at 16 KiB per device for good, and every copy searched all epochs for each peer without a ticket.
 
-**Test.** `test_restored_device_wakes_a_peer_that_registered_after_the_backup`, an expected failure.
+**Further cases**, found by a model that tested the devices:
+
+- `peer_restored`: the peer was itself restored since the backup. The ticket of its new ID is a first ticket too.
+- `slow_send`: at 1 s of round trip, the rejection, the slot reads and the second request do not fit the 3 s that `send` waits before it exits, or the 1 s of `shutdown`. The lookup is not stored, so the next process begins it again.
+
+**Tests.** `test_restored_device_wakes_a_peer_that_registered_after_the_backup`, and those cases of `test_restored_device_wakes_a_registered_peer`, are expected failures.

@@ -106,6 +106,7 @@ pub(crate) enum Singleton {
     UnreportedRejections = 52,
     InitialSyncs = 130,
     OriginalPrunedSeqs = 170,
+    DuePublication = 171,
     AbandonedPeers = 134,
     PartialHeads = 147,
     PrefixReleases = 131,

@@ -76,7 +76,10 @@ impl Components {
             for peer_id in self.wake_ups.list_peer_ids() {
                 (self.wake_ups).record_cause(peer_id, Cause::RosterChange, Some(epoch));
             }
-            self.wake_ups.drive(|_| Instant::default(), None, context)?;
+            let is_copy = self.identities.get_all().len() > 1;
+            let lookup_epochs = is_copy.then(|| self.roster.get_first_epoch()..=epoch - 1);
+            self.wake_ups
+                .drive(|_| Instant::default(), lookup_epochs, context)?;
         }
         if self.registration.has_endpoint() {
             self.registration.set_endpoint(None);

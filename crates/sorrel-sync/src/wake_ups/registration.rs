@@ -35,6 +35,8 @@ pub enum PushState {
 #[derive(Default)]
 pub(crate) struct Registration {
     stored: Cached<StoredRegistration>,
+    /// The endpoint was removed, and no ticket has been published since.
+    is_publication_due: Cached<bool>,
     /// Boxed, because most devices never have one.
     call: Option<Box<(Call, Step)>>,
     publication: Option<Box<Publication>>,
@@ -72,6 +74,8 @@ enum Step {
 
 impl Registration {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
+        self.is_publication_due
+            .transfer(database, Singleton::DuePublication, direction)?;
         self.stored
             .transfer(database, Singleton::PushRegistration, direction)
     }
@@ -104,7 +108,7 @@ impl Registration {
         self.call.is_some() && !self.backoff.has_failed() || self.is_publishing()
     }
 
-    /// Publishes the current ticket for restored peers, if an earlier one is to be revoked.
+    /// Publishes the current ticket for restored peers, if it succeeds an obsolete or revoked one.
     pub fn publish_ticket(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         let Some(ticket) = self.find_successor_ticket() else {
             self.publication = None;
@@ -115,12 +119,18 @@ impl Registration {
             Some(publication) if publication.ticket == ticket => publication,
             _ => Publication::new(group.own_id, group.epoch, ticket, context)?.into(),
         };
-        self.publication.insert(publication).poll(context)
+        let publication = self.publication.insert(publication);
+        publication.poll(context)?;
+        if publication.has_ended() && *self.is_publication_due {
+            *self.is_publication_due = false;
+        }
+        Ok(())
     }
 
     pub fn set_endpoint(&mut self, endpoint: Option<PushEndpoint>) {
         self.backoff = Backoff::default();
-        if endpoint.is_none() {
+        if endpoint.is_none() && self.stored.active.is_some() {
+            *self.is_publication_due = true;
             self.replace_ticket(None);
         }
         let stored = &mut *self.stored;
@@ -181,10 +191,11 @@ impl Registration {
         }
     }
 
-    /// Returns the current ticket while an earlier one is not yet revoked.
+    /// Returns the current ticket while an earlier one is not yet revoked, or has no published successor.
     fn find_successor_ticket(&self) -> Option<&WakeTicket> {
         self.get_ticket().filter(|ticket| {
-            self.has_obsolete_ticket() && ticket.ciphertext.len() <= MAX_TICKET_BYTES
+            (self.has_obsolete_ticket() || *self.is_publication_due)
+                && ticket.ciphertext.len() <= MAX_TICKET_BYTES
         })
     }
 

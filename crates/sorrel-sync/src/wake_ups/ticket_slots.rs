@@ -67,6 +67,10 @@ impl Publication {
         })
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.request.is_none()
+    }
+
     /// Returns whether a claim is unanswered, and the relay has neither failed nor refused it.
     pub fn is_busy(&self) -> bool {
         (self.request.as_ref()).is_some_and(|request| !request.requests.has_failed())
