@@ -10,4 +10,4 @@
 
 **Cost.** One permanent slot of 16 KiB for each such registration.
 
-**Test.** The cases `leave` and `endpoint_removed` of `test_restored_device_wakes_a_registered_peer`. Its other cases belong to [20.207](bug-20.207-restored-device-lacks-first-ticket.md).
+**Tests.** `wake_ups::restored_device_that_leaves_wakes_a_member_whose_ticket_was_revoked`, and the case `endpoint_removed` of `test_restored_device_wakes_a_registered_peer`. Its other cases belong to [20.207](bug-20.207-restored-device-lacks-first-ticket.md).

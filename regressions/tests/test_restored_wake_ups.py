@@ -15,7 +15,7 @@ KNOWN_CASES = [
 ]
 
 
-@pytest.mark.parametrize("case", ["leave", "endpoint_removed", *KNOWN_CASES])
+@pytest.mark.parametrize("case", ["endpoint_removed", *KNOWN_CASES])
 def test_restored_device_wakes_a_registered_peer(root, case, has_trigger, timeout_s):
     service, cluster = PushService(), Cluster(root)
     cluster.add_notifier(service.origin)
@@ -39,12 +39,10 @@ def test_restored_device_wakes_a_registered_peer(root, case, has_trigger, timeou
         register_phone("/second")
     sync_devices([phone, laptop], 2)
     # Earlier pushes may be merged for up to 30 s.
-    time.sleep(35 if service.paths else 0)
+    time.sleep(35)
     service.paths.clear()
 
-    if has_trigger and case == "leave":
-        backup.run_command("leave", "--force", "--timeout=120s")
-    elif case == "slow_send":
+    if case == "slow_send":
         link = SlowLink(round_trip_s=1 if has_trigger else 0)
         backup.run_command("send", "--timeout=120s", "--proxy", link.url, data=b"note")
     else:

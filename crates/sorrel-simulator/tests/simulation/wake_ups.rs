@@ -338,6 +338,30 @@ fn device_that_leaves_wakes_the_members() {
     assert_eq!(simulation.count_revoked_tickets(), 1);
 }
 
+#[test]
+fn restored_device_that_leaves_wakes_a_member_whose_ticket_was_revoked() {
+    let mut simulation = Simulation::from_seed(21);
+    let [laptop, phone] = simulation.create_group();
+    register_and_suspend(&mut simulation, &[phone]);
+    let backup = simulation.take_closed_backup(laptop);
+    simulation.set_presence(phone, Presence::Online);
+    register_and_suspend(&mut simulation, &[phone]);
+    assert_eq!(simulation.count_revoked_tickets(), 1);
+    simulation.destroy(laptop);
+    simulation.take_wake_up_count(phone);
+
+    let restored = simulation.restore_backup(&backup);
+    // The outage delays the rejection of the ticket until after the departure.
+    simulation.set_notifier_down(true);
+    simulation.run_for(10 * SECOND);
+    let change_id = simulation.request_departure(restored, true).unwrap();
+    simulation.wait_for_change(restored, change_id).unwrap();
+    simulation.set_notifier_down(false);
+    simulation.run_for(MINUTE);
+
+    assert_eq!(simulation.take_wake_up_count(phone), 1);
+}
+
 /// The requester knows of the blob from the holder. The author's answer omits it, since it is in the outbox.
 #[test]
 fn stops_waking_low_memory_devices_for_a_blob_that_only_the_app_can_upload() {
