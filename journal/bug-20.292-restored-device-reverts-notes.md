@@ -6,8 +6,8 @@
 
 **Cause.** The fix of 20.125 had undone 20.148 for restored devices.
 
-**Fix.** A restore begins an initial sync again. The directory stores the nonce of its previous ID until that ends, so its files still repeat its original's changes.
+**Fix.** A restore begins an initial sync again. The directory stores the nonce of its previous ID with the new files of its first run, so those still repeat its original's changes. A first version kept that nonce for later edits too, and silently undid those that equaled the original's.
 
-**Cost.** A restored directory with new files sends nothing until the history has arrived. `initial_sync` in version 3 of `state.sqlite` gains a column.
+**Cost.** A restored directory with new files sends nothing until the history has arrived. Version 3 of `state.sqlite` gains the table `restored_files`.
 
-**Test.** `test_copies_of_earlier_versions_on_a_restored_device_revert_no_note`.
+**Test.** `test_copies_of_earlier_versions_on_a_restored_device_revert_no_note` and `test_edits_after_the_first_run_of_a_restored_device_are_kept`.

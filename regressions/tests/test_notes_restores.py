@@ -148,3 +148,34 @@ def test_file_with_the_name_of_a_directory_blocks_no_note_below_it(root, has_tri
     paths = (get_notes_directory(laptop) / "work").iterdir()
     notes = {path.name: path.read_text() for path in paths}
     assert notes == {"todo.md": "new", "added.md": "added"}, results[-1].stderr
+
+
+def test_edits_after_the_first_run_of_a_restored_device_are_kept(root, has_trigger):
+    """Without the trigger, the history arrives before the edits."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    write_note(phone, "todo.md", "[ ] milk")
+    sync_notes(phone)
+    backups = {root / "device-backup": phone.directory, root / "backup": get_notes_directory(phone)}
+    for backup, directory in backups.items():
+        replace_directory(directory, backup)
+    edits = {"todo.md": "[x] milk", "recipe.md": "pancakes"}
+    for name, text in edits.items():
+        write_note(phone, name, text)
+    sync_notes(phone)
+    sync_notes(laptop)
+    write_note(laptop, "todo.md", "[ ] bread")
+    (get_notes_directory(laptop) / "recipe.md").unlink()
+    sync_notes(laptop)
+    sync_notes(phone)
+
+    for backup, directory in backups.items():
+        replace_directory(backup, directory)
+    for device in [phone] if has_trigger else [phone, laptop] * 3:
+        sync_notes(device, check=False)
+    for name, text in edits.items():
+        write_note(phone, name, text)
+    for device in [phone, laptop] * 4:
+        sync_notes(device, check=False)
+    sync_notes(phone)
+
+    assert set(edits.values()) <= set(read_notes(phone).values()), read_notes(phone)

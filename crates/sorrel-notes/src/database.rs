@@ -44,7 +44,13 @@ const SCHEMA_V3: &str = "
     -- Has a row if the device has pruned changes that `changes` may lack, until --accept-loss.
     CREATE TABLE pruning_loss (id INTEGER PRIMARY KEY) STRICT;
     -- Has a row until the first complete sync with the device.
-    CREATE TABLE initial_sync (id INTEGER PRIMARY KEY, nonce BLOB) STRICT;
+    CREATE TABLE initial_sync (id INTEGER PRIMARY KEY) STRICT;
+";
+/// The new files that a restored directory had at its first run, until they are recorded.
+const RESTORED_FILES: &str = "
+    CREATE TABLE IF NOT EXISTS restored_files (
+        path TEXT PRIMARY KEY, content_hash BLOB, nonce BLOB NOT NULL
+    ) STRICT;
 ";
 
 /// What a file held when it was last read or written.
@@ -110,7 +116,7 @@ impl Database {
         // On macOS, only `fullfsync` flushes the drive's cache.
         connection.execute_batch(&format!(
             "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;
-             BEGIN; {migrations} PRAGMA user_version = {latest_version}; COMMIT;"
+             BEGIN; {migrations} {RESTORED_FILES} PRAGMA user_version = {latest_version}; COMMIT;"
         ))?;
         Ok(Self(connection))
     }
@@ -251,18 +257,41 @@ impl Database {
         Ok(self.0.prepare("SELECT 1 FROM initial_sync")?.exists([])?)
     }
 
-    /// Until it ends, local changes have `nonce`, if there is one, instead of that of the stored device.
-    pub fn begin_initial_sync(&self, nonce: Option<ChangeId>) -> Result<()> {
-        self.0
-            .execute("REPLACE INTO initial_sync VALUES (0, ?)", [nonce])?;
+    pub fn begin_initial_sync(&self) -> Result<()> {
+        self.0.execute("REPLACE INTO initial_sync VALUES (0)", [])?;
         Ok(())
     }
 
-    pub fn load_initial_nonce(&self) -> Result<Option<ChangeId>> {
-        let nonce = self
+    pub fn insert_restored_file(
+        &self,
+        path: &NotePath,
+        content_hash: Option<ContentHash>,
+        nonce: ChangeId,
+    ) -> Result<()> {
+        let statement = "INSERT OR IGNORE INTO restored_files VALUES (?, ?, ?)";
+        self.0
+            .execute(statement, params![path.as_str(), content_hash, nonce])?;
+        Ok(())
+    }
+
+    pub fn find_restored_nonce(
+        &self,
+        path: &NotePath,
+        content_hash: Option<ContentHash>,
+    ) -> Result<Option<ChangeId>> {
+        let query = "SELECT nonce FROM restored_files WHERE path = ? AND content_hash = ?";
+        let values = params![path.as_str(), content_hash];
+        Ok(self
             .0
-            .query_one("SELECT nonce FROM initial_sync", [], |row| row.get(0));
-        Ok(nonce.optional()?.flatten())
+            .query_one(query, values, |row| row.get(0))
+            .optional()?)
+    }
+
+    pub fn clear_restored_files(&self) -> Result<()> {
+        // Without a condition, SQLite would write even to an empty table.
+        self.0
+            .execute("DELETE FROM restored_files WHERE path != ''", [])?;
+        Ok(())
     }
 
     pub fn end_initial_sync(&self) -> Result<()> {

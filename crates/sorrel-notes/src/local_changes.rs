@@ -112,6 +112,14 @@ impl Notebook {
         Ok((edits, new_files))
     }
 
+    /// Stores this run's nonce for `new_files`, so that a later run repeats the original's changes.
+    pub fn store_restored_files(&self, new_files: &[Difference]) -> Result<()> {
+        new_files.iter().try_for_each(|file| {
+            self.database
+                .insert_restored_file(&file.path, file.new_hash, self.nonce)
+        })
+    }
+
     /// Queues a change for each of `differences`.
     pub fn record_differences(&mut self, differences: &[Difference]) {
         for difference in differences {
@@ -206,9 +214,13 @@ impl Notebook {
             return self.database.save_file_state(path, &state);
         }
         self.preserve_replaced_version(difference, &state, &heads)?;
+        let restored_nonce = self
+            .database
+            .find_restored_nonce(path, difference.new_hash)?;
+        let nonce = restored_nonce.unwrap_or(self.nonce);
         let creation = Change {
             path: path.clone(),
-            parents: vec![self.nonce],
+            parents: vec![nonce],
             content: content.clone(),
         };
         if !difference.is_known && self.database.has_change(&creation)? {
@@ -229,7 +241,7 @@ impl Notebook {
         // A peer may have made the same change and then deleted the note, which must not delete this
         // file.
         if change.content.is_some() {
-            change.parents.push(self.nonce);
+            change.parents.push(nonce);
         }
         (self.database).insert_local_change(&change, difference.modified_ns)
     }

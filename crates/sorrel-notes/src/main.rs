@@ -114,9 +114,9 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
         Some(_) => {
             // The edits in a copy of a peer's directory do not repeat those of that peer.
             notebook.nonce = generate_nonce(Some(client.get_device_id()));
-            notebook.database.begin_initial_sync(None)?;
+            notebook.database.begin_initial_sync()?;
         }
-        None => notebook.database.begin_initial_sync(None)?,
+        None => notebook.database.begin_initial_sync()?,
     }
     let is_restored = || own_stored_id.is_some_and(|id| id != client.get_device_id());
     let differences = notebook.find_differences(arguments.settle_time)?;
@@ -129,7 +129,8 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
 
     let outcome = sync_device(client, arguments.timeout).await?;
     if is_restored() {
-        notebook.database.begin_initial_sync(Some(notebook.nonce))?;
+        notebook.database.begin_initial_sync()?;
+        notebook.store_restored_files(&new_files)?;
     }
     let known_own_count = count_known_own_blobs(client, &notebook.database).await?;
     let loss_count = receive_changes(client, &notebook.database).await?;
@@ -147,6 +148,7 @@ async fn sync_notes(client: &Client, arguments: &Arguments) -> Result<()> {
     };
     if may_send {
         notebook.record_differences(&new_files);
+        notebook.database.clear_restored_files()?;
     }
     notebook.update_files(matches!(outcome, SyncOutcome::Synced))?;
     if may_send {

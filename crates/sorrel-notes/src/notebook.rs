@@ -13,7 +13,7 @@ pub struct Notebook {
     pub database: Database,
     pub directory: NotesDirectory,
     /// The extra parent of local changes. It is derived before this run binds the directory to its
-    /// device, whose ID differs from the original's after a restore, and then stored until the initial sync ends.
+    /// device, whose ID differs from the original's after a restore.
     pub nonce: ChangeId,
     /// Subdirectories that could not be listed in this run. The state of their files is unknown.
     pub unlisted_directories: Vec<PathBuf>,
@@ -26,9 +26,8 @@ impl Notebook {
         let directory =
             NotesDirectory::open(path).with_context(|| format!("cannot open notes={path:?}"))?;
         let database = Database::open(&path.join(STATE_DIRECTORY).join("state.sqlite"))?;
-        let device_nonce = generate_nonce(database.load_device_id()?);
         Ok(Self {
-            nonce: database.load_initial_nonce()?.unwrap_or(device_nonce),
+            nonce: generate_nonce(database.load_device_id()?),
             database,
             directory,
             unlisted_directories: Vec::new(),
