@@ -52,6 +52,8 @@ pub(crate) struct Outbox {
     sole_ticket: Option<(Ticket, Vec<u64>)>,
     /// The first record that this process has signed. Another may have uploaded the earlier ones.
     first_own_id: Option<BlobId>,
+    /// The last record that this process has signed.
+    last_own_id: Option<BlobId>,
     /// The last [`Self::send_copies`] has stopped at a blob that is too large for this process.
     has_deferred: bool,
 }
@@ -167,6 +169,7 @@ impl Outbox {
 
     pub fn record_send(&mut self, id: BlobId) {
         self.first_own_id.get_or_insert(id);
+        self.last_own_id = Some(id);
     }
 
     /// Returns the last refusal of a copy for `peer_id`, in any process.

@@ -282,7 +282,8 @@ impl Outbox {
         peer.upload.should_limit_overshoot = has_history;
         let was_empty = peer.upload.is_empty();
         peer.upload.is_unloaded = false;
-        let has_own_blobs = self.first_own_id.is_some();
+        let has_own_blobs = (first_id.zip(self.last_own_id))
+            .is_some_and(|(first, own)| first.sender == own.sender && first.seq <= own.seq);
         if was_empty
             && first_id.is_some()
             && self
