@@ -167,3 +167,30 @@ def test_prune_succeeds_after_a_sync_has_filled_the_disk(
 
     file_mib = {path.name: path.stat().st_size // MIB for path in phone.directory.iterdir()}
     assert results[-1].returncode == 0, f"{results[-1].stderr}: {file_mib=}"
+
+
+@pytest.mark.parametrize(("blob_mib", "volume_mib"), [(16, 72), (4, 72)])
+def test_sender_that_has_filled_its_disk_can_prune_delivered_blobs(
+    root, has_trigger, blob_mib, volume_mib
+):
+    """Without the trigger, the volume gains 30 MiB before the acknowledgments arrive."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    mount_volume(root / "volume", f"{volume_mib + 30}m")
+    (root / "volume/other-file").write_bytes(bytes(30 * MIB))
+    phone.directory = Path(shutil.move(phone.directory, root / "volume"))
+    while True:
+        blob = os.urandom(blob_mib * MIB)
+        result = phone.run_command("send", "--timeout=3s", data=blob, check=False)
+        if "storage is full" in result.stderr:
+            break
+    require((phone.directory / "device.reserve").stat().st_size > 19 * MIB, "no reserve")
+    if not has_trigger:
+        (root / "volume/other-file").unlink()
+
+    for _ in range(3):
+        sync_devices([laptop, phone])
+        pruning = phone.run_command("prune", check=False)
+
+    file_mib = {path.name: path.stat().st_size // MIB for path in phone.directory.iterdir()}
+    result = phone.run_command("recv", "--timeout=3s", check=False)
+    assert result.returncode == 0, (result.stderr, pruning.returncode, pruning.stderr, file_mib)

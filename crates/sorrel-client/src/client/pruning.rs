@@ -20,7 +20,8 @@ impl Client {
     ///
     /// It commits in steps, so a call that fails or is cancelled may have done a part. Repeat it then.
     pub async fn prune(&self, through: Option<Cursor>) -> Result<u64, ClientError> {
-        let mut has_released_reserve = false;
+        let checkpoint = |worker: &mut Worker| worker.get_storage().checkpoint_with_reserve();
+        let mut has_released_reserve = self.run_between_commits(checkpoint).await;
         let result = self
             .run_prune_steps(through, &mut has_released_reserve)
             .await;

@@ -8,6 +8,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use sorrel_sync::StorageError;
 
 use super::SqliteStorage;
 use super::files::{DATABASE_FILE_NAME, FILE_MODE, read_file_size};
@@ -54,6 +55,17 @@ impl SqliteStorage {
         let _ = resize_reserve(self.get_directory(), |missing_bytes, free_bytes| {
             missing_bytes.min(free_bytes.saturating_sub(OPENING_BYTES))
         });
+    }
+
+    /// Releases the reserve if the pending checkpoint does not fit without it, and returns whether it did.
+    /// Until that checkpoint, the log has no room for the acknowledgments that make blobs prunable.
+    pub(crate) fn checkpoint_with_reserve(&self) -> bool {
+        let is_released =
+            matches!(self.truncate_wal(), Err(StorageError::Full)) && self.release_reserve();
+        if is_released {
+            let _ = self.truncate_wal();
+        }
+        is_released
     }
 
     /// Returns whether there was a reserve.
