@@ -6,8 +6,8 @@
 
 **Cause.** Each reconnection repeated the request or the cells whose commit had failed, which counted as progress. The error of a last commit replaced the report.
 
-**Fix.** Neither counts until the storage error has ended, and that commit's error is ignored.
+**Fix.** A command ends once commits have kept failing for its timeout, and that commit's error is ignored.
 
-**Cost.** After a passing storage error, a command can time out during a long download. It continues when it is repeated.
+**Cost.** Two passing storage errors in one long download can end a command. It continues when it is repeated.
 
 **Test.** `test_removal_times_out_after_a_storage_error`. The missing report is a race, and has no test.

@@ -45,6 +45,8 @@ pub struct Progress {
     pub transfer_progress_count: u64,
     /// Why a commit failed, until the client has caught up again. It retries by itself.
     pub storage_error: Option<ClientError>,
+    /// The commits of this client that have failed.
+    pub failed_commit_count: u64,
     /// Why the last call of the credit source gave no token.
     pub credit_error: Option<Arc<CreditError>>,
     /// A call of the credit source is open. Exiting now loses its tokens.
@@ -119,6 +121,7 @@ impl Progress {
             arrival_count: 0,
             transfer_progress_count: 0,
             storage_error: None,
+            failed_commit_count: 0,
             credit_error: None,
             is_fetching_credit: false,
             expects_credit: false,

@@ -254,6 +254,7 @@ impl Worker {
         if let Err(error) = result {
             self.fail_uncommitted_calls(&error);
             self.progress.storage_error = Some(error);
+            self.progress.failed_commit_count += 1;
         } else if self.driver.is_idle() || !should_connect || self.has_finished_flush() {
             // An earlier success proves nothing: the cells that did not fit are yet to come again.
             self.progress.storage_error = None;

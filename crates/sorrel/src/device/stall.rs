@@ -16,6 +16,8 @@ pub async fn wait_for_stall(client: &Client, timeout: Duration) {
     let (mut time_since_step, mut idle_time) = (Duration::ZERO, Duration::ZERO);
     // A slow link has made progress since the last complete message, which may become the awaited one.
     let mut has_partial_message = false;
+    // Since the first of the commits that have failed without a recovery in between.
+    let mut storage_error_time = Duration::ZERO;
     loop {
         let start_time = Instant::now();
         let is_idle_limited = previous.is_idle && !has_partial_message;
@@ -28,18 +30,26 @@ pub async fn wait_for_stall(client: &Client, timeout: Duration) {
         let progress = receiver.borrow_and_update().clone();
         time_since_step += start_time.elapsed();
         idle_time += start_time.elapsed() * u32::from(previous.is_idle);
+        storage_error_time = match previous.storage_error {
+            Some(_) => storage_error_time + start_time.elapsed(),
+            None => Duration::ZERO,
+        };
+        // While commits fail, each connection repeats the same requests and brings the same cells.
+        if storage_error_time >= timeout
+            && progress.failed_commit_count > previous.failed_commit_count
+        {
+            return;
+        }
         let (counters, previous_counters) = (progress.counters, previous.counters);
         let has_link_progress = progress.transfer_progress_count > previous.transfer_progress_count;
         has_partial_message = (has_partial_message || has_link_progress)
             && counters.downloaded_bytes == previous_counters.downloaded_bytes;
         let has_arrival = counters.repair_steps > previous_counters.repair_steps
             || has_drain_arrival(&previous, &progress);
-        // After a failed commit, each connection repeats the same requests and brings the same cells.
-        let can_commit = progress.storage_error.is_none();
-        if can_commit && has_arrival {
+        if has_arrival {
             (time_since_step, idle_time) = (Duration::ZERO, Duration::ZERO);
-        } else if can_commit
-            && (has_link_progress || counters.request_steps > previous_counters.request_steps)
+        } else if has_link_progress
+            || counters.request_steps > previous_counters.request_steps
             || counters.outbox_steps > previous_counters.outbox_steps
                 && previous.attempted_blob_count < due_blob_count
         {
