@@ -493,6 +493,7 @@ impl Components {
             roster: &self.roster,
             liveness: &self.liveness,
             recovery: &self.recovery,
+            holdings: &self.holdings,
             history: &mut self.history,
             exchange: &mut self.exchange,
             is_initial_sync: self.holdings.is_initial_sync(group.own_id)

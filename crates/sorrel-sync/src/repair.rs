@@ -20,7 +20,7 @@ use crate::envelope::MessageKind;
 use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::History;
-use crate::holders::Holders;
+use crate::holders::{Holders, Holdings};
 use crate::identity::DeviceId;
 use crate::liveness::Liveness;
 use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
@@ -100,6 +100,7 @@ pub(crate) struct RepairInputs<'a> {
     pub group: &'a Group,
     pub roster: &'a Roster,
     pub holders: &'a Holders<'a>,
+    pub holdings: &'a Holdings,
     pub liveness: &'a Liveness,
     pub recovery: &'a Recovery,
     pub history: &'a mut History,

@@ -136,6 +136,7 @@ fn abandonment_causes_no_loss_report_on_another_device() {
     for has_wipe in [false, true] {
         let (mut simulation, [_, first, second], blobs) = create_devices_without_heads(has_wipe);
         assert_waiting(&mut simulation, second, 0);
+        assert!(simulation.read_stored_inbox(second).is_empty());
 
         simulation.stop_faults();
         assert!(simulation.run_until_converged_with_removals());

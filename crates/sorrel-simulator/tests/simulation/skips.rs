@@ -390,3 +390,32 @@ fn skips_history_of_a_group_of_one_whose_first_cells_follow_the_join() {
         [later_blobs, history].concat()
     );
 }
+
+#[test]
+fn does_not_skip_the_start_of_a_gap_that_a_copy_of_the_author_holds() {
+    let mut simulation = Simulation::from_seed(14);
+    let [author, adder, holder] = simulation.create_group();
+    let prefix = send_until_sent(&mut simulation, author, 2);
+    simulation.run_until_converged();
+    let backup = simulation.take_closed_backup(author);
+    send_until_sent(&mut simulation, author, 2);
+    simulation.run_sessions(DAY, 2);
+    assert_eq!(simulation.prune(adder), 4);
+    let later_blobs = send_until_sent(&mut simulation, author, 1);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[author, holder], Presence::Asleep);
+    let new_device = simulation.add_dormant_device(adder);
+    let copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(copy, Presence::Asleep);
+
+    simulation.set_presence(new_device, Presence::Online);
+    assert_waiting(&mut simulation, new_device, 4);
+
+    simulation.set_presence(copy, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(
+        simulation.list_inbox(new_device),
+        [prefix, later_blobs].concat()
+    );
+}

@@ -83,12 +83,33 @@ impl Repair {
         is_pruned_by_author || answers.any(|lacked| lacked.id == id && lacked.common_seq.is_some())
     }
 
+    /// Returns whether `peer_id` holds a missing record below `id`, which a skip would report as lost too.
+    fn holds_lower_gap(&self, peer_id: DeviceId, id: RecordId, inputs: &RepairInputs) -> bool {
+        let (history, author) = (&*inputs.history, id.author);
+        let branches =
+            (inputs.holdings.get_peer(peer_id)).map_or(&[][..], |peer| peer.get_branches(author));
+        let mut claims = (history.get_stream(author).into_iter()).flat_map(|stream| &stream.claims);
+        claims.any(|claim| {
+            let position = claim.position;
+            let is_unpruned = history.get_pruned_seq(author, peer_id) < position.seq
+                || (branches.iter())
+                    .any(|branch| branch.head == position && branch.pruned_seq < position.seq);
+            claim.device_id == peer_id
+                && claim.is_acknowledged
+                && position.seq < id.position.seq
+                && is_unpruned
+                && !self.has_answered_lacked(peer_id, RecordId { author, position })
+        })
+    }
+
     /// Returns whether `author` is no member, or it or a copy of it has said that it lacks the record `id`.
     fn is_lacked_by_author(&self, author: DeviceId, id: RecordId, inputs: &RepairInputs) -> bool {
         let mut members = inputs.roster.iterate_members();
         !inputs.group.peers.contains_key(&author)
             || members.any(|(peer_id, member)| {
-                (peer_id == author || member.previous_id == Some(author))
+                (peer_id == author
+                    || member.previous_id == Some(author)
+                        && !self.holds_lower_gap(peer_id, id, inputs))
                     && (self.has_answered_lacked(peer_id, id)
                         || id.position.seq <= inputs.history.get_pruned_seq(id.author, peer_id))
             })
