@@ -406,7 +406,13 @@ fn does_not_skip_the_start_of_a_gap_that_a_copy_of_the_author_holds() {
     simulation.set_presences(&[author, holder], Presence::Asleep);
     let new_device = simulation.add_dormant_device(adder);
     let copy = simulation.restore_backup(&backup);
+    // The request precedes the copy's status, so it names only the end of the gap.
+    simulation.drop_updates(copy, new_device);
+    simulation.set_presence(new_device, Presence::Online);
     simulation.run_for(MINUTE);
+    simulation.set_presence(new_device, Presence::Asleep);
+    simulation.cancel_update_faults();
+    simulation.run_for(10 * MINUTE);
     simulation.set_presence(copy, Presence::Asleep);
 
     simulation.set_presence(new_device, Presence::Online);
