@@ -8,6 +8,6 @@
 
 **Fix.** Triggers keep the sum of all checksums in the table `digest`, and encrypted values have a checksum too. An open under a new instance ID runs SQLite's integrity check, compares the sum, and fails with `Corrupt`.
 
-**Cost.** One more page per commit, and one more hash per encrypted value. A copied or moved directory is read in full at each open until its first write. Not covered: copies from before the upgrade, and the deletion of an entry that 0.2.0 wrote, if the structure stays valid.
+**Cost.** One more page per commit, and one more hash per encrypted value. Receiving a blob of 16 MiB takes 116 MiB of memory instead of 100. A database at `max_database_bytes` gets the table only once it has room. A copied or moved directory is read in full at each open until its first write. Not covered: copies from before the upgrade, and the deletion of an entry that 0.2.0 wrote, if the structure stays valid.
 
 **Test.** `refuses_a_copy_that_has_pages_of_two_commits`. The finder's script, which depends on the page layout, holds.

@@ -170,3 +170,31 @@ def test_low_memory_flush_ends_when_large_blob_interrupts_answer(root, has_trigg
     result = asyncio.run(flush_extension(phone, laptop, blob_bytes, timeout_s))
 
     assert result in ("FLUSHED", "LOW_MEMORY")
+
+
+def test_upgraded_database_at_its_size_limit_can_be_pruned(root, has_trigger, previous_release):
+    """Without the trigger, the limit leaves 64 KiB."""
+    import sorrel
+
+    cluster = Cluster(root, program=previous_release).start_all()
+    phone, laptop = create_group(cluster, "phone laptop")
+    for index in range(40):
+        phone.run_command("send", data=os.urandom(100_000))
+    for device in [laptop, phone] * 2:
+        device.run_command("recv")
+    cluster.stop_processes(*cluster.gateways)
+    phone.run_command("send", "--timeout=1s", data=os.urandom(200_000), check=False)
+    cluster.start_processes(*cluster.gateways)
+    cluster.upgrade_program()
+    path = phone.directory / "device.sqlite"
+    limit_bytes = path.stat().st_size + (0 if has_trigger else 64 << 10)
+
+    async def prune_blobs():
+        options = sorrel.ClientOptions(is_online=False, max_database_bytes=limit_bytes)
+        client = await sorrel.Client.open(str(phone.directory), options)
+        try:
+            return await client.prune(None)
+        finally:
+            await client.shutdown()
+
+    assert asyncio.run(prune_blobs()) >= 40

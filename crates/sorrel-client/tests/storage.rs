@@ -513,19 +513,24 @@ fn reports_emptied_database_as_corrupt_and_leaves_it_unchanged() {
     assert_eq!(read_files(directory.path()), expected_files);
 }
 
+/// Returns the database file with eight values of ones, and then of twos.
+fn read_two_commits(directory: &Path, options: &StorageOptions) -> [Vec<u8>; 2] {
+    let mut storage = create_storage(directory, options);
+    // Values of equal size leave the structure of the file unchanged.
+    [1, 2].map(|value_byte| {
+        for key_byte in 0..8 {
+            commit_value(&mut storage, &[key_byte], &[value_byte; 3000]);
+        }
+        assert!(storage.truncate_wal().unwrap());
+        fs::read(directory.join("device.sqlite")).unwrap()
+    })
+}
+
 #[test]
 fn refuses_a_copy_that_has_pages_of_two_commits() {
     for options in [StorageOptions::default(), build_encrypted_options(1)] {
         let directory = tempfile::tempdir().unwrap();
-        let mut storage = create_storage(directory.path(), &options);
-        // Values of equal size leave the structure of the file unchanged.
-        let [old_bytes, new_bytes] = [1, 2].map(|value_byte| {
-            for key_byte in 0..8 {
-                commit_value(&mut storage, &[key_byte], &[value_byte; 3000]);
-            }
-            assert!(storage.truncate_wal().unwrap());
-            fs::read(directory.path().join("device.sqlite")).unwrap()
-        });
+        let [old_bytes, new_bytes] = read_two_commits(directory.path(), &options);
         let mut opened_values = Vec::new();
 
         for offset in (0..=old_bytes.len()).step_by(4096) {
@@ -546,4 +551,37 @@ fn refuses_a_copy_that_has_pages_of_two_commits() {
         opened_values.dedup();
         assert_eq!(opened_values, [[2; 8], [1; 8]]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.331")]
+fn refuses_a_copy_of_two_commits_that_overwrites_its_own_directory() {
+    let (directory, options) = (tempfile::tempdir().unwrap(), StorageOptions::default());
+    let [old_bytes, new_bytes] = read_two_commits(directory.path(), &options);
+    let offset = old_bytes.len() - 4096;
+    let bytes = [&old_bytes[..offset], &new_bytes[offset..]].concat();
+    fs::write(directory.path().join("device.sqlite"), bytes).unwrap();
+
+    let result = SqliteStorage::open(directory.path(), &options);
+
+    assert!(result.is_err(), "known issue: 20.331");
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.332")]
+fn opens_a_closed_copy_with_damage_in_one_value() {
+    let (directory, options) = (tempfile::tempdir().unwrap(), StorageOptions::default());
+    commit_value(
+        &mut create_storage(directory.path(), &options),
+        b"key",
+        &[1; 100_000],
+    );
+    let mut bytes = fs::read(directory.path().join("device.sqlite")).unwrap();
+    bytes[16 * 4096..17 * 4096].fill(0);
+    let copy = tempfile::tempdir().unwrap();
+    fs::write(copy.path().join("device.sqlite"), bytes).unwrap();
+
+    let result = SqliteStorage::open(copy.path(), &options);
+
+    assert!(result.is_ok(), "known issue: 20.332");
 }

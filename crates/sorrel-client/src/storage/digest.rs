@@ -9,7 +9,9 @@ use sorrel_sync::StorageError;
 use super::integrity::is_intact;
 use super::{SqliteStorage, convert_error};
 
-/// The table has no constraints, so that its updates need no statement journal.
+/// For the table, a longer schema and a pointer map.
+const MAX_DIGEST_PAGES: i64 = 4;
+
 const CREATE_DIGEST: &str = "
     CREATE TABLE digest AS
         SELECT coalesce(sum(checksum & 0xffffffff), 0) AS checksum_sum, x'' AS instance_id FROM entries;
@@ -47,6 +49,12 @@ impl SqliteStorage {
     /// Stores the instance ID in the open transaction, which has the current schema.
     pub(super) fn record_instance(&self) -> Result<(), StorageError> {
         if !self.has_digest()? {
+            // A database at its size limit must still admit a `prune`.
+            let query_pragma = |name| self.query_value::<i64>(&format!("PRAGMA {name}"));
+            let used_pages = query_pragma("page_count")? - query_pragma("freelist_count")?;
+            if used_pages + MAX_DIGEST_PAGES > query_pragma("max_page_count")? {
+                return Ok(());
+            }
             (self.connection.execute_batch(CREATE_DIGEST)).map_err(convert_error)?;
         }
         let instance_id = self.instance_id.to_be_bytes();

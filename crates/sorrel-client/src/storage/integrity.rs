@@ -67,7 +67,11 @@ impl SqliteStorage {
 
 /// Runs SQLite's check of the file's structure. A page that cannot be read is an error, and no damage.
 pub(super) fn is_intact(connection: &Connection) -> rusqlite::Result<bool> {
-    const READ_FAILURES: [&str; 2] = ["unable to get the page", "failed to get page"];
+    const READ_FAILURES: [&str; 3] = [
+        "unable to get the page",
+        "failed to get page",
+        "Failed to read ptrmap",
+    ];
     let result = connection.query_one("PRAGMA integrity_check(1)", [], |row| row.get(0));
     if is_corrupt(&result) && find_read_error().is_none() {
         return Ok(false);
