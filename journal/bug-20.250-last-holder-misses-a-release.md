@@ -22,5 +22,6 @@ Raising `released` before a release was rejected: custodians would then skip cel
 
 **Cost.** A last holder can deposit blobs whose originals are still stored, until the mailbox is under pressure, so its new blobs are refused sooner. A custodian sends one more status per release, and waits
 while the author's mailbox is unavailable. Acknowledgments of members that were removed under 0.2.0 are not known.
+This fix caused [20.320](bug-20.320-intact-copies-displace-released-ones.md).
 
 **Test.** `redeposits::*`, the simulator's `last-holder` profile, and `test_last_holder_deposits_a_copy_whose_prefix_it_has_released`.

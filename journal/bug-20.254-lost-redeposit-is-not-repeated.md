@@ -10,6 +10,7 @@
 for the reason of [20.86](bug-20.86-probes-repeat-backlog-of-draining-device.md).
 
 **Cost.** After a loss in any shard, each last holder probes or uploads its redeposits again. One that is intact in a sealed mailbox is then stored twice.
-A second loss of one redeposit is not repaired if only probes reveal both.
+A second loss of one redeposit is not repaired if only probes reveal both ([20.323](bug-20.323-second-unnoticed-loss-of-a-redeposit.md)).
+This fix caused [20.321](bug-20.321-blobs-are-uploaded-twice-after-data-loss.md).
 
 **Test.** `redeposits::repeats_a_redeposit_after_*`, `deposits_spared_copies_that_the_relay_has_lost`, and `test_last_holder_repeats_a_redeposit_after_relay_data_loss`.

@@ -539,6 +539,8 @@ impl Components {
             identity,
             group,
             history: &self.history,
+            outbox: &self.outbox,
+            releases: &self.releases,
             create_sealer: &mut |peer_id| {
                 self.links
                     .create_data_sealer(identity, peer_id, &self.roster)

@@ -19,7 +19,7 @@ pub(crate) use self::residue::ResidueChecks;
 pub(crate) use self::share_exchange::ShareExchange;
 #[cfg(test)]
 pub(crate) use self::{
-    releases::{FormerHolderSeqs, SparedCopies, Task},
+    releases::{FormerHolderSeqs, RequestedReleaseSeqs, SparedCopies, Task},
     share_exchange::{ShareFailure, StoredShares},
 };
 use crate::context::Context;

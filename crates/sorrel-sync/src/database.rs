@@ -114,6 +114,7 @@ pub(crate) enum Singleton {
     ShareFailures = 133,
     FormerHolderSeqs = 150,
     RewoundOwners = 151,
+    RequestedReleaseSeqs = 152,
     HandoverCalls = 28,
     PressuredOwners = 29,
     Recovery = 90,

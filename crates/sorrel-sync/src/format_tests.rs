@@ -87,6 +87,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         ShareFailures,
         FormerHolderSeqs,
         RewoundOwners,
+        RequestedReleaseSeqs,
         UnreportedRejections,
         Recovery,
         ReplayEpoch,
@@ -150,6 +151,9 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::DuePublication => Fixtures::assert_samples::<bool>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
         Singleton::FormerHolderSeqs => Fixtures::assert_samples::<custody::FormerHolderSeqs>,
+        Singleton::RequestedReleaseSeqs => {
+            Fixtures::assert_samples::<custody::RequestedReleaseSeqs>
+        }
         Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
         Singleton::UnreportedRejections => {
             Fixtures::assert_samples::<changes::UnreportedRejections>

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::CellId;
-use sorrel_wire::mailbox::{CellState, WriteOperation, WriteResponse};
+use sorrel_wire::mailbox::{CellState, MAX_BATCH_IDS, WriteOperation, WriteResponse};
 
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::group::Group;
 use crate::identity::DeviceId;
+use crate::record::BlobId;
 use crate::request::Requests;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
@@ -28,8 +29,15 @@ const MAX_STALLED_PROBE_COUNT: u32 = 3;
 pub(crate) struct Liveness {
     /// Has every peer of the current epoch.
     peers: Cached<BTreeMap<DeviceId, PeerLiveness>>,
-    /// Each has whether its first cell is of a status.
-    probes: BTreeMap<DeviceId, (bool, Requests)>,
+    probes: BTreeMap<DeviceId, Probe>,
+}
+
+struct Probe {
+    /// The first cell of the last request is of a status.
+    has_status: bool,
+    /// The blobs of the cells in the leading requests.
+    presumed_ids: Vec<BlobId>,
+    requests: Requests,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +66,8 @@ pub(crate) struct ProbeResult {
     pub has_unknown_cell: bool,
     /// That is not explained by an ack of the peer, whose tombstone has expired.
     pub has_lost_cells: bool,
+    /// The presumably released blobs whose copies are indeed not stored.
+    pub missing_ids: Vec<BlobId>,
 }
 
 impl Liveness {
@@ -170,33 +180,55 @@ impl Liveness {
         }
     }
 
-    /// Probes a cell of the last unseen status, and cells of unacknowledged records.
+    /// Probes a cell of the last unseen status, cells of unacknowledged records, and `presumed_cells` of
+    /// presumably released copies.
     pub fn start_probe(
         &mut self,
         peer_id: DeviceId,
         status_cell: Option<CellId>,
         record_cells: Vec<CellId>,
+        presumed_cells: Vec<(BlobId, CellId)>,
         group: &Group,
     ) {
         let cell_ids = Vec::from_iter(status_cell.into_iter().chain(record_cells));
         let mut requests = Requests::default();
+        for chunk in presumed_cells.chunks(MAX_BATCH_IDS) {
+            let cell_ids = chunk.iter().map(|&(_, cell_id)| cell_id).collect();
+            requests.push(
+                group.get_address(peer_id),
+                WriteOperation::Probe { cell_ids },
+            );
+        }
         if !cell_ids.is_empty() {
             requests.push(
                 group.get_address(peer_id),
                 WriteOperation::Probe { cell_ids },
             );
         }
-        self.probes
-            .insert(peer_id, (status_cell.is_some(), requests));
+        let probe = Probe {
+            has_status: status_cell.is_some(),
+            presumed_ids: presumed_cells.into_iter().map(|(id, _)| id).collect(),
+            requests,
+        };
+        self.probes.insert(peer_id, probe);
     }
 
     pub fn poll_probes(&mut self, context: &mut Context) -> Vec<ProbeResult> {
         let mut results = Vec::new();
-        self.probes.retain(|&peer_id, (has_status, requests)| {
-            let Some(mut responses) = requests.poll(context) else {
+        self.probes.retain(|&peer_id, probe| {
+            let Some(responses) = probe.requests.poll(context) else {
                 return true;
             };
-            let states = match responses.pop() {
+            let (mut responses, mut missing_ids) = (responses.into_iter(), Vec::new());
+            for ids in probe.presumed_ids.chunks(MAX_BATCH_IDS) {
+                let Some(WriteResponse::Probed(states)) = responses.next() else {
+                    return false;
+                };
+                let missing =
+                    (ids.iter().zip(states)).filter(|(_, state)| *state != CellState::Stored);
+                missing_ids.extend(missing.map(|(&id, _)| id));
+            }
+            let states = match responses.next() {
                 Some(WriteResponse::Probed(states)) => states,
                 Some(_) => return false,
                 None => Vec::new(),
@@ -210,7 +242,7 @@ impl Liveness {
             // A tombstone expires, so a peer that is alive has probably acked an unknown cell.
             let is_silent = peer.silent_since.is_some_and(|since| since > peer.heard_at);
             let is_stored = |state: &CellState| *state == CellState::Stored;
-            let is_unread = *has_status && states.first().is_some_and(is_stored);
+            let is_unread = probe.has_status && states.first().is_some_and(is_stored);
             results.push(ProbeResult {
                 peer_id,
                 needs_poll: !is_unread && (states.is_empty() || !states.iter().all(is_stored)),
@@ -218,6 +250,7 @@ impl Liveness {
                 has_unknown_cell: states.contains(&CellState::Unknown),
                 has_lost_cells: states.contains(&CellState::Unknown)
                     && (is_silent || peer.probe_count == 1),
+                missing_ids,
             });
             false
         });

@@ -92,7 +92,8 @@ pub(crate) struct HistorySeqs {
 struct Cursor {
     /// The relay has confirmed the copies through here, except for skipped history.
     confirmed_seq: u64,
-    /// The copies through here went to earlier epochs, or may be skipped history.
+    /// The copies through here went to earlier epochs, may be skipped history, or end at one that a probe
+    /// has missed.
     earlier_seq: u64,
 }
 
@@ -328,6 +329,17 @@ impl Outbox {
         self.rewound_seqs.insert(peer_id, seqs);
     }
 
+    /// Records that the current mailbox of `peer_id` lacks the copy of `id`. It has no effect on copies that
+    /// a rewind has made unconfirmed.
+    pub fn record_missing_copy(&mut self, peer_id: DeviceId, id: BlobId) {
+        let mut streams = self.stored.streams.iter_mut();
+        if let Some(stream) = streams.find(|stream| stream.sender == id.sender)
+            && let Some(cursor) = stream.cursors.get_mut(&peer_id)
+        {
+            cursor.earlier_seq = cursor.earlier_seq.max(id.seq.min(cursor.confirmed_seq));
+        }
+    }
+
     /// Advances `sent` and `delivered`. The epoch is usable, and its tokens are checked.
     pub fn advance_states(&mut self, group: &Group, history: &History, reader: &mut Reader) {
         let sole_seqs = group
@@ -386,17 +398,18 @@ impl OwnStream {
             .unwrap_or_else(|| history.get_head_seq(self.get_branch_id()))
     }
 
+    pub fn get_confirmed_seq(&self, peer_id: DeviceId) -> u64 {
+        (self.cursors.get(&peer_id)).map_or(0, |cursor| cursor.confirmed_seq)
+    }
+
     /// Returns the record through which `peer_id` needs no further upload.
     ///
     /// Custodians may release past a copy that the relay has refused. That copy is still uploaded,
     /// because a blob is sent only once the relay has confirmed it.
     pub fn get_uploaded_seq(&self, peer_id: DeviceId, history: &History) -> u64 {
         let watermarks = history.get_watermarks(self.get_branch_id(), peer_id);
-        let confirmed_seq = self
-            .cursors
-            .get(&peer_id)
-            .map_or(0, |cursor| cursor.confirmed_seq);
-        let uploaded_seq = confirmed_seq
+        let uploaded_seq = self
+            .get_confirmed_seq(peer_id)
             .max(watermarks.acknowledged)
             .max(watermarks.released.min(self.sent_seq));
         uploaded_seq.min(self.get_head_seq(history))
@@ -405,11 +418,16 @@ impl OwnStream {
     /// Returns the first and the last record whose copy should be in the current mailbox of `peer_id`.
     pub fn find_stored_range(&self, peer_id: DeviceId, history: &History) -> Option<[u64; 2]> {
         let cursor = self.cursors.get(&peer_id)?;
-        let settled_seq = history
-            .get_watermarks(self.get_branch_id(), peer_id)
-            .get_settled_seq();
-        let after_seq = settled_seq.max(cursor.earlier_seq);
+        let after_seq = self.find_absent_seq(peer_id, history);
         (after_seq < cursor.confirmed_seq).then_some([after_seq + 1, cursor.confirmed_seq])
+    }
+
+    /// Returns the record after which each copy should be in the current mailbox of `peer_id`, or is still
+    /// to be uploaded.
+    pub fn find_absent_seq(&self, peer_id: DeviceId, history: &History) -> u64 {
+        let watermarks = history.get_watermarks(self.get_branch_id(), peer_id);
+        let earlier_seq = (self.cursors.get(&peer_id)).map_or(0, |cursor| cursor.earlier_seq);
+        watermarks.get_settled_seq().max(earlier_seq)
     }
 
     pub fn get_state(&self, seq: u64, history: &History) -> BlobState {

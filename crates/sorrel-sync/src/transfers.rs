@@ -14,6 +14,7 @@ pub(crate) use self::answer::MAX_PACKED_BYTES;
 use self::answer::{Progress, find_lacked_record, omit_outbox, pack_records};
 pub(crate) use self::unread::UnreadAnswer;
 use crate::context::Context;
+use crate::custody::Releases;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::envelope::{CellSealer, MessageKind};
 use crate::group::Group;
@@ -108,6 +109,8 @@ pub(crate) struct TransferInputs<'a> {
     pub identity: &'a Identity,
     pub group: &'a Group,
     pub history: &'a History,
+    pub outbox: &'a Outbox,
+    pub releases: &'a Releases,
     pub create_sealer: &'a mut dyn FnMut(DeviceId) -> CellSealer,
 }
 
@@ -339,6 +342,16 @@ impl Transfers {
         (redeposit.confirmed_seq < redeposit.through_seq).then_some(redeposit.confirmed_seq)
     }
 
+    pub fn has_unfinished_redeposit(&self, owner_id: DeviceId) -> bool {
+        let mut ids = self.iterate_ids();
+        ids.any(|id| matches!(id, TransferId::Redeposit { peer_id, .. } if peer_id == owner_id))
+    }
+
+    /// Returns the last record of the redeposit of the branch `id` for `owner_id`.
+    pub fn find_redeposit_end(&self, owner_id: DeviceId, id: BranchId) -> Option<u64> {
+        Some(self.stored.redeposits.get(&(owner_id, id))?.through_seq)
+    }
+
     /// Removes and returns the redeposits that satisfy `is_needless`, for their release.
     pub fn take_redeposits(
         &mut self,
@@ -378,6 +391,10 @@ impl Transfers {
                             && previous_seq <= redeposit.confirmed_seq
                         {
                             redeposit.confirmed_seq = redeposit.confirmed_seq.max(seq);
+                            if seq == redeposit.through_seq {
+                                let delay = context.timing.get_plan_delay();
+                                context.timers.start(Timer::CustodyPlan, delay);
+                            }
                         }
                     }
                 }
@@ -525,25 +542,17 @@ impl Transfers {
                 }
             }
         }
-        let redeposits = self.stored.redeposits.iter();
-        let is_stopped = self.pressured_owners.contains(&peer_id);
-        for (&(_, id), redeposit) in redeposits.filter(|(key, _)| key.0 == peer_id && !is_stopped) {
-            let queued_seq = upload
-                .iterate_labels()
-                .rev()
-                .find_map(|label| match *label {
-                    Label::Redeposit {
-                        id: queued_id,
-                        after_seq,
-                        seq,
-                        ..
-                    } if (queued_id, after_seq) == (id, redeposit.after_seq) => Some(seq),
-                    _ => None,
-                });
+        if self.pressured_owners.contains(&peer_id) {
+            return Ok(None);
+        }
+        for (id, redeposit, previous_seq) in self.stored.sort_redeposits(peer_id, upload, inputs) {
             let stream = inputs.history.get_stream_of(id);
-            let previous_seq = queued_seq.unwrap_or(redeposit.confirmed_seq);
             let after_seq = previous_seq.max(stream.branches[id.index].pruned_seq);
-            let mut reader = stream.read_branch(id.index, after_seq, redeposit.through_seq);
+            let through_seq = redeposit.find_upload_limit(peer_id, id, inputs);
+            if through_seq <= after_seq {
+                continue;
+            }
+            let mut reader = stream.read_branch(id.index, after_seq, through_seq);
             if let Some(record) = reader.read_next(stream, &mut context.database)? {
                 if record.header.payload_bytes as usize > context.max_blob_bytes {
                     self.has_deferred = true;
@@ -576,7 +585,55 @@ impl Transfers {
     }
 }
 
+impl Redeposit {
+    /// Returns the record at which the upload pauses, because the outbox puts the later ones into the same
+    /// mailbox. A release, a probe that misses one of them, or a new epoch raises it.
+    fn find_upload_limit(&self, owner_id: DeviceId, id: BranchId, inputs: &TransferInputs) -> u64 {
+        // The outbox does not upload the records with which an original has continued the branch.
+        let stream = (inputs.outbox.find_stream(id))
+            .filter(|stream| self.through_seq <= stream.get_head_seq(inputs.history));
+        stream
+            .map_or(u64::MAX, |stream| {
+                stream.find_absent_seq(owner_id, inputs.history)
+            })
+            .min(self.through_seq)
+    }
+}
+
 impl StoredTransfers {
+    /// Returns the redeposits for `owner_id` by priority, each with its last queued or confirmed record.
+    ///
+    /// All stop at pressure, so known releases go first. An author's own presumed releases go last, since
+    /// it misses fewer of them than of another author's.
+    fn sort_redeposits(
+        &self,
+        owner_id: DeviceId,
+        upload: &Upload<Label>,
+        inputs: &TransferInputs,
+    ) -> Vec<(BranchId, Redeposit, u64)> {
+        let redeposits = self.redeposits.iter().filter(|(key, _)| key.0 == owner_id);
+        let mut redeposits = Vec::from_iter(redeposits.map(|(&(_, id), &redeposit)| {
+            let mut labels = upload.iterate_labels().rev();
+            let queued_seq = labels.find_map(|label| match *label {
+                Label::Redeposit {
+                    id: queued_id,
+                    after_seq,
+                    seq,
+                    ..
+                } if (queued_id, after_seq) == (id, redeposit.after_seq) => Some(seq),
+                _ => None,
+            });
+            (id, redeposit, queued_seq.unwrap_or(redeposit.confirmed_seq))
+        }));
+        redeposits.sort_by_key(|&(id, _, previous_seq)| {
+            let watermarks = inputs.history.get_watermarks(id, owner_id);
+            let requested_seq = inputs.releases.get_requested_seq(owner_id, id);
+            let is_presumed = watermarks.get_settled_seq().max(requested_seq) <= previous_seq;
+            (is_presumed, is_presumed && id.author == inputs.group.own_id)
+        });
+        redeposits
+    }
+
     fn record_progress(
         &mut self,
         peer_id: DeviceId,

@@ -1,13 +1,14 @@
 //! The last holder deposits copies again whose release has raised none of its watermarks.
 
 use sorrel_simulator::device::{
-    BlobId, DAY, DeviceHandle, MINUTE, Presence, ShardLoss, Simulation,
+    BlobId, DAY, DeviceHandle, MINUTE, Presence, RelayLimits, ShardLoss, Simulation,
 };
 use sorrel_sync::BlobState;
 
 use crate::{build_simulation_with_quota, send_until_sent, wait_until_sent};
 
 const QUOTA_CELLS: usize = 400;
+const BACKLOG_QUOTA_CELLS: usize = 4000;
 
 /// Lets `last_holder` run for 60 days, destroys it, and requires that `owner` then gets `expected`.
 #[track_caller]
@@ -218,4 +219,221 @@ fn deposits_spared_copies_that_the_relay_has_lost() {
     simulation.wipe_relay();
 
     assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+/// Sends blobs that use about 60% of [`BACKLOG_QUOTA_CELLS`], and lets the online members acknowledge them.
+fn send_backlog(simulation: &mut Simulation, author: DeviceHandle) -> Vec<BlobId> {
+    let blobs = simulation.send_blobs(author, 23, 100_000);
+    wait_until_sent(simulation, blobs[22]);
+    simulation.run_for(MINUTE);
+    blobs
+}
+
+#[test]
+fn deposits_released_copies_before_presumably_released_ones() {
+    for should_swap_authors in [false, true] {
+        let mut simulation = build_simulation_with_quota(9, BACKLOG_QUOTA_CELLS);
+        let [mut author, mut former_member, owner] = simulation.create_group();
+        if should_swap_authors {
+            std::mem::swap(&mut author, &mut former_member);
+        }
+        simulation.set_presence(owner, Presence::Asleep);
+        let released_blobs = send_backlog(&mut simulation, former_member);
+        crate::evict_copies(&mut simulation, owner);
+        let intact_blobs = send_backlog(&mut simulation, author);
+
+        leave_group(&mut simulation, former_member);
+
+        let expected = [intact_blobs, released_blobs].concat();
+        assert_redeposit(&mut simulation, [author, owner], &expected);
+    }
+}
+
+#[test]
+fn deposits_the_copies_of_a_removed_author_before_its_own_presumably_released_ones() {
+    for should_swap_authors in [false, true] {
+        let mut simulation = build_simulation_with_quota(10, 2 * BACKLOG_QUOTA_CELLS);
+        let [mut author, mut former_member, owner] = simulation.create_group();
+        if should_swap_authors {
+            std::mem::swap(&mut author, &mut former_member);
+        }
+        simulation.set_presence(owner, Presence::Asleep);
+        let released_blobs = send_backlog(&mut simulation, former_member);
+        let intact_blobs = send_backlog(&mut simulation, author);
+        simulation.set_presence(author, Presence::Asleep);
+        // No status tells `author` of the release.
+        simulation.drop_updates(former_member, author);
+        let cell_count = simulation.count_stored_cells(owner).data_cells;
+        while simulation.count_stored_cells(owner).data_cells > cell_count / 2 {
+            simulation.run_sessions(DAY, 1);
+        }
+        simulation.destroy(former_member);
+        simulation.set_relay_limits(RelayLimits {
+            mailbox_quota_cells: BACKLOG_QUOTA_CELLS,
+            ..RelayLimits::default()
+        });
+
+        simulation.set_presence(author, Presence::Online);
+        simulation.force_removal(author, former_member);
+
+        let expected = [intact_blobs, released_blobs].concat();
+        assert_redeposit(&mut simulation, [author, owner], &expected);
+    }
+}
+
+#[test]
+fn uploads_each_blob_once_after_relay_data_loss() {
+    for does_holder_leave in [true, false] {
+        for lose_data in [Simulation::wipe_relay, Simulation::wipe_relay_unnoticed] {
+            let mut simulation = build_simulation_with_quota(11, BACKLOG_QUOTA_CELLS);
+            let [author, holder, owner] = simulation.create_group();
+            simulation.set_presence(owner, Presence::Asleep);
+            let blobs = send_backlog(&mut simulation, author);
+            let expected_count = simulation.count_stored_cells(owner).data_cells;
+            match does_holder_leave {
+                true => leave_group(&mut simulation, holder),
+                false => {
+                    simulation.start_handover(holder, None);
+                    simulation.run_until(|simulation| simulation.is_destroyed(holder));
+                }
+            }
+            simulation.run_sessions(10 * DAY, 10);
+
+            lose_data(&mut simulation);
+            simulation.run_sessions(10 * DAY, 10);
+
+            let cell_count = simulation.count_stored_cells(owner).data_cells;
+            assert_eq!(cell_count, expected_count);
+            assert_redeposit(&mut simulation, [author, owner], &blobs);
+        }
+    }
+}
+
+/// The outbox has used its one repetition, so only a redeposit replaces the released copies.
+#[test]
+fn deposits_copies_that_custodians_have_released_from_the_current_mailbox() {
+    let mut simulation = Simulation::from_seed(12);
+    let [author, owner, custodians @ ..]: [_; 4] = simulation.create_group();
+    simulation.set_presence(owner, Presence::Asleep);
+    simulation.set_presences(&custodians, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 10);
+    simulation.wipe_relay_unnoticed();
+    simulation.run_sessions(5 * DAY, 5);
+    simulation.set_presence(author, Presence::Asleep);
+    simulation.set_presences(&custodians, Presence::Online);
+    simulation.run_sessions(15 * DAY, 15);
+    assert_eq!(simulation.count_stored_cells(owner).data_cells, 10);
+    simulation.run_until(|simulation| simulation.count_stored_cells(owner).data_cells == 0);
+
+    for custodian in custodians {
+        simulation.destroy(custodian);
+    }
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+/// Returns the author, the dormant pruner and the dormant new member, and the pruned blobs.
+fn add_owner_after_pruning(simulation: &mut Simulation) -> ([DeviceHandle; 3], Vec<BlobId>) {
+    let [author, pruner] = simulation.create_group();
+    // Without the acknowledgment, the author uploads its history for the owner.
+    simulation.drop_updates(pruner, author);
+    let blobs = send_backlog(simulation, author);
+    assert_eq!(simulation.prune(pruner), 23);
+    simulation.set_presence(pruner, Presence::Asleep);
+    simulation.cancel_update_faults();
+    let owner = simulation.add_dormant_device(author);
+    ([author, pruner, owner], blobs)
+}
+
+#[test]
+fn deposits_pruned_history_whose_upload_a_status_has_ended() {
+    let mut simulation = Simulation::from_seed(13);
+    let ([author, pruner, owner], blobs) = add_owner_after_pruning(&mut simulation);
+
+    simulation.set_presence(pruner, Presence::Online);
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
+}
+
+#[test]
+fn deposits_released_copies_before_spared_ones() {
+    let mut simulation = build_simulation_with_quota(13, 2 * BACKLOG_QUOTA_CELLS);
+    let ([author, pruner, owner], spared_blobs) = add_owner_after_pruning(&mut simulation);
+    simulation.run_for(MINUTE);
+    simulation.set_presence(pruner, Presence::Online);
+    let released_blobs = send_backlog(&mut simulation, author);
+    let cell_count = simulation.count_stored_cells(owner).data_cells;
+    simulation.run_sessions(30 * DAY, 30);
+    let spared_count = simulation.count_stored_cells(owner).data_cells;
+    assert_eq!(spared_count, cell_count / 2);
+    simulation.set_relay_limits(RelayLimits {
+        mailbox_quota_cells: BACKLOG_QUOTA_CELLS,
+        ..RelayLimits::default()
+    });
+
+    leave_group(&mut simulation, pruner);
+
+    let expected = [spared_blobs, released_blobs].concat();
+    assert_redeposit(&mut simulation, [author, owner], &expected);
+}
+
+#[test]
+fn restored_author_releases_no_original_ahead_of_its_redeposit() {
+    let mut simulation = build_simulation_with_quota(14, BACKLOG_QUOTA_CELLS);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.set_presence(owner, Presence::Asleep);
+    let mut blobs = send_backlog(&mut simulation, author);
+    simulation.start_handover(holder, None);
+    simulation.run_until(|simulation| simulation.is_destroyed(holder));
+    let backup = simulation.take_backup(author);
+    blobs.extend(send_until_sent(&mut simulation, author, 1));
+    simulation.run_for(MINUTE);
+    simulation.destroy(author);
+    let restored = crate::restore_copy(&mut simulation, &backup);
+    simulation.run_for(MINUTE);
+
+    let later_blobs = send_backlog(&mut simulation, restored);
+
+    let expected = [blobs, later_blobs].concat();
+    assert_redeposit(&mut simulation, [restored, owner], &expected);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 20.323")]
+fn repeats_a_redeposit_after_a_second_loss_that_only_a_probe_reveals() {
+    assert_redeposit_after_loss(|simulation| {
+        let owner = *simulation.list_live_devices().last().unwrap();
+        let cell_counts = [(); 2].map(|()| {
+            simulation.wipe_relay_unnoticed();
+            simulation.run_sessions(30 * DAY, 30);
+            simulation.count_stored_cells(owner).data_cells
+        });
+        assert_eq!(cell_counts[0], 5);
+        assert_eq!(cell_counts[1], 5, "known issue: 20.323");
+    });
+}
+
+#[test]
+fn deposits_a_released_prefix_before_the_intact_copies_of_a_removed_author() {
+    let mut simulation = build_simulation_with_quota(15, QUOTA_CELLS);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.run_for(MINUTE);
+    simulation.set_presence(owner, Presence::Asleep);
+    let [intact_blob, released_blob] = [holder, author].map(|sender| {
+        let blob = simulation.send_blobs(sender, 1, 240_000)[0];
+        wait_until_sent(&mut simulation, blob);
+        blob
+    });
+    simulation.set_presence(author, Presence::Asleep);
+    assert!(simulation.get_relay_traffic().released_cells > 0);
+    leave_group(&mut simulation, holder);
+
+    simulation.set_presence(author, Presence::Online);
+    simulation.run_sessions(60 * DAY, 60);
+    simulation.destroy(author);
+    simulation.set_presence(owner, Presence::Online);
+    simulation.run_for(MINUTE);
+
+    assert!(simulation.holds_blob(owner, intact_blob));
+    assert!(simulation.holds_blob(owner, released_blob));
 }

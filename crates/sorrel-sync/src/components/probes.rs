@@ -5,8 +5,11 @@ use sorrel_wire::CellId;
 use super::Components;
 use crate::context::Context;
 use crate::group::Group;
+use crate::history::StoredRecord;
 use crate::identity::DeviceId;
 use crate::outbox::derive_original_keys;
+use crate::record::BlobId;
+use crate::session::Address;
 use crate::shares::Dealer;
 use crate::storage::StorageResult;
 
@@ -34,8 +37,14 @@ impl Components {
                 .filter(|_| awaits_status);
             if awaits_status || self.awaits_acknowledgment(peer_id) {
                 let record_cells = self.list_record_cells(peer_id, group, context)?;
-                self.liveness
-                    .start_probe(peer_id, status_cell, record_cells, group);
+                let presumed_cells = self.list_presumed_cells(peer_id, group, context)?;
+                self.liveness.start_probe(
+                    peer_id,
+                    status_cell,
+                    record_cells,
+                    presumed_cells,
+                    group,
+                );
             }
         }
         for result in self.liveness.poll_probes(context) {
@@ -54,6 +63,9 @@ impl Components {
                 self.releases.forget_spared(peer_id);
                 Self::schedule_plan(context);
                 self.exchange.poll_fully(peer_id, &mut context.timers);
+            }
+            for id in result.missing_ids {
+                self.outbox.record_missing_copy(peer_id, id);
             }
             self.replay_log(peer_id, result.has_unknown_cell);
             self.start_early_replay();
@@ -122,14 +134,41 @@ impl Components {
                 .history
                 .get_stream_of(stream.get_branch_id())
                 .read_record(0, seq, &mut context.database)?;
-            let secret =
-                Dealer::new(self.identities.get_current(), record.id.position.hash).get_secret();
-            cell_ids.push(
-                derive_original_keys(&record, &self.history, secret)
-                    .derive_cell_id(0, group.get_address(peer_id)),
-            );
+            cell_ids.push(self.derive_first_cell_id(&record, group.get_address(peer_id)));
         }
         cell_ids.dedup();
         Ok(cell_ids)
+    }
+
+    /// Lists a cell of each copy in the peer's current mailbox that a redeposit would duplicate.
+    fn list_presumed_cells(
+        &self,
+        peer_id: DeviceId,
+        group: &Group,
+        context: &mut Context,
+    ) -> StorageResult<Vec<(BlobId, CellId)>> {
+        let mut cells = Vec::new();
+        for own_stream in self.outbox.get_streams() {
+            let id = own_stream.get_branch_id();
+            if let Some([first_seq, last_seq]) =
+                own_stream.find_stored_range(peer_id, &self.history)
+                && let Some(end_seq) = self.transfers.find_redeposit_end(peer_id, id)
+                && first_seq <= end_seq
+            {
+                let stream = self.history.get_stream_of(id);
+                let mut reader = stream.read_branch(id.index, first_seq - 1, last_seq.min(end_seq));
+                while let Some(record) = reader.read_next(stream, &mut context.database)? {
+                    let (sender, seq) = (id.author, record.id.position.seq);
+                    let cell_id = self.derive_first_cell_id(&record, group.get_address(peer_id));
+                    cells.push((BlobId { sender, seq }, cell_id));
+                }
+            }
+        }
+        Ok(cells)
+    }
+
+    fn derive_first_cell_id(&self, record: &StoredRecord, address: &Address) -> CellId {
+        let dealer = Dealer::new(self.identities.get_current(), record.id.position.hash);
+        derive_original_keys(record, &self.history, dealer.get_secret()).derive_cell_id(0, address)
     }
 }

@@ -84,6 +84,7 @@ impl Custody {
                 planner.responsive_ids.insert(peer_id);
             }
         }
+        let (mut checks, mut awaits_takeover) = (Vec::new(), false);
         for (id, branch) in history.iterate_branches() {
             let mut takeover = None;
             let own_stream = outbox.find_stream(id);
@@ -105,9 +106,23 @@ impl Custody {
                     self.0.extend(takeover.map(|takeover| (id, takeover)));
                 }
             }
-            planner.plan_holder_checks(id, branch, takeover);
+            let is_author_gone = planner.is_author_gone(id, takeover);
+            awaits_takeover |=
+                takeover.is_some() && !is_author_gone && !group.peers.contains_key(&id.author);
+            checks.push((id, branch, is_author_gone));
+        }
+        let mut spared_spans = Vec::new();
+        for (id, branch, is_author_gone) in checks {
+            let spans = planner.plan_holder_checks(id, branch, is_author_gone, awaits_takeover);
+            spared_spans.extend(spans);
             if planner.context.handover.is_active() {
                 planner.deposit_lost_blobs(id, branch);
+            }
+        }
+        // Spared copies are probably intact, so they get only the quota that the other redeposits leave.
+        for (owner_id, id, span) in spared_spans {
+            if !planner.inputs.transfers.has_unfinished_redeposit(owner_id) {
+                planner.schedule_redeposit(owner_id, id, span);
             }
         }
         planner.release_redeposits();
@@ -208,7 +223,13 @@ impl Planner<'_> {
         let copies = self.announce_release(owner_id, id, seqs, redeposit);
         let inputs = &mut self.inputs;
         if redeposit.is_none() {
-            (inputs.releases).record_spared(owner_id, copies, peer.after_seq..unheld_seq);
+            // Another member's `released` watermark can have ended the upload of those copies.
+            let stream = inputs.outbox.get_current_stream();
+            let spared_seq = match stream.get_branch_id() == id {
+                true => unheld_seq.min(stream.get_confirmed_seq(owner_id)),
+                false => unheld_seq,
+            };
+            (inputs.releases).record_spared(owner_id, copies, peer.after_seq..spared_seq);
         }
         let epochs = inputs.liveness.get_undrained_epoch(owner_id)..=inputs.group.epoch;
         inputs.releases.push_copies(owner_id, epochs, copies);
@@ -345,7 +366,9 @@ impl Planner<'_> {
         let mut peer_missing_shares: Option<LaggingPeer> = None;
         for peer in peers {
             let releasable_seq = self.find_releasable_seq(id, peer.device_id);
-            self.start_release(peer, id, releasable_seq.min(secrets_seq), None);
+            let through_seq =
+                self.limit_to_redeposit(id, releasable_seq.min(secrets_seq), peer.device_id);
+            self.start_release(peer, id, through_seq, None);
             let after_seq = secrets_seq.max(peer.after_seq);
             if releasable_seq > after_seq
                 && peer_missing_shares.is_none_or(|other| after_seq < other.after_seq)

@@ -38,6 +38,7 @@ pub(crate) struct Releases {
     tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
     spared: Cached<SparedCopies>,
     former_holder_seqs: Cached<FormerHolderSeqs>,
+    requested_seqs: Cached<RequestedReleaseSeqs>,
     /// The last one in each mailbox of this epoch.
     prefixes: Cached<BTreeMap<DeviceId, PrefixRelease>>,
     active: BTreeMap<DeviceId, Step>,
@@ -50,6 +51,10 @@ pub(crate) type SparedCopies = BTreeMap<(DeviceId, BranchId), Vec<(u64, u64)>>;
 
 /// By mailbox owner and own branch: the last record that a former member has acknowledged.
 pub(crate) type FormerHolderSeqs = BTreeMap<(DeviceId, BranchId), u64>;
+
+/// By mailbox owner and branch: the last original copy of which a request of this device may have released
+/// a cell. It is committed before that request is sent.
+pub(crate) type RequestedReleaseSeqs = BTreeMap<(DeviceId, BranchId), u64>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -116,6 +121,8 @@ impl Releases {
             .transfer(database, Singleton::PrefixReleases, direction)?;
         self.former_holder_seqs
             .transfer(database, Singleton::FormerHolderSeqs, direction)?;
+        self.requested_seqs
+            .transfer(database, Singleton::RequestedReleaseSeqs, direction)?;
         self.spared
             .transfer(database, Singleton::SparedCopies, direction)?;
         self.tasks
@@ -185,7 +192,13 @@ impl Releases {
         }
     }
 
+    pub fn get_requested_seq(&self, owner_id: DeviceId, id: BranchId) -> u64 {
+        let seq = self.requested_seqs.get(&(owner_id, id));
+        seq.copied().unwrap_or(0)
+    }
+
     pub fn remove_peer(&mut self, peer_id: DeviceId) {
+        self.requested_seqs.retain(|key, _| key.0 != peer_id);
         self.former_holder_seqs
             .retain(|&(owner_id, _), _| owner_id != peer_id);
     }
@@ -273,8 +286,17 @@ impl Releases {
                         self.cancel_task(owner_id, context);
                         continue;
                     }
-                    self.active
-                        .insert(owner_id, task.build_step(&inputs, context)?);
+                    let step = task.build_step(&inputs, context)?;
+                    if let Cells::Copies(copies) | Cells::Prefix(copies, _) = task.cells
+                        && copies.redeposit.is_none()
+                        && !step.messages.is_empty()
+                        && inputs.group.peers.contains_key(&owner_id)
+                    {
+                        let key = (owner_id, copies.branch_id);
+                        let seq = self.requested_seqs.entry(key).or_default();
+                        *seq = step.last_seq.max(*seq);
+                    }
+                    self.active.insert(owner_id, step);
                 }
                 let step = self.active.get_mut(&owner_id).expect("it was inserted");
                 if !step.poll(owner_id, inputs.roster, context)? {

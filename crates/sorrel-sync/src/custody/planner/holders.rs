@@ -10,26 +10,39 @@ use crate::identity::DeviceId;
 use crate::timers::Timer;
 
 impl Planner<'_> {
+    /// Returns whether the author of the branch `id` may have released copies that it will never announce.
+    pub(super) fn is_author_gone(&mut self, id: BranchId, takeover: Option<Takeover>) -> bool {
+        let poll_timeout = self.context.timing.get_poll_timeout();
+        let taken_over_at = takeover.and_then(|takeover| takeover.taken_over_at);
+        !self.responsive_ids.contains(&id.author)
+            && taken_over_at.is_some_and(|time| self.schedule_unless_due(time + poll_timeout))
+    }
+
     /// Checks that the records which are missing from a member's mailbox have a second holder. The
     /// last holder deposits them again.
+    ///
+    /// Returns, by owner, the wider spans that include the spared copies which a custodian may have released.
     pub(super) fn plan_holder_checks(
         &mut self,
         id: BranchId,
         branch: &Branch,
-        takeover: Option<Takeover>,
-    ) {
-        let (group, poll_timeout) = (self.inputs.group, self.context.timing.get_poll_timeout());
-        // An author that is gone may have released copies without having said so.
-        let taken_over_at = takeover.and_then(|takeover| takeover.taken_over_at);
-        let is_author_gone = !self.responsive_ids.contains(&id.author)
-            && taken_over_at.is_some_and(|time| self.schedule_unless_due(time + poll_timeout));
+        is_author_gone: bool,
+        awaits_takeover: bool,
+    ) -> Vec<(DeviceId, BranchId, Range<u64>)> {
+        let (group, mut spared_spans) = (self.inputs.group, Vec::new());
         let (holders, history) = (self.inputs.holders, self.inputs.history);
         for owner_id in group
             .iterate_peer_ids()
             .filter(|&id| !holders.is_replaced(id))
         {
             let watermarks = branch.get_watermarks(owner_id);
-            let presumed_seq = self.find_presumed_release_seq(id, owner_id);
+            // The redeposit of a removed author's records has priority, and follows the takeover.
+            let releases = &self.inputs.releases;
+            let mut former_holder_seq = releases.get_former_holder_seq(owner_id, id);
+            if awaits_takeover {
+                former_holder_seq = former_holder_seq.min(releases.get_requested_seq(owner_id, id));
+            }
+            let presumed_seq = self.find_presumed_release_seq(id, owner_id, former_holder_seq);
             let released_seq = if is_author_gone {
                 branch.head.seq
             } else {
@@ -55,26 +68,42 @@ impl Planner<'_> {
                         && holders.holds_blob(history, id, released_seq, holder_id)
                 }));
             self.check_holders(owner_id, &holder_ids);
-            let Some(unkept) = find_uncovered_span(&kept, after_seq..released_seq) else {
-                continue;
-            };
-            // An owner that answers fetches the records by itself.
-            let silent_since = self.inputs.liveness.get_silent_since(owner_id);
-            if self.schedule_unless_due(
-                silent_since.unwrap_or(self.context.timers.get_now()) + poll_timeout,
-            ) {
-                self.inputs
-                    .transfers
-                    .start_redeposit(owner_id, id, unkept.start, unkept.end);
-            } else if silent_since.is_none()
-                && !self.inputs.exchange.is_polled(owner_id)
-                && self
-                    .schedule_unless_due(self.inputs.liveness.get_heard_at(owner_id) + poll_timeout)
-            {
-                self.inputs
-                    .exchange
-                    .poll_fully(owner_id, &mut self.context.timers);
+            let full_span = find_uncovered_span(&kept, after_seq..released_seq);
+            kept.extend(self.inputs.releases.list_spared(owner_id, id));
+            let span = find_uncovered_span(&kept, after_seq..released_seq);
+            if span != full_span {
+                spared_spans.extend(full_span.map(|span| (owner_id, id, span)));
             }
+            if let Some(span) = span {
+                self.schedule_redeposit(owner_id, id, span);
+            }
+        }
+        spared_spans
+    }
+
+    /// Deposits the records `unkept` once `owner_id` has left a poll unanswered.
+    pub(super) fn schedule_redeposit(
+        &mut self,
+        owner_id: DeviceId,
+        id: BranchId,
+        unkept: Range<u64>,
+    ) {
+        let poll_timeout = self.context.timing.get_poll_timeout();
+        // An owner that answers fetches the records by itself.
+        let silent_since = self.inputs.liveness.get_silent_since(owner_id);
+        if self.schedule_unless_due(
+            silent_since.unwrap_or(self.context.timers.get_now()) + poll_timeout,
+        ) {
+            self.inputs
+                .transfers
+                .start_redeposit(owner_id, id, unkept.start, unkept.end);
+        } else if silent_since.is_none()
+            && !self.inputs.exchange.is_polled(owner_id)
+            && self.schedule_unless_due(self.inputs.liveness.get_heard_at(owner_id) + poll_timeout)
+        {
+            self.inputs
+                .exchange
+                .poll_fully(owner_id, &mut self.context.timers);
         }
     }
 
@@ -83,7 +112,12 @@ impl Planner<'_> {
     ///
     /// Such an acknowledgment precedes every release. The `released` watermark misses that of a prefix, an
     /// unconfirmed one, and one whose custodian is gone.
-    fn find_presumed_release_seq(&self, id: BranchId, owner_id: DeviceId) -> u64 {
+    fn find_presumed_release_seq(
+        &self,
+        id: BranchId,
+        owner_id: DeviceId,
+        former_holder_seq: u64,
+    ) -> u64 {
         let (inputs, history) = (&self.inputs, self.inputs.history);
         let Some(stream) = inputs.outbox.find_stream(id) else {
             return 0;
@@ -92,10 +126,7 @@ impl Planner<'_> {
             .filter(|&peer_id| !self.is_reliable(peer_id) || inputs.holders.is_replaced(peer_id));
         unreliable_ids
             .map(|peer_id| history.get_watermarks(id, peer_id).acknowledged)
-            .fold(
-                inputs.releases.get_former_holder_seq(owner_id, id),
-                u64::max,
-            )
+            .fold(former_holder_seq, u64::max)
             .min(stream.get_uploaded_seq(owner_id, history))
     }
 
