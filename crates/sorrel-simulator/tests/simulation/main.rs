@@ -21,6 +21,7 @@ mod redeposits;
 mod removals;
 mod repair;
 mod restores;
+mod rewinds;
 mod schedules;
 mod short_syncs;
 mod skips;

@@ -230,6 +230,16 @@ impl Releases {
         tasks.any(|task| matches!(task.cells, Cells::Copies(_) | Cells::Prefix(..)))
     }
 
+    /// Returns the highest `through_seq` of the unfinished releases of the branch `id` for `owner_id`, or 0.
+    pub fn find_pending_seq(&self, owner_id: DeviceId, id: BranchId) -> u64 {
+        let tasks = self.tasks.get(&owner_id).into_iter().flatten();
+        let seqs = tasks.filter_map(|task| match task.cells {
+            Cells::Copies(copies) if copies.branch_id == id => Some(copies.through_seq),
+            _ => None,
+        });
+        seqs.max().unwrap_or(0)
+    }
+
     pub fn has_answer(&self, owner_id: DeviceId) -> bool {
         let mut tasks = self.tasks.get(&owner_id).into_iter().flatten();
         tasks.any(|task| matches!(task.cells, Cells::Answer(_)))
