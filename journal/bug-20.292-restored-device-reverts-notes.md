@@ -10,4 +10,4 @@
 
 **Cost.** A restored directory with new files sends nothing until the history has arrived. Version 3 of `state.sqlite` gains the table `restored_files`.
 
-**Test.** `test_copies_of_earlier_versions_on_a_restored_device_revert_no_note` and `test_edits_after_the_first_run_of_a_restored_device_are_kept`.
+**Test.** `test_copies_of_earlier_versions_on_a_restored_device_revert_no_note`, `test_restored_device_recreates_no_note_that_a_peer_removed` and `test_edits_after_the_first_run_of_a_restored_device_are_kept`.

@@ -179,3 +179,30 @@ def test_edits_after_the_first_run_of_a_restored_device_are_kept(root, has_trigg
     sync_notes(phone)
 
     assert set(edits.values()) <= set(read_notes(phone).values()), read_notes(phone)
+
+
+@pytest.mark.parametrize("expected_notes", [{}, {"final.md": "text"}], ids=["deleted", "renamed"])
+def test_restored_device_recreates_no_note_that_a_peer_removed(root, has_trigger, expected_notes):
+    """Without the trigger, the original drains the deletion from its mailbox."""
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    sync_notes(phone)
+    write_note(phone, "draft.md", "text")
+    backups = {root / "device-backup": phone.directory, root / "backup": get_notes_directory(phone)}
+    for backup, directory in backups.items():
+        replace_directory(directory, backup)
+    sync_notes(phone)
+    sync_notes(laptop)
+    (get_notes_directory(laptop) / "draft.md").unlink()
+    for name, text in expected_notes.items():
+        write_note(laptop, name, text)
+    sync_notes(laptop)
+    if not has_trigger:
+        sync_notes(phone)
+
+    for backup, directory in backups.items():
+        replace_directory(backup, directory)
+    for device in [phone, laptop] * 3:
+        sync_notes(device, check=False)
+    sync_notes(laptop)
+
+    assert read_notes(laptop) == expected_notes

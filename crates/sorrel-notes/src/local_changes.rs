@@ -223,7 +223,9 @@ impl Notebook {
             parents: vec![nonce],
             content: content.clone(),
         };
-        if !difference.is_known && self.database.has_change(&creation)? {
+        if (!difference.is_known || restored_nonce.is_some())
+            && self.database.has_change(&creation)?
+        {
             // The directory is a backup, whose original has sent this file.
             return (self.database).insert_local_change(&creation, difference.modified_ns);
         }
