@@ -178,7 +178,7 @@ def test_upgraded_database_at_its_size_limit_can_be_pruned(root, has_trigger, pr
 
     cluster = Cluster(root, program=previous_release).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
-    for index in range(40):
+    for _ in range(40):
         phone.run_command("send", data=os.urandom(100_000))
     for device in [laptop, phone] * 2:
         device.run_command("recv")

@@ -194,3 +194,21 @@ def test_sender_that_has_filled_its_disk_can_prune_delivered_blobs(
     file_mib = {path.name: path.stat().st_size // MIB for path in phone.directory.iterdir()}
     result = phone.run_command("recv", "--timeout=3s", check=False)
     assert result.returncode == 0, (result.stderr, pruning.returncode, pruning.stderr, file_mib)
+
+
+@pytest.mark.known_issue("20.333")
+def test_sender_that_has_filled_its_disk_can_prune_after_a_reply(root, has_trigger):
+    """Without the trigger, the laptop sends nothing."""
+    mount_volume(root / "phone", "70m")
+    phone, laptop = create_group(Cluster(root).start_all(), "phone laptop")
+    error = ""
+    while "storage is full" not in error:
+        error = phone.run_command("send", "--timeout=3s", data=os.urandom(MIB), check=False).stderr
+    if has_trigger:
+        laptop.send_blobs([os.urandom(20_000) for _ in range(400)])
+
+    for _ in range(4):
+        sync_devices([laptop, phone])
+        phone.run_command("prune", check=False)
+
+    assert (phone.directory / "device.sqlite").stat().st_size < 20 * MIB
