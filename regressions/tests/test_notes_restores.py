@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from harness.cluster import Cluster
 from harness.devices import create_group, sync_devices
 from harness.processes import SORREL, require, run_command

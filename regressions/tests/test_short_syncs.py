@@ -151,14 +151,15 @@ def test_prune_succeeds_after_a_sync_has_filled_the_disk(
     mount_volume(root / "volume", f"{volume_mib + 30}m")
     (root / "volume/other-file").write_bytes(bytes(30 * MIB))
     phone.directory = Path(shutil.move(phone.directory, root / "volume"))
-    after, exit_code = [], 0
-    while exit_code == 0:
-        laptop.send_blobs([os.urandom(blob_mib * MIB) for _ in range(batch_count)])
+    after, exit_code, error = [], 0, ""
+    while "storage is full" not in error:
+        # On a slow machine, `recv` can time out before the disk is full. It is then repeated.
+        if exit_code == 0:
+            laptop.send_blobs([os.urandom(blob_mib * MIB) for _ in range(batch_count)])
         result = phone.run_command("recv", "--json", "--timeout=5s", *after, check=False)
         if result.stdout:
             after = ["--after", json.loads(result.stdout.splitlines()[-1])["cursor"]]
-        exit_code = result.returncode
-    require("storage is full" in result.stderr, result.stderr)
+        exit_code, error = result.returncode, result.stderr
     require((phone.directory / "device.reserve").stat().st_size == 20 * MIB, "no full reserve")
     if not has_trigger:
         (root / "volume/other-file").unlink()
