@@ -1,14 +1,15 @@
-# 20.312 A restored device that has synced duplicates a delivered blob of its original
+# 20.312 A restored device that has synced duplicates a blob of its original
+
+Open.
 
 **Found by** a model that tested the devices.
 
-**Symptom.** Back up, send with a key, restore, sync, and repeat that send. The peer got the blob twice, under two senders.
+**Symptom.** Back up, send with a key, restore, sync, and repeat that send. The peer gets the blob twice, under two senders.
 
-**Cause.** Only the original stored the key, and the copy signed under its new ID.
+**Cause.** Only the original stores the key, and the copy signs under its new ID.
 
-**Fix.** The salt of a keyed send no longer depends on the parent. A copy indexes the records of its earlier IDs by payload hash, so one lookup finds the record with the same key and bytes.
-If every member has acknowledged it, the send is a repeat. That ends with the copy's first new blob: a restored counter could then yield an old key and old bytes for a send that must follow that blob.
+**Attempt.** The copy recognized its original's delivered record by key and bytes, and sent nothing. That was undone, because it dropped a new blob without a report:
+an app whose restored counter yields an old key can send old bytes that must follow the original's later blobs. The device cannot tell that send from a repetition.
+The attempt also missed records that had not arrived, that a member had not acknowledged, or that followed a gap.
 
-**Cost.** One signature check and one index entry for each record that a copy receives from an earlier ID.
-
-**Tests.** `test_restored_device_that_has_synced_repeats_a_key[delivered]`, and `device::copy_tests` in `sorrel-sync`. [20.313](bug-20.313-unresolved-key-is-duplicated-after-restore.md) remains.
+**Test.** `test_restored_device_that_has_synced_repeats_a_key`, an expected failure. The test after it guards against the attempt's loss.

@@ -2,16 +2,12 @@
 
 import pytest
 from harness.cluster import Cluster
-from harness.devices import Session, create_group, decode_blobs
-from harness.processes import require_condition
-
-KNOWN_CASES = [
-    pytest.param(case, marks=pytest.mark.known_issue("20.313"))
-    for case in ["unacknowledged", "unreceived", "after_new_blob"]
-]
+from harness.devices import Session, create_group, decode_blobs, sync_devices
+from harness.processes import require, require_condition
 
 
-@pytest.mark.parametrize("case", ["delivered", *KNOWN_CASES])
+@pytest.mark.known_issue("20.312")
+@pytest.mark.parametrize("case", ["delivered", "unacknowledged", "unreceived", "after_new_blob"])
 def test_restored_device_that_has_synced_repeats_a_key(root, case, has_trigger):
     """Without the trigger, the backup repeats the key before its first sync."""
     laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
@@ -32,3 +28,20 @@ def test_restored_device_that_has_synced_repeats_a_key(root, case, has_trigger):
     backup.run_command("send", "--key=note-1", data=b"note")
 
     assert decode_blobs(phone.receive_inbox()[1]).count(b"note") == 1
+
+
+def test_send_of_a_restored_counter_follows_the_later_blobs_of_the_original(root, has_trigger):
+    """Without the trigger, the restored app uses a new key."""
+    laptop, phone = create_group(Cluster(root).start_all(), "laptop phone")
+    backup = laptop.copy_directory("backup")
+    laptop.run_command("send", "--key=1", data=b"milk: done")
+    laptop.run_command("send", "--key=2", data=b"milk: open")
+    sync_devices([phone, laptop], 2)
+    with Session(phone):
+        is_synced, inbox = backup.receive_inbox()
+    require(is_synced and decode_blobs(inbox) == [b"milk: done", b"milk: open"], f"inbox={inbox}")
+
+    backup.run_command("send", "--key=1" if has_trigger else "--key=3", data=b"milk: done")
+
+    sync_devices([backup, phone], 2)
+    assert decode_blobs(phone.receive_inbox()[1]) == [b"milk: done", b"milk: open", b"milk: done"]

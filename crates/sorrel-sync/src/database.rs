@@ -32,7 +32,7 @@ pub(crate) enum Table {
     Payload = 9,
     /// Inbox index: the cursor, and a record ID or a loss.
     Inbox = 10,
-    /// Hash of an idempotency key, or a key of [`crate::original_sends`]: the blob ID.
+    /// Hash of an idempotency key: the blob ID.
     SendKey = 11,
     /// Sender ID and message ID: which fragments have arrived.
     Partial = 12,

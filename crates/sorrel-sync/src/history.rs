@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::arrival::{ArrivedRecord, parse_records, take_record};
+pub(crate) use self::arrival::{parse_records, take_record};
 pub(crate) use self::cutoff::Cutoff;
 pub(crate) use self::gaps::FORK_STEP_LENGTH;
 use self::gaps::{Gaps, OrphanRuns};

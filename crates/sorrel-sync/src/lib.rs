@@ -28,7 +28,6 @@ mod liveness;
 mod membership;
 mod message;
 mod migration;
-mod original_sends;
 mod outbox;
 mod outgoing;
 mod reader;

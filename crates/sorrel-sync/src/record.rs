@@ -121,25 +121,19 @@ impl RecordHeader {
 
 /// Returns the salt of a new record.
 ///
-/// A restored device that repeats the idempotency `key` and `payload` after the same parent writes the
+/// A restored device that repeats the idempotency `key` and `payload` after the same `parent` writes the
 /// same record, so its recipients see the blob once. Any other send is a new blob, whatever its bytes.
 pub(crate) fn generate_payload_salt(
     author: &Identity,
+    parent: Position,
     (key, payload): (Option<&str>, &[u8]),
     rng: &mut impl CryptoRng,
 ) -> PayloadSalt {
-    key.map_or_else(
-        || rng.random(),
-        |key| derive_keyed_salt(author, key, payload),
-    )
-}
-
-/// Returns the salt of the record with which `author` sends `payload` under the idempotency `key`.
-///
-/// The hash of `key` replaces that of the parent, so that a copy can look the record up at any position.
-pub(crate) fn derive_keyed_salt(author: &Identity, key: &str, payload: &[u8]) -> PayloadSalt {
-    let hash = RecordHash(derive_bytes("keyed payload salt", &[key.as_bytes()]));
-    derive_payload_salt(author, Position { seq: 0, hash }, payload)
+    let Some(key) = key else {
+        return rng.random();
+    };
+    let content_salt = derive_payload_salt(author, parent, payload);
+    derive_bytes("keyed payload salt", &[&content_salt, key.as_bytes()])
 }
 
 /// Returns a secret that depends on all its arguments.

@@ -9,10 +9,9 @@ use crate::context::Context;
 use crate::envelope::{Fragment, MessageKind};
 use crate::exchange::schedule_acknowledgment;
 use crate::group::Group;
-use crate::history::{ArrivedRecord, parse_records};
+use crate::history::parse_records;
 use crate::identity::DeviceId;
 use crate::message::{Report, Status};
-use crate::original_sends;
 use crate::reader::{Delivery, Source};
 use crate::reassembly::{CleanupInputs, FragmentGroups, insert_fragment};
 use crate::storage::StorageResult;
@@ -214,7 +213,8 @@ impl Components {
         let (mut statuses, mut records, mut held_bytes) = (Vec::new(), Vec::new(), 0);
         for (id, fragments) in groups {
             if held_bytes > MAX_HELD_MESSAGE_BYTES {
-                self.store_records(std::mem::take(&mut records), context)?;
+                self.history
+                    .store_records(std::mem::take(&mut records), &self.roster, context)?;
                 held_bytes = 0;
             }
             // The device may have discarded the heads that the first delivery had brought.
@@ -241,17 +241,8 @@ impl Components {
             };
             context.counters.invalid_records += u64::from(parsed.is_none());
         }
-        self.store_records(records, context)?;
+        self.history.store_records(records, &self.roster, context)?;
         Ok(statuses)
-    }
-
-    fn store_records(
-        &mut self,
-        records: Vec<ArrivedRecord>,
-        context: &mut Context,
-    ) -> StorageResult {
-        original_sends::index_records(&records, &self.identities, &mut context.database)?;
-        self.history.store_records(records, &self.roster, context)
     }
 
     fn record_activity(

@@ -1,7 +1,7 @@
 //! State that a copy shares with its original: reports under one ID, and idempotency keys.
 
 use crate::test_support::{SharedStorage, TestDevice, TestRelay};
-use crate::{BlobId, BlobState, Event, Rejection, SendReceipt};
+use crate::{Event, Rejection};
 
 /// Returns a founder, its peer, and a backup of the founder.
 fn create_pair_with_backup(relay: &mut TestRelay) -> (TestDevice, TestDevice, SharedStorage) {
@@ -41,95 +41,4 @@ fn rejects_the_removal_of_an_original_whose_copy_has_reported_pruning_under_thei
     let result = Err(Rejection::ExclusiveBlobs { blob_count: 1 });
     let expected_event = Event::ChangeFinished { change_id, result };
     assert!(peer.events.contains(&expected_event), "{:?}", peer.events);
-}
-
-#[test]
-fn reports_the_delivered_blob_of_the_original_for_the_same_key_and_bytes() {
-    for is_pruned in [false, true] {
-        let mut relay = TestRelay::default();
-        let (mut original, mut peer, backup) = create_pair_with_backup(&mut relay);
-        let sender = original.device.get_device_id();
-        for key in ["first", "second", "third", "fourth"] {
-            original.device.send(Some(key), "blob".into()).unwrap();
-        }
-        relay.run_devices(&mut [&mut original, &mut peer]);
-        let mut copy = relay.open_device(&backup).unwrap();
-        relay.run_devices(&mut [&mut copy, &mut peer]);
-        if is_pruned {
-            copy.device.remove_device(sender, false).unwrap();
-            relay.run_devices(&mut [&mut copy, &mut peer]);
-            let last_entry = copy.device.read_inbox(None, usize::MAX).unwrap().pop();
-            assert_eq!(
-                copy.device
-                    .prune(last_entry.map(|entry| entry.cursor))
-                    .unwrap(),
-                4
-            );
-        }
-
-        for (key, seq) in [("second", 2), ("first", 1), ("second", 2)] {
-            let expected_receipt = SendReceipt {
-                sender,
-                seq,
-                state: BlobState::Delivered,
-                is_repeat: true,
-            };
-            assert_eq!(
-                copy.device.send(Some(key), "blob".into()).unwrap(),
-                expected_receipt
-            );
-        }
-        for (key, data) in [
-            (Some("third"), "other"),
-            (Some("fourth"), "blob"),
-            (None, "blob"),
-        ] {
-            assert!(!copy.device.send(key, data.into()).unwrap().is_repeat);
-        }
-        relay.run_devices(&mut [&mut copy, &mut peer]);
-
-        let copy_id = copy.device.get_device_id();
-        assert_eq!(peer.list_blobs_from(copy_id), ["other", "blob", "blob"]);
-        let get_state = |copy: &mut TestDevice, seq| {
-            copy.device.get_blob_state(BlobId { sender, seq }).unwrap()
-        };
-        assert_eq!(get_state(&mut copy, 2), Some(BlobState::Delivered));
-        assert_eq!(get_state(&mut copy, 3), None);
-        let link_code = relay.create_device(false).device.get_link_code().unwrap();
-        copy.device.add_device(&link_code, true).unwrap();
-        relay.run_devices(&mut [&mut copy, &mut peer]);
-        assert_eq!(get_state(&mut copy, 2), Some(BlobState::Sent));
-    }
-}
-
-#[test]
-fn sends_the_bytes_of_the_original_again_under_another_key_or_none() {
-    for key in [Some("other"), None] {
-        let mut relay = TestRelay::default();
-        let (mut original, mut peer, backup) = create_pair_with_backup(&mut relay);
-        original.device.send(Some("key"), "blob".into()).unwrap();
-        relay.run_devices(&mut [&mut original, &mut peer]);
-        let mut copy = relay.open_device(&backup).unwrap();
-        relay.run_devices(&mut [&mut copy, &mut peer]);
-
-        copy.device.send(key, "blob".into()).unwrap();
-        relay.run_devices(&mut [&mut copy, &mut peer]);
-
-        assert_eq!(peer.list_blobs_from(copy.device.get_device_id()), ["blob"]);
-    }
-}
-
-#[test]
-fn reports_no_blob_of_another_branch_for_a_key_of_the_original() {
-    let mut relay = TestRelay::default();
-    let (mut original, mut peer, backup) = create_pair_with_backup(&mut relay);
-    original.device.send(Some("key"), "blob".into()).unwrap();
-    relay.run_devices(&mut [&mut original, &mut peer]);
-    let mut copy = relay.open_device(&backup).unwrap();
-    let forked = copy.device.send(None, "other".into()).unwrap();
-    relay.run_devices(&mut [&mut copy, &mut peer, &mut original]);
-
-    let receipt = copy.device.send(Some("key"), "blob".into()).unwrap();
-
-    assert_ne!((receipt.sender, receipt.seq), (forked.sender, forked.seq));
 }

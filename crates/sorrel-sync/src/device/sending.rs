@@ -13,7 +13,6 @@ use crate::database::{Database, Key, Table};
 use crate::error::DeviceError;
 use crate::history::{BranchId, MAX_READ_BYTES, Origin};
 use crate::identity::DeviceId;
-use crate::original_sends;
 use crate::outbox::{BlobState, OwnStream};
 use crate::record::{BlobId, MAX_BLOB_BYTES, RecordId};
 use crate::storage::{Storage, StorageResult};
@@ -62,15 +61,14 @@ pub fn validate_send(key: Option<&str>, data: &[u8]) -> Result<(), DeviceError> 
 
 impl<S: Storage> Device<S> {
     /// Queues `data` for every other member. With a `key` that was used before, it sends nothing and
-    /// reports the earlier blob. A copy also does that for a delivered blob that it has received, and
-    /// that its original has sent with the same `key` and `data`.
+    /// reports the earlier blob.
     pub fn send(&mut self, key: Option<&str>, data: Bytes) -> Result<SendReceipt, DeviceError> {
         validate_send(key, &data)?;
         let receipt = self.transact(|components, context| {
-            let database = &mut context.database;
-            let known_id = key.map(|key| resolve_key(components, key, &data, database));
+            let index_key = key.map(|key| derive_send_key(components, key));
+            let known_id = index_key.map(|key| context.database.get::<BlobId>(key));
             if let Some(id @ BlobId { sender, seq }) = known_id.transpose()?.flatten() {
-                let state = find_state(components, id, database)?.unwrap_or(BlobState::Queued);
+                let state = find_state(components, id).unwrap_or(BlobState::Queued);
                 return Ok(SendReceipt {
                     sender,
                     seq,
@@ -112,7 +110,7 @@ impl<S: Storage> Device<S> {
                     .get_watermarks(BranchId::first(sender), peer_id);
                 start_release_timer(peer_id, watermarks, context);
             }
-            if let Some(index_key) = key.map(|key| derive_send_key(components, key)) {
+            if let Some(index_key) = index_key {
                 context.database.put(index_key, &BlobId { sender, seq })?;
             }
             Ok(SendReceipt {
@@ -128,19 +126,18 @@ impl<S: Storage> Device<S> {
 
     /// Returns the state of an own blob, or `None` if there is none with this `id`.
     pub fn get_blob_state(&mut self, id: BlobId) -> Result<Option<BlobState>, DeviceError> {
-        self.transact(|components, context| Ok(find_state(components, id, &mut context.database)?))
+        self.transact(|components, _| Ok(find_state(components, id)))
     }
 
     /// Returns the own blob `seq` of the newest ID that has one.
     pub fn find_own_blob(&mut self, seq: u64) -> Result<Option<BlobId>, DeviceError> {
-        self.transact(|components, context| {
-            for &OwnStream { sender, .. } in components.outbox.get_streams().iter().rev() {
-                let id = BlobId { sender, seq };
-                if find_state(components, id, &mut context.database)?.is_some() {
-                    return Ok(Some(id));
-                }
-            }
-            Ok(None)
+        self.transact(|components, _| {
+            let streams = components.outbox.get_streams().iter().rev();
+            let mut ids = streams.map(|stream| BlobId {
+                sender: stream.sender,
+                seq,
+            });
+            Ok(ids.find(|&id| find_state(components, id).is_some()))
         })
     }
 
@@ -216,42 +213,14 @@ fn find_predecessor(
     earlier.map(read_head).transpose()
 }
 
-/// Returns the blob that a send of `data` under `key` repeats. Stores `key` if that is the original's blob.
-fn resolve_key(
-    components: &Components,
-    key: &str,
-    data: &[u8],
-    database: &mut Database,
-) -> StorageResult<Option<BlobId>> {
-    let index_key = derive_send_key(components, key);
-    if let Some(id) = database.get(index_key)? {
-        return Ok(Some(id));
-    }
-    let original_id = original_sends::find_delivered_blob(components, key, data, database)?;
-    if let Some(id) = original_id {
-        database.put(index_key, &id)?;
-        original_sends::record_repeat(id, database)?;
-    }
-    Ok(original_id)
-}
-
-fn find_state(
-    components: &Components,
-    id: BlobId,
-    database: &mut Database,
-) -> StorageResult<Option<BlobState>> {
-    let Some(stream) = components.outbox.find_stream(BranchId::first(id.sender)) else {
-        return Ok(None);
-    };
-    let history = &components.history;
-    if (1..=stream.get_head_seq(history)).contains(&id.seq) {
-        return Ok(Some(stream.get_state(id.seq, history)));
-    }
-    let state = match id.seq > stream.find_acknowledged_seq(history) {
-        true => BlobState::Sent,
-        false => BlobState::Delivered,
-    };
-    Ok(original_sends::is_repeated(id, database)?.then_some(state))
+fn find_state(components: &Components, id: BlobId) -> Option<BlobState> {
+    let (stream, history) = (
+        components.outbox.find_stream(BranchId::first(id.sender))?,
+        &components.history,
+    );
+    (1..=stream.get_head_seq(history))
+        .contains(&id.seq)
+        .then(|| stream.get_state(id.seq, history))
 }
 
 /// The hash is keyed, because storage keys may be visible in an encrypted store.

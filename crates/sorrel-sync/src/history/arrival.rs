@@ -88,7 +88,7 @@ impl History {
             Origin::Local { key, .. } => key.as_deref(),
             _ => None,
         };
-        let salt = generate_payload_salt(author, (key, &payload), &mut context.rng);
+        let salt = generate_payload_salt(author, parent, (key, &payload), &mut context.rng);
         let payload_hash = compute_payload_hash(&salt, &payload);
         let header = RecordHeader::sign(author, parent, payload.len() as u32, &payload_hash);
         let record = StoredRecord::new(header, payload_hash, salt, origin);
