@@ -52,7 +52,7 @@ Raft is outside every deterministic test. The next section has smaller gaps.
 **Cause.** Each was relaxed for one legitimate case, with a condition that was wider than that case.
 
 **Fix.**
-- The test requires exactly 25 cells.
+- The test requires an exact count of cells.
 - The other holder is another disk, which has been seen since the last copy of its directory joined.
 - The owner of a mailbox copy is a holder only of a blob that became `sent` after another member had requested the removal of its
   uploader. The remover's drain can miss that blob, so the mailboxes can have its only copies.

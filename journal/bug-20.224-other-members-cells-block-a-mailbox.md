@@ -16,3 +16,5 @@ has no room for its redeposit. A blob of which that mailbox has never stored a c
 (`redeposits::loses_no_sent_blob_beside_a_mailbox_that_another_member_keeps_full`). Today its sender sees the refusal.
 
 **Test.** `blockages::sends_past_a_mailbox_that_the_partial_copy_of_a_dormant_author_fills` and `test_partial_blob_of_an_offline_member_does_not_block_a_mailbox`, expected failures.
+
+A blob behind another holder's unread, oversized repair answer waits for `release_after` again, so `releases_unread_answers_that_make_the_relay_refuse_a_blob` allows 8 days for that case.

@@ -1,5 +1,7 @@
 # 8.5 A node that is rolled back by milliseconds votes
 
+Open.
+
 **Found by** a model that checked recorded histories on real processes. The bug is narrowed, and remains open.
 
 **Symptom.** Nodes A and B confirm a blob that C misses. B returns to a snapshot from just before, and A is cut off. A receiver is `synced` without the blob.

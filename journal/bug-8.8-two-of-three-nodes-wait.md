@@ -1,5 +1,7 @@
 # 8.8 Two running nodes of three confirm nothing after a reboot or a full stop
 
+Open.
+
 **Found by** a model that checked recorded histories on real processes. The bug remains open.
 
 **Symptom.** B's machine reboots, and C dies meanwhile; or all three stop and C stays down. A and B are intact, but B does not vote until C returns or is declared lost.

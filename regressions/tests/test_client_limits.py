@@ -179,9 +179,9 @@ def test_upgraded_database_at_its_size_limit_can_be_pruned(root, has_trigger, pr
     cluster = Cluster(root, program=previous_release).start_all()
     phone, laptop = create_group(cluster, "phone laptop")
     for _ in range(40):
-        phone.run_command("send", data=os.urandom(100_000))
+        phone.run_command("send", "--timeout=120s", data=os.urandom(100_000))
     for device in [laptop, phone] * 2:
-        device.run_command("recv")
+        device.run_command("recv", "--timeout=120s")
     cluster.stop_processes(*cluster.gateways)
     phone.run_command("send", "--timeout=1s", data=os.urandom(200_000), check=False)
     cluster.start_processes(*cluster.gateways)

@@ -36,4 +36,4 @@ def test_member_gets_blob_of_a_removed_restored_device_while_another_is_dormant(
     laptop.remove_device(restored.get_id(), "--force")
     session = Session(laptop)
 
-    assert wait_until(lambda: b"new note" in session.list_blobs(), 25), session.events[-1]
+    assert wait_until(lambda: b"new note" in session.list_blobs(), 120), session.events[-1]

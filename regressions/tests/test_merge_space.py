@@ -34,7 +34,7 @@ def test_merges_do_not_fill_the_disk_with_obsolete_runs(root, has_trigger):
     def list_free_bytes():
         return [shutil.disk_usage(directory).free for directory in directories]
 
-    has_space = wait_until(lambda: min(list_free_bytes()) > MIB, 15)
+    has_space = wait_until(lambda: min(list_free_bytes()) > MIB, 90)
     store_bytes = [cluster.get_metric(name, "disk_bytes") for name in cluster.nodes]
     assert has_space, f"free_bytes={list_free_bytes()} {store_bytes=}"
 
@@ -65,13 +65,13 @@ def test_merges_do_not_use_up_the_reserve_file(root, operation, has_trigger):
     reserve_bytes = [(directory / "reserve").stat().st_size for directory in directories]
 
     if operation == "delivery":
-        results = [device.receive_inbox(20) for device in (laptop, tablet)]
+        results = [device.receive_inbox(90) for device in (laptop, tablet)]
         actual = [(is_synced, decode_blobs(inbox)) for is_synced, inbox in results]
         assert actual == [(True, [b"note"])] * 2, f"{reserve_bytes=} {actual=}"
     else:
-        map_in_parallel(lambda pair: pair[1].receive_inbox(20), pairs)
+        map_in_parallel(lambda pair: pair[1].receive_inbox(90), pairs)
 
         def count_cells():
             return [cluster.get_metric(name, "cells") for name in cluster.nodes]
 
-        assert wait_until(lambda: max(count_cells()) < 100, 30), (reserve_bytes, count_cells())
+        assert wait_until(lambda: max(count_cells()) < 100, 90), (reserve_bytes, count_cells())

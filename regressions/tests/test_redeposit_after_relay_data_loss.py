@@ -25,7 +25,7 @@ def test_last_holder_repeats_a_redeposit_after_relay_data_loss(root, has_trigger
     if has_trigger:
         cluster.erase_all_nodes()
     with Session(phone):
-        time.sleep(40)
+        time.sleep(60)
 
     laptop.remove_device(phone.get_id(), "--force")
 

@@ -34,7 +34,7 @@ def test_last_holder_deposits_a_refused_copy_that_it_has_released(root, has_trig
     phone.remove_device(desktop.get_id(), "--force")
     with Session(phone):
         require_condition(lambda: not phone.get_status()["outbox"]["queued"], "the blob is queued")
-        time.sleep(25)
+        time.sleep(60)
     laptop.remove_device(phone.get_id(), "--force")
 
     inbox = laptop.receive_inbox(60)[1]
@@ -59,7 +59,7 @@ def test_last_holder_deposits_a_copy_whose_prefix_it_has_released(root, has_trig
     # The phone is the last holder, and stays online for longer than `release_after`.
     tablet.run_command("leave")
     with Session(phone):
-        time.sleep(25)
+        time.sleep(60)
     for device in (phone, desktop):
         laptop.remove_device(device.get_id(), "--force")
 

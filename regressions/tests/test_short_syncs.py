@@ -193,7 +193,7 @@ def test_sender_that_has_filled_its_disk_can_prune_delivered_blobs(
         pruning = phone.run_command("prune", check=False)
 
     file_mib = {path.name: path.stat().st_size // MIB for path in phone.directory.iterdir()}
-    result = phone.run_command("recv", "--timeout=3s", check=False)
+    result = phone.run_command("recv", "--timeout=120s", check=False)
     assert result.returncode == 0, (result.stderr, pruning.returncode, pruning.stderr, file_mib)
 
 

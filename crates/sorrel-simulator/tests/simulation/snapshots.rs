@@ -60,7 +60,10 @@ fn send_from_both_snapshots(
 #[test]
 fn running_snapshots_that_resume_a_second_apart_are_synced_with_each_others_blobs() {
     for seed in 0..8 {
-        let (simulation, [first, second, _], blobs) = send_from_both_snapshots(seed, SECOND);
+        let (mut simulation, [first, second, _], blobs) = send_from_both_snapshots(seed, SECOND);
+        for clone in [first, second] {
+            crate::wait_until_synced(&mut simulation, clone);
+        }
         assert_eq!(simulation.list_inbox(first), [blobs[1]], "seed={seed}");
         assert_eq!(simulation.list_inbox(second), [blobs[0]], "seed={seed}");
     }

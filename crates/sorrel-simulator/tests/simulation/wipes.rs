@@ -670,7 +670,7 @@ fn backup_that_waits_for_a_dormant_holder_is_not_polled_continuously() {
 
 #[test]
 fn passes_the_seeds_of_backups_that_keep_their_id() {
-    for seed in [21382, 32026, 32362, 33862, 131796, 142517] {
+    for seed in [21382, 32026, 32362, 33862, 131796, 142517, 150091] {
         run_schedule(ScheduleOptions {
             seed,
             profile: Profile::RelayWipe,
