@@ -11,4 +11,4 @@ The redeposit continues through the last one that is missing or released, and in
 
 **Cost.** One cell ID per paused record in each probe. A release from the current mailbox that the author has missed is repaired up to `R`/4 later. No stored format changes.
 
-**Test.** `redeposits::uploads_each_blob_once_after_relay_data_loss`, and for the probe `deposits_copies_that_custodians_have_released_from_the_current_mailbox`.
+**Test.** `redeposits::uploads_each_blob_once_after_relay_data_loss`, and for the probe `resumes_a_paused_redeposit_when_a_probe_misses_its_originals`.

@@ -309,7 +309,6 @@ fn uploads_each_blob_once_after_relay_data_loss() {
     }
 }
 
-/// The outbox has used its one repetition, so only a redeposit replaces the released copies.
 #[test]
 fn deposits_copies_that_custodians_have_released_from_the_current_mailbox() {
     let mut simulation = Simulation::from_seed(12);
@@ -436,4 +435,27 @@ fn deposits_a_released_prefix_before_the_intact_copies_of_a_removed_author() {
 
     assert!(simulation.holds_blob(owner, intact_blob));
     assert!(simulation.holds_blob(owner, released_blob));
+}
+
+#[test]
+fn resumes_a_paused_redeposit_when_a_probe_misses_its_originals() {
+    let mut simulation = Simulation::from_seed(16);
+    let [author, holder, owner] = simulation.create_group();
+    simulation.set_presence(owner, Presence::Asleep);
+    let blobs = send_until_sent(&mut simulation, author, 10);
+    simulation.run_for(MINUTE);
+    simulation.destroy(holder);
+    // `holder` counts as silent only while it owes an acknowledgment.
+    send_until_sent(&mut simulation, author, 1);
+    // The outbox uses its one repetition.
+    simulation.wipe_relay_unnoticed();
+    simulation.run_sessions(5 * DAY, 5);
+    assert_eq!(simulation.count_stored_cells(owner).data_cells, 11);
+    // `holder` becomes unreliable before `author` has released anything.
+    simulation.set_presence(author, Presence::Asleep);
+    simulation.run_for(30 * DAY);
+
+    simulation.wipe_relay_unnoticed();
+
+    assert_redeposit(&mut simulation, [author, owner], &blobs);
 }
