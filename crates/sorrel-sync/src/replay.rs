@@ -4,6 +4,7 @@
 //! So would a backup or a removed device, which no member knows to be behind. A device that has lost
 //! its mailbox therefore repeats its whole log.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
@@ -156,7 +157,8 @@ impl Replay {
                 continue;
             }
             let Some(transition) = roster.load_transition(number, &mut context.database)? else {
-                self.record_repeated_epoch(number);
+                let database = &mut context.database;
+                self.start_finish_step(number, Requests::default(), roster, identities, database)?;
                 continue;
             };
             let (requests, expected) = transition.build_claims();
@@ -193,9 +195,8 @@ impl Replay {
                 if has_other_entry(number, &values, &expected, roster, identities, context)? {
                     self.start_fork_step(Step::SignalFork, WriteOperation::Seal, roster);
                 } else {
-                    let requests =
-                        build_finish(number, *transition, roster, &mut context.database)?;
-                    self.step = Some((Step::Finish(number), requests));
+                    let (seals, database) = (transition.build_seals(), &mut context.database);
+                    self.start_finish_step(number, seals, roster, identities, database)?;
                 }
             }
             Step::Finish(number) => self.record_repeated_epoch(number),
@@ -213,6 +214,32 @@ impl Replay {
                 (self.next_epoch, *self.recovery_epoch) = (None, None);
             }
         }
+        Ok(())
+    }
+
+    /// Sends `requests` and the welcome of the epoch `number`, if that has added a device.
+    fn start_finish_step(
+        &mut self,
+        number: u64,
+        mut requests: Requests,
+        roster: &Roster,
+        identities: &Identities,
+        database: &mut Database,
+    ) -> StorageResult {
+        let welcome = match number.cmp(&roster.get_first_epoch()) {
+            Ordering::Less => None,
+            // A backup from before the join needs it, and every earlier member may be gone.
+            Ordering::Equal => {
+                let public_identity = &identities.get_first().public_identity;
+                let epoch = Epoch::load(number, database)?;
+                Some(roster.build_welcome_for(public_identity, &epoch, database)?)
+            }
+            Ordering::Greater => roster.build_welcome(&Epoch::load(number, database)?, database)?,
+        };
+        if let Some(welcome) = welcome {
+            welcome.push_to(&mut requests);
+        }
+        self.step = Some((Step::Finish(number), requests));
         Ok(())
     }
 
@@ -252,19 +279,4 @@ fn has_other_entry(
             .is_some()
     };
     Ok(value != expected || (0..).zip(earlier_values).any(is_valid))
-}
-
-fn build_finish(
-    number: u64,
-    transition: Transition,
-    roster: &Roster,
-    database: &mut Database,
-) -> StorageResult<Requests> {
-    let mut requests = transition.build_seals();
-    if number >= roster.get_first_epoch()
-        && let Some(welcome) = roster.build_welcome(&Epoch::load(number, database)?, database)?
-    {
-        welcome.push_to(&mut requests);
-    }
-    Ok(requests)
 }

@@ -296,14 +296,21 @@ impl Roster {
         else {
             return Ok(None);
         };
+        self.build_welcome_for(public_identity, epoch, database)
+            .map(Some)
+    }
+
+    /// Returns the slot and the value of the welcome of `public_identity`, which `epoch` has added.
+    pub fn build_welcome_for(
+        &self,
+        public_identity: &PublicIdentity,
+        epoch: &Epoch,
+        database: &mut Database,
+    ) -> StorageResult<WelcomeWrites> {
         let welcome = self.create_welcome(epoch);
         let max_bytes = WelcomeWrites::count_spare_bytes(&welcome);
         let transitions = self.list_transitions(epoch.number, max_bytes, database)?;
-        Ok(Some(WelcomeWrites::new(
-            &welcome,
-            &transitions,
-            public_identity,
-        )))
+        Ok(WelcomeWrites::new(&welcome, &transitions, public_identity))
     }
 
     pub fn create_welcome(&self, epoch: &Epoch) -> Welcome {

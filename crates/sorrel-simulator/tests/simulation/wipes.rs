@@ -753,3 +753,24 @@ fn sync_of_a_departed_device_does_not_fork_a_group_with_a_dormant_member() {
     wake_and_converge(&mut simulation);
     assert_eq!(simulation.list_inbox(laptop), blobs);
 }
+
+/// Only the laptop can still build its welcome (20.342).
+#[test]
+fn backup_from_before_the_join_enters_the_group_without_an_earlier_member() {
+    let mut simulation = Simulation::from_seed(24);
+    let [phone] = simulation.create_group();
+    let laptop = simulation.add_dormant_device(phone);
+    let backup = simulation.take_closed_backup(laptop);
+    let blobs = send_until_sent(&mut simulation, phone, 1);
+    wake_and_converge(&mut simulation);
+    simulation.destroy(phone);
+    simulation.force_removal(laptop, phone);
+    simulation.wipe_relay();
+    simulation.run_until_converged();
+
+    let copy = simulation.restore_backup(&backup);
+
+    simulation.run_until_converged();
+    assert!(is_synced(&simulation, copy));
+    assert_eq!(simulation.list_inbox(copy), blobs);
+}

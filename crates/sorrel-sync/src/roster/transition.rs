@@ -58,8 +58,9 @@ impl Roster {
     /// Returns the oldest epoch whose beginning this device may be able to repeat.
     pub fn find_first_transition(&self, database: &mut Database) -> StorageResult<u64> {
         let inherited_count = load_inherited(database)?.len() as u64;
+        // Without an inherited transition, it still repeats its own welcome.
         Ok((self.get_first_epoch() + 1)
-            .saturating_sub(inherited_count)
+            .saturating_sub(inherited_count.max(1))
             .max(1))
     }
 
