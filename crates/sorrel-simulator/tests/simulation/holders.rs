@@ -574,3 +574,75 @@ fn removes_a_destroyed_original_that_had_pruned_before_its_backup() {
 
     assert_eq!(simulation.remove_device(restored, original), Ok(()));
 }
+
+/// Returns the only holder of a blob, and two dormant copies of its destroyed author that lack it. The
+/// first copy has found no foreign token, and has sent a status under the author's ID since the second joined.
+fn restore_twice_after_unmarked_upload() -> (Simulation, [DeviceHandle; 3]) {
+    let (mut simulation, mut devices, _) = create_group_with_blobs();
+    devices.sort_by_key(|&device| simulation.get_device_id(device));
+    let [author, marker_owner, holder] = devices;
+    send_until_sent(&mut simulation, author, 1);
+    simulation.run_until_converged();
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[marker_owner, holder], Presence::Asleep);
+    let backup = simulation.take_backup(author);
+    simulation.drop_updates(author, marker_owner);
+    let blob = simulation.send_blob(author, b"uploaded without a marker");
+    simulation.run_for(SECOND);
+    simulation.destroy(author);
+    simulation.cancel_update_faults();
+    let undetected_copy = simulation.restore_backup(&backup);
+    send_until_sent(&mut simulation, undetected_copy, 1);
+    let detected_copy = simulation.restore_backup(&backup);
+    simulation.run_for(MINUTE);
+    let author_id = simulation.get_device_id(author);
+    assert_eq!(simulation.get_device_id(undetected_copy), author_id);
+    assert_ne!(simulation.get_device_id(detected_copy), author_id);
+    simulation.set_presences(&[undetected_copy, detected_copy], Presence::Asleep);
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert!(simulation.holds_blob(holder, blob));
+    (simulation, [holder, undetected_copy, detected_copy])
+}
+
+/// Known issue 20.341.
+#[test]
+#[should_panic(expected = "hidden exclusive blob")]
+fn counts_a_blob_as_exclusive_that_an_undetected_copy_of_its_author_lacks() {
+    let (mut simulation, [holder, _, _]) = restore_twice_after_unmarked_upload();
+
+    assert_eq!(simulation.get_status(holder).exclusive_count, 1);
+}
+
+/// Known issue 20.341.
+#[test]
+#[should_panic(expected = "unsafe release")]
+fn keeps_the_redeposit_of_a_blob_that_an_undetected_copy_of_its_author_lacks() {
+    let (mut simulation, [holder, undetected_copy, detected_copy]) =
+        restore_twice_after_unmarked_upload();
+    simulation.drop_updates(holder, undetected_copy);
+    simulation.run_sessions(60 * DAY, 60);
+    assert_eq!(simulation.count_stored_cells(detected_copy).data_cells, 1);
+
+    simulation.set_presence(undetected_copy, Presence::Online);
+    send_until_sent(&mut simulation, undetected_copy, 1);
+    simulation.run_for(SECOND);
+    simulation.set_presence(undetected_copy, Presence::Asleep);
+    simulation.cancel_update_faults();
+    simulation.run_sessions(2 * DAY, 4);
+
+    assert_eq!(simulation.count_stored_cells(detected_copy).data_cells, 2);
+}
+
+#[test]
+fn repairs_a_blob_that_an_undetected_copy_of_its_author_lacks() {
+    let (mut simulation, [holder, undetected_copy, detected_copy]) =
+        restore_twice_after_unmarked_upload();
+
+    wake_and_converge(&mut simulation);
+
+    let expected_blobs = list_sorted_inbox(&simulation, holder);
+    for copy in [undetected_copy, detected_copy] {
+        assert!((expected_blobs.iter()).all(|&blob| simulation.holds_blob(copy, blob)));
+    }
+}
