@@ -271,7 +271,6 @@ def test_app_upgrade_starts_no_recovery_for_a_loss_before_the_group(
     assert (phone.try_send(b"note", 30), phone.receive_inbox(5)[0]) == (True, True)
 
 
-@pytest.mark.known_issue("20.233")
 def test_device_is_not_falsely_synced_after_damage_to_both_copies(root, has_trigger):
     """The control damages one of the two copies."""
     cluster = Cluster(root, options=["--shards", 1]).start_all()

@@ -205,7 +205,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
                 | MapChange::FinishJoin { node_id: id, .. }
                 | MapChange::FinishCopy { to: id, .. }
                 | MapChange::CancelMove { to: id, .. } => *id == node_id,
-                MapChange::RecordLosses => true,
+                MapChange::RecordLosses | MapChange::RecordDamage { .. } => true,
                 _ => false,
             })
         }

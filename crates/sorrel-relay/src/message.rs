@@ -396,6 +396,9 @@ pub enum SyncAnswer {
     Rejected,
     /// Answers `Page`. It may omit cells, so it is no evidence of absence.
     Page(ShardPage),
+    /// Damage may have removed a write in the range from the responder. It answers only a damage check,
+    /// which release 0.2.0 does not send.
+    Damaged,
 }
 
 impl PeerMessage {
@@ -469,7 +472,25 @@ impl Operation {
     }
 }
 
+/// No range has this many cells, so a summary with it marks a damage check.
+const DAMAGE_CHECK_CELL_COUNT: u64 = u64::MAX;
+
 impl SyncQuery {
+    /// Returns a comparison of `range` that, as a quorum read, may get [`SyncAnswer::Damaged`] instead of
+    /// `Rejected`. Release 0.2.0 answers it like any comparison.
+    pub fn build_damage_check(range: MailboxRange) -> Self {
+        let summary = Summary {
+            cell_count: DAMAGE_CHECK_CELL_COUNT,
+            ..Summary::default()
+        };
+        Self::Mailboxes(range, summary)
+    }
+
+    /// Returns whether [`Self::build_damage_check`] has built the query.
+    pub fn is_damage_check(&self) -> bool {
+        matches!(self, Self::Mailboxes(_, summary) if summary.cell_count == DAMAGE_CHECK_CELL_COUNT)
+    }
+
     /// Returns the mailboxes that the query is about.
     pub fn get_mailbox_range(&self) -> MailboxRange {
         match *self {

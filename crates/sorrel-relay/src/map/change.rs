@@ -78,6 +78,14 @@ pub enum MapChange {
     /// Gives the next loss number, and with it a new epoch, to each shard that has fewer sources than a
     /// majority. A replica proposes it before it joins such a shard.
     RecordLosses,
+    /// The same for one shard in which damage may have removed every copy of a confirmed write. A damaged
+    /// source proposes it before it answers for the affected mailboxes again.
+    RecordDamage {
+        /// The shard.
+        shard: ShardId,
+        /// The epoch in which too few sources were intact.
+        epoch: Epoch,
+    },
 }
 
 /// Why a [`MapChange`] was rejected. The map is unchanged.
@@ -180,6 +188,9 @@ impl ClusterMap {
             }
             MapChange::SetVoters(ref voters) => self.set_voters(voters)?,
             MapChange::RecordLosses => self.record_losses(version)?,
+            MapChange::RecordDamage { shard, epoch } => {
+                self.record_damage(shard, epoch, version)?
+            }
         }
         self.version = version;
         Ok(())
@@ -259,7 +270,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    fn update_shard(
+    pub(super) fn update_shard(
         &mut self,
         shard: ShardId,
         version: MapVersion,

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use sorrel_store::ShardId;
 use sorrel_wire::loss::{LossGeneration, MAX_LOSS_NUMBER};
 
 use super::{ChangeError, ClusterMap, Epoch, History, MapVersion, ShardEntry};
@@ -40,17 +41,38 @@ impl ClusterMap {
     }
 
     pub(super) fn record_losses(&mut self, version: MapVersion) -> Result<(), ChangeError> {
-        let generation = self.find_loss_generation();
-        let loss_number = generation.map_or(0, |generation| generation.loss_number) + 1;
-        if loss_number > MAX_LOSS_NUMBER || !self.shards.iter().any(ShardEntry::has_unrecorded_loss)
-        {
+        let next_epoch = self.build_next_loss_epoch()?;
+        if !self.shards.iter().any(ShardEntry::has_unrecorded_loss) {
             return Err(ChangeError::Obsolete);
         }
         for entry in (self.shards.iter_mut()).filter(|entry| entry.has_unrecorded_loss()) {
-            entry.epoch = build_first_epoch(loss_number);
+            entry.epoch = next_epoch;
             entry.changed_in = version;
         }
         Ok(())
+    }
+
+    pub(super) fn record_damage(
+        &mut self,
+        shard: ShardId,
+        epoch: Epoch,
+        version: MapVersion,
+    ) -> Result<(), ChangeError> {
+        let next_epoch = self.build_next_loss_epoch()?;
+        self.update_shard(shard, version, |entry| {
+            if entry.epoch != epoch {
+                return Err(ChangeError::Obsolete);
+            }
+            entry.epoch = next_epoch;
+            Ok(())
+        })
+    }
+
+    fn build_next_loss_epoch(&self) -> Result<Epoch, ChangeError> {
+        let generation = self.find_loss_generation();
+        let loss_number = generation.map_or(0, |generation| generation.loss_number) + 1;
+        let epoch = (loss_number <= MAX_LOSS_NUMBER).then(|| build_first_epoch(loss_number));
+        epoch.ok_or(ChangeError::Obsolete)
     }
 }
 

@@ -430,7 +430,7 @@ impl Components {
                     self.anti_entropy.handle_outcome(context, &outcome);
                     self.anti_entropy.start_pulls(context, &mut self.pulls);
                 }
-                Purpose::Recovery | Purpose::SourceCheck => {
+                Purpose::Recovery | Purpose::DamageCheck | Purpose::SourceCheck => {
                     self.recoveries.handle_outcome(context, &outcome)
                 }
                 Purpose::Handoff => self.handoffs.handle_outcome(context, &outcome),

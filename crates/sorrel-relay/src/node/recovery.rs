@@ -1,4 +1,8 @@
 //! Fetches what damage has taken from a shard, and decides when an unreadable block counts as damage.
+//!
+//! If the pulls do not provably restore a range, a majority of intact sources shows that no confirmed
+//! write is lost, because it intersects every write quorum. Without one, the range stays incomplete until
+//! the map has a new loss number. So of several damaged sources, the first to finish has seen the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,9 +14,11 @@ use sorrel_wire::mailbox::MAX_BATCH_IDS;
 
 use super::anti_entropy::build_shard_query;
 use super::context::Context;
+use super::interface::Action;
 use super::loss_records::record_possible_losses;
 use super::sync::{PullOutcome, PullResult, Pulls, Purpose};
-use crate::map::Epoch;
+use super::transfers::PROPOSAL_INTERVAL;
+use crate::map::{Epoch, MapChange};
 use crate::message::SyncQuery;
 
 /// Longer than a write's timeout, so every write that counted this node's lost vote has reached the
@@ -40,6 +46,20 @@ struct Recovery {
     next_lookup_at: Duration,
     is_pulling: bool,
     pulled_peers: BTreeSet<NodeId>,
+    /// The sources that have every write that they voted for in this node's incomplete ranges.
+    intact_sources: BTreeSet<NodeId>,
+    /// The sources that are incomplete in one of those ranges too.
+    damaged_sources: BTreeSet<NodeId>,
+    /// The shard's loss number at the first complete pull, which shows that the map is not older than the
+    /// damage. A higher one reports this damage too, whoever has proposed it.
+    initial_loss_number: Option<u32>,
+}
+
+enum Step {
+    /// Pull from one of these peers.
+    Pull(Purpose, Vec<NodeId>),
+    RecordLoss,
+    Finish,
 }
 
 impl Recoveries {
@@ -50,6 +70,15 @@ impl Recoveries {
     ) -> Result<(), StoreError> {
         self.start_source_checks(context, pulls);
         context.forget_restored_ranges()?;
+        for (shard, recovery) in &mut self.shards {
+            if !recovery.pulled_peers.is_empty()
+                && context.now >= recovery.next_lookup_at
+                && !context.is_suspended(*shard)
+            {
+                recovery.next_lookup_at = context.now + RETRY_DELAY;
+                context.forget_refetched_ranges(*shard)?;
+            }
+        }
         let mut previous = std::mem::take(&mut self.shards);
         for shard in context.list_incomplete_shards() {
             let entry = context.map.get_shard(shard);
@@ -61,9 +90,9 @@ impl Recoveries {
                 continue;
             }
             let valid_from = context.corrupt_cells.get_change_time(shard) + START_DELAY;
-            let recovery = previous.remove(&shard);
-            let recovery =
-                recovery.filter(|old| (old.epoch, old.valid_from) == (entry.epoch, valid_from));
+            let recovery = (previous.remove(&shard)).filter(|old| old.valid_from == valid_from);
+            let initial_loss_number = recovery.as_ref().and_then(|old| old.initial_loss_number);
+            let recovery = recovery.filter(|old| old.epoch == entry.epoch);
             let mut recovery = recovery.unwrap_or(Recovery {
                 epoch: entry.epoch,
                 valid_from,
@@ -71,37 +100,36 @@ impl Recoveries {
                 next_lookup_at: valid_from,
                 is_pulling: false,
                 pulled_peers: BTreeSet::new(),
+                intact_sources: BTreeSet::new(),
+                damaged_sources: BTreeSet::new(),
+                initial_loss_number,
             });
-            // A joining replica has no vote, but may have kept the only other copy.
-            let joiners = entry
-                .joining
-                .iter()
-                .copied()
-                .filter(|id| !context.map.is_lost(*id));
-            let mut peer_ids: Vec<_> = entry.list_sources().chain(joiners).collect();
-            peer_ids
-                .retain(|id| *id != context.get_node_id() && !recovery.pulled_peers.contains(id));
-            if peer_ids.is_empty() {
-                record_possible_losses(&mut context.store, [shard])?;
-                context.forget_losses(shard)?;
-                continue;
-            }
-            peer_ids.retain(|id| context.peers.is_live(*id));
-            if !recovery.is_pulling
-                && context.now >= recovery.next_attempt_at
-                && let Some(peer_id) = peer_ids.into_iter().choose(&mut context.rng)
-            {
-                recovery.is_pulling = true;
-                let queries = build_queries(context, shard);
-                pulls.start_pull_of_queries(context, Purpose::Recovery, peer_id, shard, queries);
+            match recovery.select_step(context, shard) {
+                Step::Finish => {
+                    record_possible_losses(&mut context.store, [shard])?;
+                    context.forget_losses(shard)?;
+                    continue;
+                }
+                _ if recovery.is_pulling || context.now < recovery.next_attempt_at => {}
+                Step::Pull(purpose, mut peer_ids) => {
+                    peer_ids.retain(|id| context.peers.is_live(*id));
+                    if let Some(peer_id) = peer_ids.into_iter().choose(&mut context.rng) {
+                        recovery.is_pulling = true;
+                        let queries = match purpose {
+                            Purpose::DamageCheck => build_damage_checks(context, shard),
+                            _ => build_queries(context, shard),
+                        };
+                        pulls.start_pull_of_queries(context, purpose, peer_id, shard, queries);
+                    }
+                }
+                Step::RecordLoss => {
+                    recovery.next_attempt_at = context.now + PROPOSAL_INTERVAL;
+                    let epoch = recovery.epoch;
+                    let change = MapChange::RecordDamage { shard, epoch };
+                    context.actions.push_back(Action::Propose(change));
+                }
             }
             self.shards.insert(shard, recovery);
-        }
-        for (shard, recovery) in &mut self.shards {
-            if !recovery.pulled_peers.is_empty() && context.now >= recovery.next_lookup_at {
-                recovery.next_lookup_at = context.now + RETRY_DELAY;
-                context.forget_refetched_ranges(*shard)?;
-            }
         }
         Ok(())
     }
@@ -118,9 +146,16 @@ impl Recoveries {
             && recovery.valid_from <= outcome.started_at
         {
             recovery.is_pulling = false;
-            match is_complete {
-                true => drop(recovery.pulled_peers.insert(outcome.peer_id)),
-                false => recovery.next_attempt_at = context.now + RETRY_DELAY,
+            if outcome.is_peer_damaged {
+                recovery.damaged_sources.insert(outcome.peer_id);
+            } else if !is_complete {
+                recovery.next_attempt_at = context.now + RETRY_DELAY;
+            } else if outcome.purpose == Purpose::DamageCheck {
+                recovery.intact_sources.insert(outcome.peer_id);
+            } else {
+                recovery.pulled_peers.insert(outcome.peer_id);
+                // The next step must not count a range that this pull has restored.
+                recovery.next_lookup_at = context.now;
             }
         }
     }
@@ -146,6 +181,44 @@ impl Recoveries {
             }
         }
     }
+}
+
+impl Recovery {
+    fn select_step(&mut self, context: &Context, shard: ShardId) -> Step {
+        let (entry, own_id) = (context.map.get_shard(shard), context.get_node_id());
+        // A joining replica has no vote, but may have kept the only other copy.
+        let joiners = (entry.joining.iter().copied()).filter(|id| !context.map.is_lost(*id));
+        let mut peer_ids: Vec<_> = entry.list_sources().chain(joiners).collect();
+        peer_ids.retain(|id| *id != own_id && !self.pulled_peers.contains(id));
+        if peer_ids.is_empty() || !self.pulled_peers.is_empty() {
+            (self.initial_loss_number).get_or_insert(entry.get_loss_number());
+        }
+        if !peer_ids.is_empty() {
+            return Step::Pull(Purpose::Recovery, peer_ids);
+        }
+        // No quorum relies on a holder that is not a source.
+        if entry.list_sources().all(|id| id != own_id)
+            || self.intact_sources.len() >= entry.get_quorum_size()
+            || self.initial_loss_number < Some(entry.get_loss_number())
+        {
+            return Step::Finish;
+        }
+        // The checks follow the pulls, because a peer may detect its damage only when it is read.
+        let mut source_ids: Vec<_> = entry.list_sources().collect();
+        source_ids.retain(|id| *id != own_id && !self.damaged_sources.contains(id));
+        if source_ids.len() < entry.get_quorum_size() {
+            return Step::RecordLoss;
+        }
+        source_ids.retain(|id| !self.intact_sources.contains(id));
+        Step::Pull(Purpose::DamageCheck, source_ids)
+    }
+}
+
+fn build_damage_checks(context: &Context, shard: ShardId) -> Vec<SyncQuery> {
+    let mut ranges = Vec::from_iter(context.corrupt_cells.list_incomplete_ranges());
+    ranges.retain(|range| context.get_shard(&range.first) == shard);
+    ranges.dedup();
+    Vec::from_iter(ranges.into_iter().map(SyncQuery::build_damage_check))
 }
 
 /// A comparison finds no tombstone of a cell that this node lacks, so further queries ask for those.

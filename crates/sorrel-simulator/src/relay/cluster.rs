@@ -226,7 +226,10 @@ impl Cluster {
                 }
                 _ => unreachable!("every connection has a node at one end"),
             },
-            Event::Proposal(change) => self.map_service.commit_change(&mut self.world, &change),
+            Event::Proposal(change) => {
+                self.check_damage_proposal(&change);
+                self.map_service.commit_change(&mut self.world, &change);
+            }
             Event::Map(node_id, map) => self.run_on_host(node_id, |host, world| {
                 host.handle_arrival(world, Arrival::Map(map));
             }),

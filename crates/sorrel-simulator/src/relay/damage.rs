@@ -1,11 +1,13 @@
 //! Faults on a majority of the disks, which leave every cell and record readable on some voter.
 //!
-//! So whatever is missing afterwards was deleted by the relay, which the checks report.
+//! So whatever is missing afterwards was deleted by the relay, which the checks report. A test that
+//! damages every copy of a cell declares that, and the checks then require a loss notice instead.
 
 use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
+use sorrel_relay::map::MapChange;
 use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
 use sorrel_store::{LostData, Store, TieredStore};
 use sorrel_store_fakes::{ManualExecutor, SimulatedFileSystem};
@@ -16,6 +18,7 @@ use super::cluster::Cluster;
 use super::host::{Damage, IoFault};
 use super::oracle::{CellIndex, Oracle};
 use super::process::open_store;
+use super::violation::Violation;
 
 /// The size of a run's first index page.
 const INDEX_PAGE_BYTES: usize = 2016;
@@ -101,6 +104,30 @@ impl Cluster {
             }
         }
         damaged_ids
+    }
+
+    /// Returns the owed cells that no disk can read. From now on a subscription may omit one, but only
+    /// if it reports a new loss of that shard.
+    pub fn record_destroyed_cells(&mut self) -> Vec<CellIndex> {
+        let mut cells = Vec::from_iter(self.oracle.list_owed_cells());
+        for node_id in Vec::from_iter(self.hosts.keys().copied()) {
+            let (items, _) = self.read_items(node_id);
+            cells.retain(|index| !items.contains_key(&StoredItem::Cell(index.0)));
+        }
+        for index in &cells {
+            (self.oracle).record_destroyed_cell(&self.world.committed_map, *index);
+        }
+        cells
+    }
+
+    pub(super) fn check_damage_proposal(&mut self, change: &MapChange) {
+        if let MapChange::RecordDamage { shard, epoch } = *change
+            && let entry = self.get_map().get_shard(shard)
+            && entry.epoch == epoch
+            && self.count_damaged_disks() < entry.get_quorum_size()
+        {
+            self.world.report_violation(Violation::NeedlessLoss(shard));
+        }
     }
 
     /// Kills the process, and flips a bit in the last log block that recovery needs.

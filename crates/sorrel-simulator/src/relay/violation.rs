@@ -80,6 +80,10 @@ pub enum Violation {
     #[error("subscription {0:?} has the wrong loss notice {1:?}")]
     WrongLossNotice(Tag, Option<LossNotice>),
 
+    /// A node proposed a loss, after which devices recover, while only a minority of disks was damaged.
+    #[error("a loss was proposed for {0:?} although a majority of its replicas is intact")]
+    NeedlessLoss(sorrel_store::ShardId),
+
     /// A pushed or stored cell differs from every cell that was written to its mailbox.
     #[error("a cell differs from the one that was written")]
     CorruptCell,

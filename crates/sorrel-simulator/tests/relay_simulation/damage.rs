@@ -8,6 +8,7 @@ use sorrel_simulator::relay::{
     Violation,
 };
 use sorrel_store::ShardId;
+use sorrel_store::fs::FileSystem;
 use sorrel_store_fakes::SimulatedFileSystem;
 use sorrel_wire::frame::NodeId;
 
@@ -524,5 +525,134 @@ fn thousands_of_damaged_cells_take_little_log_and_no_rejoin() -> TestResult {
     );
     assert_eq!(cluster.get_status(B).incarnation, Incarnation::INITIAL);
     assert_eq!(cluster.read_mailbox(B, MAILBOX)?, expected);
+    Ok(())
+}
+
+/// The offset of a cell's body in a run of 20 cells.
+const BODY_OFFSET: usize = 10_000;
+
+/// Stores cells on `A` and `B` alone, flips the bits at `offsets` in the run on each of `damaged_ids`,
+/// and starts `C`. Returns the cells that survive.
+fn damage_copies(
+    damaged_ids: &[NodeId],
+    offsets: &[usize],
+) -> Result<(Cluster, Vec<CellIndex>), Violation> {
+    let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+    cluster.kill_node(C);
+    let mut cells = store_in_runs(&mut cluster, 20)?;
+    for node_id in damaged_ids {
+        let (disk, name, _) = find_largest_run(&mut cluster, *node_id);
+        for offset in offsets {
+            disk.flip_bit(&name, *offset);
+        }
+    }
+    let destroyed_cells = cluster.record_destroyed_cells();
+    cells.retain(|cell| !destroyed_cells.contains(cell));
+    cluster.start_node(C);
+    Ok((cluster, cells))
+}
+
+/// Returns the damage of one cell, and that of the index page together with all bodies.
+fn list_damage_patterns() -> [Vec<usize>; 2] {
+    [vec![BODY_OFFSET], Vec::from_iter((0..20_000).step_by(7))]
+}
+
+fn get_loss_number(cluster: &Cluster) -> u32 {
+    cluster.get_map().get_shard(SHARD).get_loss_number()
+}
+
+/// Subscribes at every node once a second, so that the oracle checks each state of the recovery.
+fn subscribe_repeatedly(cluster: &mut Cluster) -> TestResult {
+    for _ in 0..30 {
+        for node_id in [A, B, C] {
+            cluster.open_subscription(node_id, MAILBOX, ReadMode::Observe);
+        }
+        cluster.run_for(SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damage_to_every_copy_blocks_reads_until_one_loss_is_recorded() -> TestResult {
+    for offsets in list_damage_patterns() {
+        let (mut cluster, expected) = damage_copies(&[A, B], &offsets)?;
+        assert!(expected.len() < 20);
+        cluster.set_map_service_available(false);
+        subscribe_repeatedly(&mut cluster)?;
+        cluster.cut_power(A);
+        cluster.start_node(A);
+        cluster.set_map_service_available(true);
+        subscribe_repeatedly(&mut cluster)?;
+        assert_eq!(get_loss_number(&cluster), 1);
+        assert_eq!(cluster.read_mailbox(C, MAILBOX)?, expected);
+        cluster.verify_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damage_to_one_copy_records_no_loss_and_needs_no_map_service() -> TestResult {
+    for offsets in list_damage_patterns() {
+        let (mut cluster, expected) = damage_copies(&[A], &offsets)?;
+        assert_eq!(expected.len(), 20);
+        cluster.set_map_service_available(false);
+        subscribe_repeatedly(&mut cluster)?;
+        cluster.kill_node(B);
+        assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
+    }
+    Ok(())
+}
+
+/// Deletes the run of `A`, which then cannot tell from its summaries whether it has every cell again.
+fn recover_from_missing_run(filter: Option<MessageFilter>) -> TestResult {
+    let mut cluster = start_quiet_cluster(ClusterOptions::default())?;
+    let expected = store_in_runs(&mut cluster, 20)?;
+    cluster.kill_node(A);
+    let (disk, name, _) = find_largest_run(&mut cluster, A);
+    disk.remove_file(&name).unwrap();
+    cluster.set_message_filter(filter);
+    cluster.start_node(A);
+    subscribe_repeatedly(&mut cluster)?;
+    assert_eq!(get_loss_number(&cluster), 0);
+    cluster.kill_node(B);
+    assert_eq!(cluster.read_mailbox(A, MAILBOX)?, expected);
+    Ok(())
+}
+
+#[test]
+fn missing_run_on_one_node_records_no_loss() -> TestResult {
+    recover_from_missing_run(None)
+}
+
+#[test]
+fn reports_a_loss_that_is_proposed_beside_an_intact_majority() {
+    let result = recover_from_missing_run(Some(|_, to, message| {
+        if let PeerMessage::SyncResponse(response) = message
+            && to == A
+            && matches!(response.answer, SyncAnswer::Mailboxes(_))
+        {
+            response.answer = SyncAnswer::Damaged;
+        }
+        true
+    }));
+    assert_eq!(result, Err(Violation::NeedlessLoss(SHARD)));
+}
+
+#[test]
+fn reports_a_destroyed_cell_that_is_omitted_without_a_loss_notice() -> TestResult {
+    let (mut cluster, _) = damage_copies(&[A, B], &[BODY_OFFSET])?;
+    cluster.set_message_filter(Some(|_, _, message| {
+        if let PeerMessage::SyncResponse(response) = message
+            && response.answer == SyncAnswer::Damaged
+        {
+            response.answer = SyncAnswer::Equal;
+        }
+        true
+    }));
+    let result = subscribe_repeatedly(&mut cluster);
+    assert!(
+        matches!(result, Err(Violation::PrematureCaughtUp(..))),
+        "{result:?}"
+    );
     Ok(())
 }

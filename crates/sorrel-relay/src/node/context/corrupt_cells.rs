@@ -68,6 +68,12 @@ impl CorruptCells {
         keys.chain(&self.missing).copied().collect()
     }
 
+    /// Returns the mailbox of each missing cell, and the lost ranges.
+    pub fn list_incomplete_ranges(&self) -> impl Iterator<Item = MailboxRange> {
+        let mailboxes = (self.missing.iter()).map(|key| MailboxRange::from_mailbox(key.mailbox_id));
+        mailboxes.chain(self.lost_ranges.iter().map(|lost| lost.range))
+    }
+
     pub fn get_change_time(&self, shard: ShardId) -> Duration {
         self.changed_at.get(&shard).copied().unwrap_or_default()
     }
@@ -170,12 +176,8 @@ impl Context {
 
     /// Returns the shards with a missing cell or a lost range.
     pub fn list_incomplete_shards(&self) -> BTreeSet<ShardId> {
-        let cell_ids = self.corrupt_cells.missing.iter().map(|key| key.mailbox_id);
-        let range_ids = (self.corrupt_cells.lost_ranges.iter()).map(|lost| lost.range.first);
-        cell_ids
-            .chain(range_ids)
-            .map(|id| self.get_shard(&id))
-            .collect()
+        let ranges = self.corrupt_cells.list_incomplete_ranges();
+        ranges.map(|range| self.get_shard(&range.first)).collect()
     }
 
     /// Forgets what `shard` lacks, because it has been fetched or exists nowhere.

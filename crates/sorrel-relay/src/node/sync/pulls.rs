@@ -36,6 +36,8 @@ pub enum Purpose {
     Join,
     /// Fetches what damage has taken from this node.
     Recovery,
+    /// A quorum read of the mailboxes that `Recovery` has not provably restored.
+    DamageCheck,
     /// Asks whether the peer can answer for the shard, and fetches nothing.
     SourceCheck,
     /// Fetches a shard that a former holder offers.
@@ -65,6 +67,8 @@ pub struct PullOutcome {
     pub is_import: bool,
     /// The peer answers only if it has everything that it has voted for.
     pub is_quorum_read: bool,
+    /// It failed because the peer answered [`SyncAnswer::Damaged`].
+    pub is_peer_damaged: bool,
     pub fetched_count: u64,
     /// Of the first answer about a single mailbox, and of the last that differed from it, if any.
     pub release_counts: Option<(u32, u32)>,
@@ -135,7 +139,7 @@ impl Pulls {
     ) {
         let is_quorum_read = match purpose {
             Purpose::Join => !context.map.get_shard(shard).joining.contains(&peer_id),
-            Purpose::SourceCheck | Purpose::Subscription(..) => true,
+            Purpose::DamageCheck | Purpose::SourceCheck | Purpose::Subscription(..) => true,
             Purpose::AntiEntropy | Purpose::Copy | Purpose::Recovery | Purpose::Handoff => false,
         };
         let outcome = PullOutcome {
@@ -146,6 +150,7 @@ impl Pulls {
             epoch: context.map.get_shard(shard).epoch,
             started_at: context.now,
             is_import: matches!(queries[..], [SyncQuery::Page { .. }]),
+            is_peer_damaged: false,
             fetched_count: 0,
             release_counts: None,
             result: PullResult::Complete,
@@ -463,6 +468,7 @@ impl Pull {
                 return self.import_page(context, first_key, page);
             }
             _ => {
+                self.outcome.is_peer_damaged = *answer == SyncAnswer::Damaged;
                 self.outcome.result = PullResult::Failed;
                 return Ok(());
             }

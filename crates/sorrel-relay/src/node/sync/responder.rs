@@ -53,7 +53,10 @@ pub fn handle_request(
     let range = request.query.get_mailbox_range();
     // Checked last, because the exchange itself may have discarded a cell.
     if request.is_quorum_read && context.corrupt_cells.is_incomplete(range) {
-        answer = SyncAnswer::Rejected;
+        answer = match answer != SyncAnswer::Rejected && request.query.is_damage_check() {
+            true => SyncAnswer::Damaged,
+            false => SyncAnswer::Rejected,
+        };
     }
     let mut mailbox = None;
     if answer != SyncAnswer::Rejected && !matches!(request.query, SyncQuery::Mailboxes(..)) {

@@ -81,6 +81,8 @@ pub(super) struct CellRecord {
     released_at: Option<Duration>,
     /// The tokens of the acks that clients have sent, likewise.
     ack_tokens: Vec<ReaderToken>,
+    /// If damage has destroyed every copy, its shard's loss number before that.
+    prior_loss_number: Option<u32>,
 }
 
 impl CellRecord {
@@ -138,6 +140,9 @@ impl Oracle {
             }
             Observation::Push(push, notice) => {
                 self.check_notice(&world.committed_map, tag, &push, notice)?;
+                if let Some((notice, record)) = notice.zip(self.subscriptions.get_mut(&tag)) {
+                    record.shard_loss_number = notice.shard_loss_number;
+                }
                 self.check_push(world, tag, &push)?;
             }
             Observation::Ack(ack) => self.record_ack(tag, &ack),
@@ -190,6 +195,7 @@ impl Oracle {
                 body_digests: Vec::new(),
                 released_at: None,
                 ack_tokens: Vec::new(),
+                prior_loss_number: None,
             });
             index
         })
@@ -203,10 +209,12 @@ impl Oracle {
             .ok_or(Violation::CorruptCell)
     }
 
-    /// Returns the confirmed cells that no client has acked or released.
+    /// Returns the confirmed cells that no client has acked or released, and that are not destroyed.
     pub fn list_owed_cells(&self) -> impl Iterator<Item = CellIndex> {
         let cells = self.cells.iter().enumerate();
-        let owed = cells.filter(|(_, cell)| cell.is_confirmed && !cell.is_removal_requested());
+        let owed = cells.filter(|(_, cell)| {
+            cell.is_confirmed && !cell.is_removal_requested() && cell.prior_loss_number.is_none()
+        });
         owed.map(|(index, _)| CellIndex(index))
     }
 }

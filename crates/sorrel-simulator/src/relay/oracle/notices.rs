@@ -5,7 +5,7 @@ use sorrel_wire::frame::Tag;
 use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::Push;
 
-use super::{MailboxIndex, Oracle};
+use super::{CellIndex, MailboxIndex, Oracle};
 use crate::relay::violation::Violation;
 
 /// A subscription whose pushes so far have been empty, so that its notice may still follow.
@@ -57,6 +57,11 @@ impl Oracle {
             }
         };
         (is_valid.then_some(())).ok_or(Violation::WrongLossNotice(tag, notice))
+    }
+
+    pub fn record_destroyed_cell(&mut self, map: &ClusterMap, index: CellIndex) {
+        let entry = self.get_shard_entry(map, self.cells[index.0].mailbox);
+        self.cells[index.0].prior_loss_number = Some(entry.get_loss_number());
     }
 
     fn get_shard_entry<'a>(&self, map: &'a ClusterMap, mailbox: MailboxIndex) -> &'a ShardEntry {

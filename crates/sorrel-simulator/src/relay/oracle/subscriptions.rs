@@ -29,12 +29,15 @@ pub(super) struct SubscriptionRecord {
     covered_tokens: BTreeSet<ReaderToken>,
     /// This many of the mailbox's confirmed cells have passed the check for freshness.
     fresh_count: usize,
+    /// From its loss notice, or 0.
+    pub shard_loss_number: u32,
 }
 
 impl SubscriptionRecord {
-    /// Returns whether the subscriber has the cell, or knows that another reader has acked it.
+    /// Returns whether the subscriber has the cell, or knows of its loss or of another reader's ack.
     fn has_seen(&self, index: CellIndex, cell: &CellRecord) -> bool {
         self.pushed_cells.contains(&index)
+            || (cell.prior_loss_number).is_some_and(|number| number < self.shard_loss_number)
             || (cell.ack_tokens.iter()).any(|token| self.covered_tokens.contains(token))
     }
 }
