@@ -104,7 +104,6 @@ def test_removed_gateway_does_not_serve_a_revoked_token(root, has_trigger, is_pa
     assert laptop.try_send(b"note", 240)
 
 
-@pytest.mark.known_issue("20.231")
 def test_lost_node_that_returns_refuses_a_revoked_gateway(root, has_trigger):
     """In the control, the lost node returns before `verify`."""
     cluster = Cluster(root, gateway_count=2).start_all()

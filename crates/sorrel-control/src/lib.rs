@@ -23,6 +23,7 @@ mod proposals;
 mod protocol;
 mod raft;
 mod rebalancer;
+mod record_fetch;
 mod registrations;
 mod service;
 mod status;
@@ -124,6 +125,7 @@ pub struct ControlPlane {
     registration: Option<MemberConfig>,
     added_nodes: Arc<AddedNodes>,
     directory_record: StoredRecord,
+    has_attempted_record_fetch: tokio::sync::watch::Sender<bool>,
     key_epochs: Vec<u32>,
     state_file: raft::StateFile,
     core: CoreHandle,
@@ -170,6 +172,7 @@ impl ControlPlane {
             added_nodes,
             directory_record: StoredRecord::load(&config.credentials_directory)
                 .map_err(ControlError::DirectoryRecord)?,
+            has_attempted_record_fetch: Default::default(),
             key_epochs: secrets.relay_keys.iter().map(|key| key.key_epoch).collect(),
             state_file,
             core,
@@ -195,6 +198,7 @@ impl ControlPlane {
             error = self.watch_relay_key() => error,
             error = self.watch_address() => error,
             never = self.watch_disk() => match never {},
+            never = self.follow_directory_record() => match never {},
             never = self.watch_group() => match never {},
             never = self.added_nodes.follow_map(self.core.clone()) => match never {},
             error = self.forward_proposals() => error,

@@ -44,7 +44,8 @@ pub enum Request {
     QueueProposals(Vec<MapChange>),
     /// From the leader. Answered by `Proposals`. A node of release 0.2.0 closes the link instead.
     TakeProposals,
-    /// From an operator. Answered by `Record`, the merged one. A node of release 0.2.0 closes the link instead.
+    /// From an operator, or with an empty record from a node. Answered by `Record`, the merged one.
+    /// A node of release 0.2.0 closes the link instead.
     MergeRecord(Box<DirectoryRecord>),
 }
 

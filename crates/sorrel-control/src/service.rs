@@ -209,9 +209,8 @@ fn is_allowed(role: Role, request: &Request) -> bool {
                 _ => false,
             })
         }
-        (Role::Node(_), request) => {
-            !matches!(request, Request::Recover(_) | Request::MergeRecord(_))
-        }
+        (Role::Node(_), Request::MergeRecord(record)) => **record == Default::default(),
+        (Role::Node(_), request) => !matches!(request, Request::Recover(_)),
         (Role::Operator, request) => matches!(
             request,
             Request::GetReport { .. }
