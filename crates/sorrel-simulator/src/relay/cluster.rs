@@ -228,7 +228,9 @@ impl Cluster {
             },
             Event::Proposal(change) => {
                 self.check_damage_proposal(&change);
+                let previous_map = self.world.committed_map.clone();
                 self.map_service.commit_change(&mut self.world, &change);
+                (self.oracle).record_map_change(&change, &previous_map, &self.world.committed_map);
             }
             Event::Map(node_id, map) => self.run_on_host(node_id, |host, world| {
                 host.handle_arrival(world, Arrival::Map(map));

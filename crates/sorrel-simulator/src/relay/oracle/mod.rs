@@ -41,6 +41,9 @@ pub(super) struct Oracle {
     cell_indexes: BTreeMap<(MailboxIndex, CellId), CellIndex>,
     subscriptions: BTreeMap<Tag, SubscriptionRecord>,
     expected_notices: BTreeMap<Tag, ExpectedNotice>,
+    /// For each loss number from `RecordDamage`, its shard's last one from `RecordLosses`. Only that has
+    /// fenced a majority. Intact sources may answer before they have the map, but then omit no cell.
+    fenced_loss_numbers: BTreeMap<u32, u32>,
 }
 
 pub(super) struct MailboxRecord {

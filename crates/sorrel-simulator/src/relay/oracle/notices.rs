@@ -1,6 +1,6 @@
 //! Checks the loss notices of subscriptions against the committed map.
 
-use sorrel_relay::map::{ClusterMap, ShardEntry};
+use sorrel_relay::map::{ClusterMap, MapChange, ShardEntry};
 use sorrel_wire::frame::Tag;
 use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::Push;
@@ -21,7 +21,8 @@ impl Oracle {
         let entry = self.get_shard_entry(map, mailbox);
         let expected = ExpectedNotice {
             mailbox,
-            min_loss_number: entry.get_loss_number() * u32::from(entry.has_source_quorum()),
+            min_loss_number: self.get_fenced_loss_number(entry)
+                * u32::from(entry.has_source_quorum()),
             has_pushed: false,
         };
         self.expected_notices.insert(tag, expected);
@@ -57,6 +58,24 @@ impl Oracle {
             }
         };
         (is_valid.then_some(())).ok_or(Violation::WrongLossNotice(tag, notice))
+    }
+
+    pub fn record_map_change(
+        &mut self,
+        change: &MapChange,
+        previous_map: &ClusterMap,
+        map: &ClusterMap,
+    ) {
+        if let MapChange::RecordDamage { shard, .. } = *change {
+            let fenced_number = self.get_fenced_loss_number(previous_map.get_shard(shard));
+            (self.fenced_loss_numbers)
+                .insert(map.get_shard(shard).get_loss_number(), fenced_number);
+        }
+    }
+
+    fn get_fenced_loss_number(&self, entry: &ShardEntry) -> u32 {
+        let number = entry.get_loss_number();
+        *self.fenced_loss_numbers.get(&number).unwrap_or(&number)
     }
 
     pub fn record_destroyed_cell(&mut self, map: &ClusterMap, index: CellIndex) {
