@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
+use rand::seq::IteratorRandom;
 use sorrel_net::device::{
     self, ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
 };
@@ -70,6 +71,8 @@ pub struct Driver<S> {
     commit_deadline: Option<Instant>,
     last_error: Option<Arc<ConnectionError>>,
     timeout_factor: u32,
+    /// The gateway that the last attempt has tried first.
+    gateway_index: usize,
     transfer_monitor: TransferMonitor,
     /// Both clocks at the current connection's last commit.
     last_commit_time: Option<(Timestamp, Instant)>,
@@ -164,6 +167,7 @@ impl<S: Storage> Driver<S> {
             commit_deadline: Some(Instant::now()),
             last_error: None,
             timeout_factor: 1,
+            gateway_index: 0,
             transfer_monitor: TransferMonitor::default(),
             refill: None,
             last_commit_time: None,
@@ -494,6 +498,18 @@ impl<S: Storage> Driver<S> {
     fn start_connecting(&mut self) {
         let (connector, mut options) = (self.connector.clone(), self.connect_options);
         options.timeout = options.timeout.saturating_mul(self.timeout_factor);
+        let is_rebalanced = matches!(
+            self.last_error.as_deref(),
+            Some(ConnectionError::Socket(SocketError::ClosedByPeer(
+                device::CloseReason::Rebalance
+            )))
+        );
+        let gateway_count = connector.get_url().gateways.len();
+        self.gateway_index =
+            select_gateway(gateway_count, is_rebalanced.then_some(self.gateway_index));
+        options
+            .first_gateway_index
+            .get_or_insert(self.gateway_index);
         let flag = Arc::new(AtomicBool::new(false));
         self.link = Link::Connecting {
             has_completed_step: Arc::clone(&flag),
@@ -523,5 +539,29 @@ impl<S: Storage> Driver<S> {
             is_imposed: !retry_after.is_zero(),
         };
         self.last_error = Some(Arc::new(error));
+    }
+}
+
+/// Returns a random index below `gateway_count`, other than `excluded_index` if there is another.
+fn select_gateway(gateway_count: usize, excluded_index: Option<usize>) -> usize {
+    let indexes = (0..gateway_count).filter(|&index| Some(index) != excluded_index);
+    indexes.choose(&mut rand::rng()).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::select_gateway;
+
+    #[test]
+    fn selects_every_gateway_but_the_one_that_has_closed_the_connection() {
+        let list_selections = |gateway_count, excluded_index| {
+            BTreeSet::from_iter((0..1000).map(|_| select_gateway(gateway_count, excluded_index)))
+        };
+
+        assert_eq!(list_selections(3, None), [0, 1, 2].into());
+        assert_eq!(list_selections(3, Some(1)), [0, 2].into());
+        assert_eq!(list_selections(1, Some(0)), [0].into());
     }
 }
