@@ -7,7 +7,7 @@ import time
 import pytest
 from harness.cluster import Cluster
 from harness.devices import Device, Session, create_group, create_groups
-from harness.processes import MIB, require_condition
+from harness.processes import MIB, require_condition, wait_until
 
 
 def start_limited_cluster(root):
@@ -124,8 +124,10 @@ def test_lost_node_that_returns_refuses_a_revoked_gateway(root, has_trigger):
         cluster.reload_gateways()
     if has_trigger:
         # The harness runs nodes in the operator's directory. A stopped machine lacks this file.
-        (cluster.directory / "node-2/credentials/directory-record.toml").unlink()
+        record_file = cluster.directory / "node-2/credentials/directory-record.toml"
+        record_file.unlink()
         start_lost_node()
+        wait_until(record_file.exists, 60)
     cluster.start_processes("gateway-0")
     time.sleep(3)
 

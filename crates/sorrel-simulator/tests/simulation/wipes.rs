@@ -774,3 +774,18 @@ fn backup_from_before_the_join_enters_the_group_without_an_earlier_member() {
     assert!(is_synced(&simulation, copy));
     assert_eq!(simulation.list_inbox(copy), blobs);
 }
+
+#[test]
+#[should_panic(expected = "known issue: 20.343")]
+fn backup_that_has_reported_a_loss_after_a_wipe_is_synced_only_with_the_available_blobs() {
+    for seed in [45003667, 45004941] {
+        let options = ScheduleOptions {
+            seed,
+            profile: Profile::RelayWipe,
+            cluster: None,
+            is_tracing: false,
+        };
+        let result = std::panic::catch_unwind(|| run_schedule(options));
+        assert!(result.is_ok(), "known issue: 20.343, seed={seed}");
+    }
+}

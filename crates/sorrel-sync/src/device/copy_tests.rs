@@ -1,7 +1,7 @@
 //! State that a copy shares with its original: reports under one ID, and idempotency keys.
 
 use crate::test_support::{SharedStorage, TestDevice, TestRelay};
-use crate::{Event, Rejection};
+use crate::{BlobId, BlobState, Event, Rejection, SendReceipt};
 
 /// Returns a founder, its peer, and a backup of the founder.
 fn create_pair_with_backup(relay: &mut TestRelay) -> (TestDevice, TestDevice, SharedStorage) {
@@ -41,4 +41,36 @@ fn rejects_the_removal_of_an_original_whose_copy_has_reported_pruning_under_thei
     let result = Err(Rejection::ExclusiveBlobs { blob_count: 1 });
     let expected_event = Event::ChangeFinished { change_id, result };
     assert!(peer.events.contains(&expected_event), "{:?}", peer.events);
+}
+
+#[test]
+fn sends_the_bytes_of_the_original_again_under_another_key_or_none() {
+    for key in [Some("other"), None] {
+        let mut relay = TestRelay::default();
+        let (mut original, mut peer, backup) = create_pair_with_backup(&mut relay);
+        original.device.send(Some("key"), "blob".into()).unwrap();
+        relay.run_devices(&mut [&mut original, &mut peer]);
+        let mut copy = relay.open_device(&backup).unwrap();
+        relay.run_devices(&mut [&mut copy, &mut peer]);
+
+        copy.device.send(key, "blob".into()).unwrap();
+        relay.run_devices(&mut [&mut copy, &mut peer]);
+
+        assert_eq!(peer.list_blobs_from(copy.device.get_device_id()), ["blob"]);
+    }
+}
+
+#[test]
+fn reports_no_blob_of_another_branch_for_a_key_of_the_original() {
+    let mut relay = TestRelay::default();
+    let (mut original, mut peer, backup) = create_pair_with_backup(&mut relay);
+    original.device.send(Some("key"), "blob".into()).unwrap();
+    relay.run_devices(&mut [&mut original, &mut peer]);
+    let mut copy = relay.open_device(&backup).unwrap();
+    let forked = copy.device.send(None, "other".into()).unwrap();
+    relay.run_devices(&mut [&mut copy, &mut peer, &mut original]);
+
+    let receipt = copy.device.send(Some("key"), "blob".into()).unwrap();
+
+    assert_ne!((receipt.sender, receipt.seq), (forked.sender, forked.seq));
 }
