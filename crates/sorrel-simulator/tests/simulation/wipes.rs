@@ -789,3 +789,16 @@ fn backup_that_has_reported_a_loss_after_a_wipe_is_synced_only_with_the_availabl
         assert!(result.is_ok(), "known issue: 20.343, seed={seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: 20.344")]
+fn backup_reports_no_loss_of_a_blob_that_a_member_holds() {
+    let options = ScheduleOptions {
+        seed: 45003079,
+        profile: Profile::Lifecycle,
+        cluster: None,
+        is_tracing: false,
+    };
+    let result = std::panic::catch_unwind(|| run_schedule(options));
+    assert!(result.is_ok(), "known issue: 20.344");
+}

@@ -1,7 +1,7 @@
 //! State that a copy shares with its original: reports under one ID, and idempotency keys.
 
 use crate::test_support::{SharedStorage, TestDevice, TestRelay};
-use crate::{BlobId, BlobState, Event, Rejection, SendReceipt};
+use crate::{Event, Rejection};
 
 /// Returns a founder, its peer, and a backup of the founder.
 fn create_pair_with_backup(relay: &mut TestRelay) -> (TestDevice, TestDevice, SharedStorage) {
