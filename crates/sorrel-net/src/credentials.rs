@@ -13,7 +13,7 @@ use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use sorrel_wire::frame::NodeId;
 
-pub use crate::tls::TrustAnchor;
+pub use crate::TrustAnchor;
 
 const NAME_SUFFIX: &str = ".sorrel.internal";
 

@@ -1,7 +1,8 @@
 //! The plumbing that Sorrel's processes share: credentials, TLS links, device connections,
 //! metrics, configuration files and process setup.
 //!
-//! Without the default feature `server`, it has only a device's side: relay URLs and connecting.
+//! Without the default feature `server`, it has only a device's side: relay URLs and connecting. In
+//! WebAssembly, `sorrel-client` does the connecting.
 
 #[cfg(feature = "server")]
 pub mod config;
@@ -12,6 +13,7 @@ pub mod device;
 pub mod duration;
 #[cfg(test)]
 mod format_tests;
+#[cfg(not(target_family = "wasm"))]
 mod http;
 #[cfg(feature = "server")]
 pub mod link;
@@ -28,12 +30,12 @@ pub mod relay_url;
 pub mod secrets;
 #[cfg(feature = "server")]
 pub mod tick;
+#[cfg(not(target_family = "wasm"))]
 mod tls;
 
 #[cfg(feature = "server")]
 pub use credentials::{CertificateAuthority, Credentials, Role};
-pub use relay_url::{AccessToken, RelayUrl};
-pub use tls::TrustAnchor;
+pub use relay_url::{AccessToken, RelayUrl, TrustAnchor};
 
 /// The release that this process runs.
 pub const RELEASE_VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -15,8 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::signature::VerifyingKey;
 use sorrel_wire::text::clean_pasted_text;
-
-use crate::tls::TrustAnchor;
+use subtle::ConstantTimeEq;
 
 const SCHEME: &str = "sorrel1://";
 
@@ -32,6 +31,10 @@ pub struct RelayUrl {
     /// Admits the device.
     pub access_token: AccessToken,
 }
+
+/// The SHA-256 digest of the CA certificate. Devices pin it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TrustAnchor(pub [u8; 32]);
 
 /// A host name or IP address, and a port.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -86,6 +89,7 @@ impl RelayUrl {
 
 impl HostPort {
     /// Returns false for a host such as `10.0.1` or `010.0.0.1`, which a resolver reads as another address.
+    #[cfg(not(target_family = "wasm"))]
     pub fn has_valid_host(&self) -> bool {
         rustls::pki_types::ServerName::try_from(self.host.as_str()).is_ok()
     }
@@ -191,7 +195,7 @@ impl FromStr for AccessToken {
 
 impl PartialEq for AccessToken {
     fn eq(&self, other: &Self) -> bool {
-        aws_lc_rs::constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
+        self.0.ct_eq(&other.0).into()
     }
 }
 

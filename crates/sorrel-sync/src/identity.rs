@@ -3,7 +3,6 @@
 use std::fmt;
 use std::str::FromStr;
 
-use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use data_encoding::{BASE32_NOPAD_VISUAL, HEXLOWER_PERMISSIVE};
@@ -11,6 +10,7 @@ use ed25519_dalek::Sha512;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
+use sorrel_wire::primitives::X25519Key;
 use sorrel_wire::signature::{Signature, SigningKey, VerifyingKey};
 use sorrel_wire::text::clean_pasted_text;
 use sorrel_wire::{ReadKey, ReadProof, WriteKey, WriteSecret, codec, define_opaque_bytes};
@@ -155,25 +155,20 @@ impl Identity {
 }
 
 /// An X25519 private key.
-pub(crate) struct AgreementKey(PrivateKey);
+pub(crate) struct AgreementKey(X25519Key);
 
 impl AgreementKey {
     pub fn new(secret: &Secret) -> Self {
-        let key = PrivateKey::from_private_key(&X25519, &secret.0);
-        Self(key.expect("X25519 private keys have 32 bytes"))
+        Self(X25519Key::new(&secret.0))
     }
 
     pub fn get_public_key(&self) -> [u8; 32] {
-        let key = self.0.compute_public_key().ok();
-        key.and_then(|key| key.as_ref().try_into().ok())
-            .expect("an X25519 private key has a public key of 32 bytes")
+        self.0.compute_public_key()
     }
 
     /// A low-order `public_key` gives zeros, which exposes only what is sent to its owner.
     pub fn agree(&self, public_key: &[u8; 32]) -> Secret {
-        let public_key = UnparsedPublicKey::new(&X25519, public_key);
-        let copy = |shared: &[u8]| shared.try_into().map_err(drop);
-        Secret(agreement::agree(&self.0, public_key, (), copy).unwrap_or_default())
+        Secret(*self.0.agree(public_key).unwrap_or_default())
     }
 }
 

@@ -4,9 +4,9 @@
 //! a slower X25519 and recomputes the receiver's public key on each call. Tests hold this module to
 //! the RFC's vector for the suite, and to that crate.
 
-use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
-use aws_lc_rs::hmac;
 use zeroize::Zeroizing;
+
+use crate::primitives::{X25519Key, compute_hmac_sha256};
 
 /// `"KEM" || kem_id`.
 const KEM_SUITE_ID: &[u8] = b"KEM\x00\x20";
@@ -22,14 +22,13 @@ type Block = Zeroizing<[u8; 32]>;
 /// Returns `SetupBaseR(encapsulated_key, private_key, info).Export("", 32)`, or `None` if
 /// `encapsulated_key` is a low-order point.
 pub(crate) fn export_secret(
-    private_key: &PrivateKey,
+    private_key: &X25519Key,
     public_key: &[u8; 32],
     encapsulated_key: &[u8; 32],
     info: &[u8],
 ) -> Option<Block> {
-    let peer_key = UnparsedPublicKey::new(&X25519, encapsulated_key);
-    let extract_key = |shared: &[u8]| Ok(extract(KEM_SUITE_ID, &[], b"eae_prk", shared));
-    let kem_key = agreement::agree(private_key, peer_key, (), extract_key).ok()?;
+    let shared_point = private_key.agree(encapsulated_key)?;
+    let kem_key = extract(KEM_SUITE_ID, &[], b"eae_prk", shared_point.as_slice());
     let kem_context = [*encapsulated_key, *public_key];
     let shared_secret = expand(
         KEM_SUITE_ID,
@@ -48,23 +47,16 @@ pub(crate) fn export_secret(
 
 /// `LabeledExtract`.
 fn extract(suite_id: &[u8], salt: &[u8], label: &[u8], input: &[u8]) -> Block {
-    compute_hmac(salt, &[VERSION_LABEL, suite_id, label, input])
+    compute_hmac_sha256(salt, &[VERSION_LABEL, suite_id, label, input])
 }
 
 /// `LabeledExpand` to 32 bytes, which is one HKDF block.
 fn expand(suite_id: &[u8], key: &Block, label: &[u8], info: &[u8]) -> Block {
     let length = 32_u16.to_be_bytes();
-    compute_hmac(
+    compute_hmac_sha256(
         key.as_slice(),
         &[&length, VERSION_LABEL, suite_id, label, info, &[1]],
     )
-}
-
-fn compute_hmac(key: &[u8], parts: &[&[u8]]) -> Block {
-    let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, key));
-    parts.iter().for_each(|part| context.update(part));
-    let tag = context.sign();
-    Zeroizing::new(tag.as_ref().try_into().expect("SHA-256 has 32 bytes"))
 }
 
 #[cfg(test)]

@@ -4,13 +4,13 @@
 //! gateway, signed. So the key can rotate without relinking devices, and a gateway cannot
 //! substitute one of its own.
 
-use aws_lc_rs::agreement::{PrivateKey, X25519};
 use hpke::{Kem as _, Serializable};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::codec;
 use crate::keys::derive_bytes;
+use crate::primitives::X25519Key;
 use crate::signature::{Signature, SigningKey, VerifyingKey};
 
 pub(crate) type Kem = hpke::kem::X25519HkdfSha256;
@@ -33,7 +33,7 @@ pub struct SignedRelayKey {
 
 /// The private half. Every relay node has it; no gateway does.
 pub struct RelayPrivateKey {
-    pub(crate) private_key: PrivateKey,
+    pub(crate) private_key: X25519Key,
     public_key: RelayPublicKey,
 }
 
@@ -77,8 +77,7 @@ impl RelayPrivateKey {
         let bytes = public_key.to_bytes().into();
         let private_bytes: Zeroizing<[u8; 32]> = Zeroizing::new(private_key.to_bytes().into());
         Self {
-            private_key: PrivateKey::from_private_key(&X25519, private_bytes.as_slice())
-                .expect("any 32 bytes are an X25519 private key"),
+            private_key: X25519Key::new(&private_bytes),
             public_key: RelayPublicKey { key_epoch, bytes },
         }
     }

@@ -1,21 +1,19 @@
 //! Connects a device to one of its relay's gateways.
 
 use std::io;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use sorrel_wire::PROTOCOL_VERSION;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
-use super::MessageSocket;
 use super::dialer::{Dialer, Resolver, resolve_host};
 use super::handshake::Handshake;
 use super::proxy::{Proxy, Route};
+use super::{ConnectError, ConnectOptions, MessageSocket};
 use crate::relay_url::RelayUrl;
 use crate::tls;
 
@@ -35,57 +33,6 @@ pub struct GatewayConnector {
     tls_connector: TlsConnector,
     proxy: Proxy,
     pub(super) resolver: Resolver,
-}
-
-/// Options of [`GatewayConnector::connect`].
-#[derive(Debug, Clone, Copy)]
-pub struct ConnectOptions {
-    /// For each step: TCP, the proxy's tunnel, TLS and the WebSocket upgrade. Name resolution gets
-    /// twice as long. Default: 20 s.
-    pub timeout: Duration,
-    /// The source address. By default the operating system chooses.
-    pub local_address: Option<IpAddr>,
-    /// The gateway to try first, modulo their number. Random by default.
-    pub first_gateway_index: Option<usize>,
-}
-
-/// Why no gateway accepted the connection.
-#[derive(Debug, thiserror::Error)]
-pub enum ConnectError {
-    /// Retry with jitter, no earlier than `retry_after`.
-    #[error("the gateway is overloaded or reaches no relay node, retry_after={retry_after:?}")]
-    Overloaded {
-        /// The least delay before the next attempt.
-        retry_after: Duration,
-    },
-
-    /// The token is revoked or wrong. Retrying helps only once the URL or the gateway's configuration
-    /// has changed.
-    #[error("the gateway does not accept the access token of the relay URL")]
-    Unauthorized,
-
-    /// Retrying helps only after an upgrade: of this program if `gateway_version` is above
-    /// [`PROTOCOL_VERSION`], else of the relay.
-    #[error(
-        "{} needs an upgrade: protocol_version={PROTOCOL_VERSION}, gateway_version={gateway_version}",
-        if *gateway_version > PROTOCOL_VERSION { "this program" } else { "the relay" }
-    )]
-    UnsupportedVersion {
-        /// The gateway's protocol version.
-        gateway_version: u8,
-    },
-
-    /// The peer is not a gateway of this relay, for example a captive portal. Retry with backoff.
-    #[error("the gateway's certificate does not match the trust anchor of the relay URL")]
-    Untrusted,
-
-    /// Retry with backoff.
-    #[error("connecting to the gateway exceeded timeout={0:?}")]
-    Timeout(Duration),
-
-    /// Retry with backoff.
-    #[error("cannot connect to the gateway: {0}")]
-    Io(io::Error),
 }
 
 impl GatewayConnector {
@@ -209,34 +156,6 @@ async fn run_handshakes(
     }
     let error = reported_error.or_else(|| dialer.into_error());
     Err(error.unwrap_or_else(|| io::Error::other("the URL lists no gateway").into()))
-}
-
-impl ConnectError {
-    /// Returns whether retrying is futile until the URL or the deployment changes.
-    pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Unauthorized | Self::UnsupportedVersion { .. })
-    }
-
-    /// Selects among the errors of several gateways. An overloaded one may accept a later attempt,
-    /// so that error hides a permanent one.
-    fn get_precedence(&self) -> u8 {
-        match self {
-            Self::Io(_) | Self::Timeout(_) => 0,
-            Self::Untrusted => 1,
-            Self::Unauthorized | Self::UnsupportedVersion { .. } => 2,
-            Self::Overloaded { .. } => 3,
-        }
-    }
-}
-
-impl Default for ConnectOptions {
-    fn default() -> Self {
-        Self {
-            timeout: Duration::from_secs(20),
-            local_address: None,
-            first_gateway_index: None,
-        }
-    }
 }
 
 impl From<io::Error> for ConnectError {

@@ -21,9 +21,6 @@ use crate::http;
 use crate::relay_url::AccessToken;
 use crate::tls::GATEWAY_NAME;
 
-/// A rejection is not authenticated, so the delay that it can impose is limited.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(120);
-
 pub(super) struct Handshake<'connector> {
     pub tls_connector: &'connector TlsConnector,
     pub access_token: &'connector AccessToken,
@@ -141,9 +138,5 @@ pub fn parse_rejection(head: &[u8]) -> ConnectError {
                 .parse()
                 .ok()
         });
-    retry_after_s.map_or(ConnectError::Untrusted, |seconds| {
-        ConnectError::Overloaded {
-            retry_after: Duration::from_secs(seconds).min(MAX_RETRY_AFTER),
-        }
-    })
+    retry_after_s.map_or(ConnectError::Untrusted, ConnectError::from_retry_after)
 }

@@ -13,7 +13,8 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::tcp_statistics::{TcpStatistics, TransferSample};
+use super::TransferSample;
+use super::tcp_statistics::TcpStatistics;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 

@@ -22,12 +22,12 @@ use tokio_rustls::TlsStream;
 use tokio_websockets::{ClientBuilder, CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
 
 use super::metered_stream::MeteredStream;
-use super::tcp_statistics::TransferSample;
+use super::{CloseReason, SocketError, TransferSample};
 
 /// While one message takes longer than this to arrive, the receiver sends an unsolicited WebSocket
 /// pong (RFC 6455, section 5.5.3) at this interval. A sender behind a buffering proxy has no other
 /// evidence that its bytes are moving.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Carries binary messages of at most [`MAX_MESSAGE_BYTES`].
 ///
@@ -43,56 +43,6 @@ pub struct MessageSocket {
     is_pong_unflushed: bool,
     /// Is set while a message is incomplete.
     heartbeat_time: Option<Instant>,
-}
-
-/// Why a gateway closes a connection, sent as the WebSocket close code.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum CloseReason {
-    /// Code 1001. Reconnect; another gateway may accept.
-    #[error("the gateway is shutting down")]
-    Shutdown,
-    /// Code 1002.
-    #[error("a frame was malformed or reused an open tag")]
-    Malformed,
-    /// Code 1009.
-    #[error("a message exceeded max_bytes={MAX_MESSAGE_BYTES}")]
-    MessageTooLarge,
-    /// Code 4000.
-    #[error("the connection was idle for too long")]
-    Idle,
-    /// Code 4001.
-    #[error("the device did not read its messages")]
-    SlowReader,
-    /// Code 4002.
-    #[error("the access token is no longer accepted")]
-    Unauthorized,
-    /// Code 4003. Reconnect.
-    #[error("other gateways have fewer connections or reach more nodes")]
-    Rebalance,
-}
-
-/// Why a connection ended. Reconnect with backoff.
-#[derive(Debug, thiserror::Error)]
-pub enum SocketError {
-    /// The peer closed the connection without a known reason.
-    #[error("the connection is closed")]
-    Closed,
-
-    /// The peer closed the connection and said why.
-    #[error("the gateway closed the connection: {0}")]
-    ClosedByPeer(CloseReason),
-
-    /// The peer announced an oversize message.
-    #[error("received a message above max_bytes={MAX_MESSAGE_BYTES}")]
-    MessageTooLarge,
-
-    /// The peer violated the WebSocket protocol or sent a text message.
-    #[error("received a malformed WebSocket message")]
-    Malformed,
-
-    /// A socket or TLS error.
-    #[error(transparent)]
-    Io(#[from] io::Error),
 }
 
 enum State {
@@ -121,16 +71,6 @@ struct CountingStream {
 
 /// Ends an endless message of empty fragments, which no rate limit would see.
 const MAX_BYTES_WITHOUT_MESSAGE: usize = 4 * MAX_MESSAGE_BYTES;
-
-const CLOSE_CODES: [(CloseReason, u16); 7] = [
-    (CloseReason::Shutdown, 1001),
-    (CloseReason::Malformed, 1002),
-    (CloseReason::MessageTooLarge, 1009),
-    (CloseReason::Idle, 4000),
-    (CloseReason::SlowReader, 4001),
-    (CloseReason::Unauthorized, 4002),
-    (CloseReason::Rebalance, 4003),
-];
 
 impl MessageSocket {
     pub(super) fn new(stream: TlsStream<MeteredStream>, max_ping_interval_s: u16) -> Self {
@@ -254,10 +194,7 @@ impl MessageSocket {
         let message = item.ok_or(SocketError::Closed)??;
         if let Some((code, _)) = message.as_close() {
             // Its bytes stay counted, so that no other connection gets the closed state.
-            let entry = CLOSE_CODES.iter().find(|entry| entry.1 == u16::from(code));
-            return Poll::Ready(Err(entry.map_or(SocketError::Closed, |entry| {
-                SocketError::ClosedByPeer(entry.0)
-            })));
+            return Poll::Ready(Err(SocketError::from_close_code(code.into())));
         }
         let stream = websocket.get_mut();
         stream.unparsed_bytes -= get_least_frame_bytes(&message, is_server);
@@ -275,8 +212,7 @@ impl MessageSocket {
     /// Sends what is queued and `reason`, and waits for the peer to close its side, so that no
     /// reset overtakes the reason. The caller applies a timeout.
     pub async fn close(mut self, reason: CloseReason) -> Result<(), SocketError> {
-        let code = CLOSE_CODES.iter().find(|entry| entry.0 == reason);
-        let code = code.and_then(|entry| CloseCode::try_from(entry.1).ok());
+        let code = CloseCode::try_from(reason.get_code()).ok();
         let websocket = self.activate();
         // After a protocol error this fails, because the library has queued its own close frame.
         let _ = websocket.start_send_unpin(Message::close(code, ""));

@@ -7,21 +7,10 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 
+use super::TransferSample;
+
 /// Above the longest supported round trip, so that an ordinary request never reaches it.
 const LONG_WAIT_MS: u32 = 8_000;
-
-/// The state of a connection, compared with its previous sample.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum TransferSample {
-    /// The peer's TCP has acknowledged everything. That is no progress: a proxy that discards a
-    /// connection's data acknowledges it too.
-    Idle,
-    /// Output is unacknowledged, and nothing shows progress.
-    Waiting,
-    /// Part of a lasting backlog was acknowledged, input has arrived behind a lost segment, or TCP is
-    /// waiting for the first expiry of a long retransmission timeout.
-    Advancing,
-}
 
 /// Only changes of the counters have a meaning, so they may wrap.
 #[derive(Debug, Clone, Copy, Default)]

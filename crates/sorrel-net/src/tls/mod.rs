@@ -27,13 +27,10 @@ use rustls::{
 pub(crate) use self::server::{
     build_mutual_client_config, build_mutual_server_config, build_public_server_config,
 };
+use crate::TrustAnchor;
 
 /// The DNS name in every gateway's certificate.
 pub(crate) const GATEWAY_NAME: &str = "gateway.sorrel.internal";
-
-/// The SHA-256 digest of the CA certificate. Devices pin it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct TrustAnchor(pub [u8; 32]);
 
 impl TrustAnchor {
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Self {

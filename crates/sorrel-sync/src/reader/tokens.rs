@@ -6,11 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use aws_lc_rs::cipher::{
-    AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
-};
 use rand::RngExt;
 use sorrel_wire::mailbox::{MAX_READER_TOKENS, TokenUpdate};
+use sorrel_wire::primitives::{decrypt_aes_block, encrypt_aes_block};
 use sorrel_wire::{MailboxId, ReaderToken};
 
 use crate::context::Context;
@@ -150,10 +148,7 @@ impl TokenSession {
         let words = [fields.index, fields.nonce, fields.counter, 0].map(u32::to_be_bytes);
         let mut block = [0; 16];
         block.copy_from_slice(words.as_flattened());
-        EncryptingKey::ecb(key.expand())
-            .and_then(|cipher| cipher.encrypt(&mut block))
-            .expect("a token is one AES block");
-        ReaderToken(block)
+        ReaderToken(encrypt_aes_block(&key.0.0, block))
     }
 }
 
@@ -163,14 +158,7 @@ impl TokenKey {
         token: ReaderToken,
         database: &mut Database,
     ) -> StorageResult<TokenOrigin> {
-        let mut block = token.0;
-        DecryptingKey::ecb(self.expand())
-            .and_then(|cipher| {
-                cipher
-                    .decrypt(&mut block, DecryptionContext::None)
-                    .map(drop)
-            })
-            .expect("a token is one AES block");
+        let block = decrypt_aes_block(&self.0.0, token.0);
         let (words, _) = block.as_chunks();
         let [index, nonce, counter, padding] =
             [0, 1, 2, 3].map(|word| u32::from_be_bytes(words[word]));
@@ -188,10 +176,6 @@ impl TokenKey {
         } else {
             TokenOrigin::Foreign
         })
-    }
-
-    fn expand(&self) -> UnboundCipherKey {
-        UnboundCipherKey::new(&AES_256, &self.0.0).expect("AES-256 keys have 32 bytes")
     }
 }
 

@@ -1,0 +1,119 @@
+//! The primitives of the RustCrypto and dalek libraries.
+
+use aes_gcm::aes::Aes256;
+use aes_gcm::aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt};
+use aes_gcm::{AeadInOut, KeyInit};
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+use hmac::{Hmac, Mac};
+use sha2::Sha256;
+use x25519_dalek::{PublicKey, StaticSecret};
+use zeroize::Zeroizing;
+
+use crate::aead::{Nonce, TAG_BYTES};
+
+pub(crate) struct Aes256Gcm(aes_gcm::Aes256Gcm);
+
+pub(crate) struct Ed25519Key(SigningKey);
+
+/// An X25519 private key.
+pub struct X25519Key(StaticSecret);
+
+impl Aes256Gcm {
+    pub fn new(key: &[u8; 32]) -> Self {
+        Self(aes_gcm::Aes256Gcm::new(key.into()))
+    }
+
+    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
+        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
+        let tag = (self.0)
+            .encrypt_inout_detached(&nonce.into(), associated_data, plaintext.into())
+            .expect("plaintext is below the AES-GCM length limit");
+        tag_output.copy_from_slice(&tag);
+    }
+
+    pub fn seal_into(
+        &self,
+        nonce: Nonce,
+        associated_data: &[u8],
+        plaintext: &[u8],
+        output: &mut [u8],
+    ) {
+        let ciphertext_bytes = output.len() - TAG_BYTES;
+        output[..ciphertext_bytes].copy_from_slice(plaintext);
+        self.seal(nonce, associated_data, output);
+    }
+
+    pub fn open<'buffer>(
+        &self,
+        nonce: Nonce,
+        associated_data: &[u8],
+        buffer: &'buffer mut [u8],
+    ) -> Option<&'buffer mut [u8]> {
+        let (body, &mut tag) = buffer.split_last_chunk_mut::<TAG_BYTES>()?;
+        (self.0)
+            .decrypt_inout_detached(&nonce.into(), associated_data, body.into(), &tag.into())
+            .ok()?;
+        Some(body)
+    }
+}
+
+impl Ed25519Key {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(seed))
+    }
+
+    pub fn get_public_key(&self) -> [u8; 32] {
+        self.0.verifying_key().to_bytes()
+    }
+
+    pub fn sign(&self, message: &[u8]) -> [[u8; 32]; 2] {
+        let signature = self.0.sign(message);
+        [*signature.r_bytes(), *signature.s_bytes()]
+    }
+}
+
+impl X25519Key {
+    /// Clamps `secret`.
+    pub fn new(secret: &[u8; 32]) -> Self {
+        Self((*secret).into())
+    }
+
+    /// Computes the public key.
+    pub fn compute_public_key(&self) -> [u8; 32] {
+        PublicKey::from(&self.0).to_bytes()
+    }
+
+    /// Returns the shared secret, or `None` if `public_key` is a low-order point.
+    pub fn agree(&self, public_key: &[u8; 32]) -> Option<Zeroizing<[u8; 32]>> {
+        let secret = self.0.diffie_hellman(&(*public_key).into());
+        (secret.was_contributory()).then(|| Zeroizing::new(secret.to_bytes()))
+    }
+}
+
+/// Like AWS-LC, it uses the equation without the cofactor, and accepts points of small order.
+pub(crate) fn verify_ed25519(
+    public_key: &[u8; 32],
+    message: &[u8],
+    &[commitment, response]: &[[u8; 32]; 2],
+) -> bool {
+    let signature = Signature::from_components(commitment, response);
+    VerifyingKey::from_bytes(public_key).is_ok_and(|key| key.verify(message, &signature).is_ok())
+}
+
+pub(crate) fn compute_hmac_sha256(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8; 32]> {
+    let mut context = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts any key length");
+    parts.iter().for_each(|part| context.update(part));
+    Zeroizing::new(context.finalize().into_bytes().into())
+}
+
+/// Encrypts one block with AES-256.
+pub fn encrypt_aes_block(key: &[u8; 32], mut block: [u8; 16]) -> [u8; 16] {
+    Aes256::new(key.into()).encrypt_block((&mut block).into());
+    block
+}
+
+/// Decrypts one block with AES-256.
+pub fn decrypt_aes_block(key: &[u8; 32], mut block: [u8; 16]) -> [u8; 16] {
+    Aes256::new(key.into()).decrypt_block((&mut block).into());
+    block
+}
