@@ -130,6 +130,41 @@ fn counts_a_missing_blob_as_lost_once_a_later_sync_or_a_loss_report_omits_it() {
 }
 
 #[test]
+fn excuses_a_reported_loss_only_for_an_unfinished_upload_of_a_removed_sender() {
+    let report_loss = |recipient| Observation::LossReported {
+        recipient,
+        sender: 'a',
+        first_seq: 1,
+        last_seq: 1,
+    };
+    let count_lost = |steps: &[Step]| {
+        let mut history = GroupHistory::default();
+        let members = ['a', 'b', 'c', 'd'].map(join);
+        let start = [queue(1), queue(2), Observation::Removed { device: 'd' }];
+        let end = [receive('b', 2), receive('c', 2)];
+        for step in [&members[..], &start, steps, &end].concat() {
+            history.record(step);
+        }
+        history.compute_final_verdict().violations.lost
+    };
+    let removal = Observation::Removed { device: 'a' };
+    let confirmation = Observation::Sent {
+        sender: 'a',
+        seq: 1,
+    };
+    let [first_report, second_report] = ['b', 'c'].map(report_loss);
+
+    assert_eq!(count_lost(&[removal, first_report, second_report]), 0);
+    assert_eq!(count_lost(&[first_report, second_report]), 2);
+    assert_eq!(
+        count_lost(&[confirmation, removal, first_report, second_report]),
+        2
+    );
+    assert_eq!(count_lost(&[removal, first_report, receive('c', 1)]), 1);
+    assert_eq!(count_lost(&[removal, first_report]), 1);
+}
+
+#[test]
 fn detects_overdue_blob() {
     let expected = Violations {
         overdue: 1,

@@ -376,6 +376,16 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             })
     }
 
+    /// Returns true if `sender` was removed before `seq` was `sent`, and no remaining member has
+    /// received it. Uploads overlap, so a later blob can have arrived.
+    fn is_unfinished(&self, sender: usize, seq: u64) -> bool {
+        let member = &self.members[sender];
+        member.is_removed
+            && seq > member.sent_through
+            && (self.list_recipients(sender))
+                .all(|recipient| !recipient.receptions[sender].has_received(seq))
+    }
+
     fn list_missing(&self) -> impl Iterator<Item = MissingBlobs<D>> {
         self.members
             .iter()
@@ -394,7 +404,10 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
                 self.list_recipients(index).filter_map(move |recipient| {
                     let reception = &recipient.receptions[index];
                     let count_missing = |last_seq: u64| {
-                        reception.count_owed(last_owed_seq.min(last_seq))
+                        let last_owed_seq = last_owed_seq.min(last_seq);
+                        let excused_seqs = (reception.list_owed_losses())
+                            .filter(|seq| *seq <= last_owed_seq && self.is_unfinished(index, *seq));
+                        reception.count_owed(last_owed_seq) - excused_seqs.count() as u64
                             + reception.count_unreported_history(last_known_seq.min(last_seq))
                     };
                     let missing_count =

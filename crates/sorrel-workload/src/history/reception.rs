@@ -99,6 +99,16 @@ impl Reception {
         self.highest_received_seq
     }
 
+    pub fn has_received(&self, seq: u64) -> bool {
+        let passed = [&self.skipped_seqs, &self.deferred_seqs, &self.lost_seqs];
+        seq <= self.inbox_through && passed.iter().all(|seqs| !seqs.contains(&seq))
+    }
+
+    /// Lists the owed numbers that a loss report has named.
+    pub fn list_owed_losses(&self) -> impl Iterator<Item = u64> {
+        self.lost_seqs.range(self.first_owed_seq..).copied()
+    }
+
     /// Returns the last number that the recipient has claimed to account for.
     pub fn get_passed_seq(&self) -> u64 {
         self.inbox_through.max(self.synced_through)
