@@ -6,7 +6,6 @@ import subprocess
 import threading
 import time
 
-import pytest
 from harness.cluster import Cluster
 from harness.devices import count_unsent_blobs, create_groups
 from harness.faults import inject_fault, stall_fsync
@@ -238,7 +237,6 @@ def test_crash_looping_node_does_not_block_the_replacement_of_another(root, has_
         assert wait_for_all_replicas(cluster, timeout_s)
 
 
-@pytest.mark.known_issue("21.141", is_intermittent=True)
 def test_move_to_a_node_with_a_hung_disk_is_cancelled(root, has_trigger, timeout_s):
     cluster = create_cluster(root, "aaaaa").start_all()
     faulty_name, removed_name = cluster.list_control_nodes(None)

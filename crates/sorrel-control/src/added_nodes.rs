@@ -7,12 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use sorrel_net::config::{ConfigError, load_toml, save_toml, write_file_atomically};
@@ -32,6 +32,11 @@ const MARKER_FILE_NAME: &str = "added-nodes.ctime";
 
 /// Bounds the delay of a report by a disk that hangs.
 const ORIGIN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bounds the wait of an operator's command for a node that holds the lock while its fsync hangs.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Where a node's list comes from.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -177,12 +182,15 @@ impl AddedNodes {
 }
 
 /// Replaces the added nodes in a node's credentials `directory`, and extends the removed ones.
+///
+/// Fails with [`io::ErrorKind::WouldBlock`], and changes nothing, if a node that runs in `directory`
+/// does not finish its own update of the list in time.
 pub fn save_added_nodes(
     directory: &Path,
     nodes: &[MemberConfig],
     removed_ids: &[NodeId],
 ) -> io::Result<()> {
-    let _lock = lock_directory(directory);
+    let _lock = lock_directory_with_timeout(directory)?;
     let stored_contents = load_contents(directory).unwrap_or_default();
     let mut contents = Contents {
         nodes: nodes.to_vec(),
@@ -237,6 +245,26 @@ fn lock_directory(directory: &Path) -> Option<File> {
     (File::open(directory).ok()).filter(|file| file.lock().is_ok())
 }
 
+/// Like [`lock_directory`], but fails after [`LOCK_TIMEOUT`].
+fn lock_directory_with_timeout(directory: &Path) -> io::Result<Option<File>> {
+    let file = File::open(directory)?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(Some(file)),
+            Err(TryLockError::Error(_)) => return Ok(None),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL)
+            }
+            Err(TryLockError::WouldBlock) => {
+                let path = directory.join(FILE_NAME);
+                let message = format!("{path:?} stayed locked for timeout={LOCK_TIMEOUT:?}");
+                return Err(io::Error::new(io::ErrorKind::WouldBlock, message));
+            }
+        }
+    }
+}
+
 /// Keeps the entries that the operator's commands have written since the start, and an unreadable file.
 fn update_file(directory: &Path, new_contents: Contents) -> io::Result<()> {
     let _lock = lock_directory(directory);
@@ -269,6 +297,21 @@ mod tests {
             save_added_nodes(path, &nodes, &[]).unwrap();
         });
         assert_eq!(load_contents(directory.path()).unwrap().nodes, nodes);
+    }
+
+    #[test]
+    fn save_fails_without_a_change_while_a_node_holds_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let (directory, nodes) = (directory.path(), build_members(&[3]));
+        let lock = lock_directory(directory).unwrap();
+
+        let error = save_added_nodes(directory, &nodes, &[]).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+        assert_eq!(load_contents(directory).unwrap().nodes, []);
+
+        drop(lock);
+        save_added_nodes(directory, &nodes, &[]).unwrap();
+        assert_eq!(load_contents(directory).unwrap().nodes, nodes);
     }
 
     #[test]

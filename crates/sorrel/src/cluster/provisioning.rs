@@ -201,11 +201,16 @@ impl Layout {
         write_in_parallel(&ids, |id| {
             let directory = self.get_credentials_directory(*id);
             let removed_ids = &self.summary.removed_node_ids;
-            Ok(sorrel_control::save_added_nodes(
-                &directory,
-                &nodes,
-                removed_ids,
-            )?)
+            match sorrel_control::save_added_nodes(&directory, &nodes, removed_ids) {
+                // Like a node on another machine, it updates its list from the map when it can write.
+                Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                    crate::output::print_note(format_args!(
+                        "warning: {error}; run `sorrel cluster refresh` once {id} has stopped or its disk works"
+                    ));
+                    Ok(())
+                }
+                result => Ok(result?),
+            }
         })
     }
 
