@@ -528,3 +528,28 @@ fn timing_audit_records_a_real_run_and_pairs_its_groups() {
         report["node"]["link_precision"].as_f64() > report["node"]["chance_precision"].as_f64()
     );
 }
+
+#[test]
+fn accepts_the_loss_of_evicted_blobs_with_both_holders() {
+    let groups = PAIRS_WORKLOAD
+        .replace("devices = 12", "devices = 120")
+        .replace("groups = 6\nsize = 2", "groups = 30\nsize = 4");
+    let build_event = |at_s, fields| format!("[[event]]\nat_s = {at_s}\n{fields}\n");
+    let removal = "kind = 'remove_devices'\nshare = 1\nwindow_s = 0.01";
+    let advance = "kind = 'clock_advance'\nshare = 1\ndays = 15\nrelays = false\nwindow_s = 0.5";
+    let workload = [
+        groups,
+        "[[phase]]\nname = 'quiet'\nduration_s = 15\nrate = 1\n".to_owned(),
+        build_event(
+            0.1,
+            "kind = 'device_offline'\nshare = 0.34\nduration_s = 17",
+        ),
+        build_event(16.0, removal),
+        build_event(16.02, removal),
+    ];
+    let advances = [5.0, 8.0, 11.0].map(|at_s| build_event(at_s, advance));
+    let harness = Harness::new(&[workload.concat(), advances.concat()].concat());
+    harness.expect_success("run workload.toml --dir run --report report.json --history history");
+    let history = fs::read_to_string(harness.get_path("history")).unwrap();
+    assert!(history.contains("loss_reported"));
+}

@@ -165,6 +165,39 @@ fn excuses_a_reported_loss_only_for_an_unfinished_upload_of_a_removed_sender() {
 }
 
 #[test]
+fn excuses_a_reported_loss_of_a_sent_blob_only_if_it_may_be_evicted_and_both_holders_are_removed() {
+    let count_lost = |has_clock_advanced, steps: &[Step]| {
+        let mut history = GroupHistory::default();
+        if has_clock_advanced {
+            history.record_clock_advance();
+        }
+        let confirmation = Observation::Sent {
+            sender: 'a',
+            seq: 1,
+        };
+        let report = Observation::LossReported {
+            recipient: 'c',
+            sender: 'a',
+            first_seq: 1,
+            last_seq: 1,
+        };
+        let members = ['a', 'b', 'c'].map(join);
+        for step in [&members[..], &[queue(1), confirmation], steps, &[report]].concat() {
+            history.record(step);
+        }
+        history.compute_final_verdict().violations.lost
+    };
+    let [remove_sender, remove_holder] = ['a', 'b'].map(|device| Observation::Removed { device });
+    let hold = receive('b', 1);
+
+    assert_eq!(count_lost(true, &[hold, remove_sender, remove_holder]), 0);
+    assert_eq!(count_lost(false, &[hold, remove_sender, remove_holder]), 1);
+    assert_eq!(count_lost(true, &[remove_sender, remove_holder]), 1);
+    assert_eq!(count_lost(true, &[hold, remove_sender]), 1);
+    assert_eq!(count_lost(true, &[hold, remove_holder]), 1);
+}
+
+#[test]
 fn detects_overdue_blob() {
     let expected = Violations {
         overdue: 1,

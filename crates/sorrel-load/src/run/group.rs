@@ -200,7 +200,10 @@ impl GroupState {
             DeviceAction::Start => member.stop_count -= 1,
             DeviceAction::Disconnect => member.disconnect_count += 1,
             DeviceAction::Reconnect => member.disconnect_count -= 1,
-            DeviceAction::AdvanceClock { offset_ms } => member.clock_offset_ms += offset_ms,
+            DeviceAction::AdvanceClock { offset_ms } => {
+                member.clock_offset_ms += offset_ms;
+                self.tracker.record_clock_advance();
+            }
             DeviceAction::AddMember => return Some(self.add_device()),
             DeviceAction::Destroy { remover } => {
                 member.remover = Some(remover);

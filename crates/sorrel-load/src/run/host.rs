@@ -133,7 +133,7 @@ pub async fn run_host(options: &HostOptions) -> anyhow::Result<Measurements> {
     let ((supervisor, monitor), mut errors) = tokio::try_join!(serve, generate)?;
 
     supervisor.query_stored_cells(Instant::now()).await;
-    let mut measurements = monitor.finish()?;
+    let (mut measurements, _) = monitor.finish()?;
     if let Some(drain) = &mut measurements.drain {
         // The generators decide how long the drain was.
         drain.duration_s = 0.0;

@@ -189,11 +189,14 @@ pub fn run_observed_workload(
     if let Some(supervisor) = supervisor.as_ref().filter(|_| !options.no_drain) {
         runtime.block_on(supervisor.query_stored_cells(Instant::now()));
     }
-    let mut measurements = monitor.finish()?;
+    let (mut measurements, history_tail) = monitor.finish()?;
     if verdict.violations.overdue > 0 {
         let timeout = FINAL_SYNC_TIMEOUT.min(Duration::from_secs_f64(workload.drain_s));
         fleet.classify_overdue_blobs(&mut verdict, Instant::now() + timeout, &stop);
     }
+    history_tail
+        .write_observations()
+        .context("cannot write the history file")?;
     measurements.verdict = verdict;
     fleet.disconnect_all();
     if let (Some(supervisor), Some(directory)) = (supervisor, &options.dir) {

@@ -55,7 +55,13 @@ pub(super) struct MonitorInputs {
 
 pub(super) struct MonitorHandle {
     stop_sender: mpsc::Sender<()>,
-    thread: JoinHandle<anyhow::Result<Measurements>>,
+    thread: JoinHandle<anyhow::Result<(Measurements, HistoryTail)>>,
+}
+
+/// The history file after the measurements have ended.
+pub(super) struct HistoryTail {
+    inputs: Arc<MonitorInputs>,
+    file: Option<HistoryWriter>,
 }
 
 pub(super) struct Monitor {
@@ -111,7 +117,10 @@ impl Monitor {
         })
     }
 
-    fn run(mut self, stop_receiver: mpsc::Receiver<()>) -> anyhow::Result<Measurements> {
+    fn run(
+        mut self,
+        stop_receiver: mpsc::Receiver<()>,
+    ) -> anyhow::Result<(Measurements, HistoryTail)> {
         for tick_index in 0u32.. {
             let timeout =
                 (self.start + TICK_INTERVAL * tick_index).saturating_duration_since(Instant::now());
@@ -134,7 +143,11 @@ impl Monitor {
             }
         }
         self.measurements.set_end(self.start.elapsed());
-        Ok(self.measurements)
+        let tail = HistoryTail {
+            inputs: self.inputs,
+            file: self.history_file,
+        };
+        Ok((self.measurements, tail))
     }
 
     fn collect_records(&mut self) -> std::io::Result<()> {
@@ -261,10 +274,25 @@ impl Monitor {
 
 impl MonitorHandle {
     /// Collects the remaining samples and returns the result.
-    pub fn finish(self) -> anyhow::Result<Measurements> {
+    pub fn finish(self) -> anyhow::Result<(Measurements, HistoryTail)> {
         drop(self.stop_sender);
         self.thread
             .join()
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+impl HistoryTail {
+    /// Appends the observations since [`MonitorHandle::finish`], so that the file covers the verdict.
+    pub fn write_observations(self) -> std::io::Result<()> {
+        let Some(mut file) = self.file else {
+            return Ok(());
+        };
+        for record in self.inputs.recorder.take_records() {
+            if let Record::Observation { group, observation } = record {
+                file.write_observation(group, &observation)?;
+            }
+        }
+        file.flush()
     }
 }

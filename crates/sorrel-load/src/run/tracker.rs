@@ -257,6 +257,10 @@ impl GroupTracker {
         })
     }
 
+    pub fn record_clock_advance(&mut self) {
+        self.history.record_clock_advance();
+    }
+
     pub fn compute_loss_verdict(&self) -> Verdict {
         self.label_examples(self.history.compute_loss_verdict())
     }

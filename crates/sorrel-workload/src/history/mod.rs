@@ -63,7 +63,8 @@ pub enum Observation<D> {
         seq: u64,
         digest: PayloadDigest,
     },
-    /// The app of `recipient` read that no member can supply these blobs. That excuses no owed blob.
+    /// The app of `recipient` read that no member can supply these blobs. That excuses an owed
+    /// blob only if all its holders are removed, and it was not `sent` or may have been evicted.
     LossReported {
         recipient: D,
         sender: D,
@@ -93,6 +94,7 @@ pub enum Observation<D> {
 pub struct GroupHistory<D> {
     members: Vec<Member<D>>,
     verdict: Verdict,
+    has_clock_advanced: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -120,6 +122,7 @@ impl<D> Default for GroupHistory<D> {
         Self {
             members: Vec::new(),
             verdict: Verdict::default(),
+            has_clock_advanced: false,
         }
     }
 }
@@ -226,6 +229,12 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             let receptions = self.members[index].receptions.iter();
             receptions.map(Reception::count_deferred).sum()
         })
+    }
+
+    /// Records that a member's clock has jumped ahead. It may then evict an absent member's copy of a
+    /// blob with two holders, which is lost if both are destroyed.
+    pub fn record_clock_advance(&mut self) {
+        self.has_clock_advanced = true;
     }
 
     /// Records that the member `device` has requested a sync, which must bring every `sent` blob.
@@ -376,14 +385,18 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
             })
     }
 
-    /// Returns true if `sender` was removed before `seq` was `sent`, and no remaining member has
-    /// received it. Uploads overlap, so a later blob can have arrived.
-    fn is_unfinished(&self, sender: usize, seq: u64) -> bool {
-        let member = &self.members[sender];
-        member.is_removed
-            && seq > member.sent_through
-            && (self.list_recipients(sender))
-                .all(|recipient| !recipient.receptions[sender].has_received(seq))
+    /// Returns true if a loss report of the owed blob `seq` is correct: neither a remaining member nor
+    /// the relay has to hold it.
+    fn is_loss_expected(&self, sender: usize, seq: u64) -> bool {
+        let is_held_by = |is_removed| {
+            (self.members.iter()).any(|member| {
+                member.is_removed == is_removed && member.receptions[sender].has_received(seq)
+            })
+        };
+        // Uploads overlap, so a later blob can have arrived.
+        let is_unfinished = seq > self.members[sender].sent_through;
+        let may_be_evicted = self.has_clock_advanced && is_held_by(true);
+        self.members[sender].is_removed && !is_held_by(false) && (is_unfinished || may_be_evicted)
     }
 
     fn list_missing(&self) -> impl Iterator<Item = MissingBlobs<D>> {
@@ -405,8 +418,9 @@ impl<D: Copy + Eq + Debug> GroupHistory<D> {
                     let reception = &recipient.receptions[index];
                     let count_missing = |last_seq: u64| {
                         let last_owed_seq = last_owed_seq.min(last_seq);
-                        let excused_seqs = (reception.list_owed_losses())
-                            .filter(|seq| *seq <= last_owed_seq && self.is_unfinished(index, *seq));
+                        let excused_seqs = (reception.list_owed_losses()).filter(|seq| {
+                            *seq <= last_owed_seq && self.is_loss_expected(index, *seq)
+                        });
                         reception.count_owed(last_owed_seq) - excused_seqs.count() as u64
                             + reception.count_unreported_history(last_known_seq.min(last_seq))
                     };
