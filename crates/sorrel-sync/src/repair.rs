@@ -299,7 +299,9 @@ impl Repair {
     /// If only abandoned members have not answered, the gap is deferred.
     fn report_losses(&mut self, inputs: &mut RepairInputs, context: &mut Context) -> StorageResult {
         loop {
-            let last_ids = inputs.history.list_lowest_gaps(&mut context.database)?;
+            let last_ids = inputs
+                .history
+                .list_lowest_gaps(inputs.roster, &mut context.database)?;
             let ranges = list_ranges(inputs.history, &mut context.database)?;
             let list_required_ids = |last: RecordId| {
                 let has_copy = inputs.history.has_copy(last.author, inputs.roster);

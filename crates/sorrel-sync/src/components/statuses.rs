@@ -257,6 +257,11 @@ impl Components {
         for &author in &inventory.copied_ids {
             self.history.record_copy(author);
         }
+        for &(first, predecessor) in &inventory.predecessors {
+            if (self.history).apply_predecessor(first, predecessor, &mut context.database)? {
+                self.repair.record_new_gaps(context);
+            }
+        }
         for &id in &inventory.unapplied {
             if self
                 .history
@@ -446,7 +451,13 @@ impl Components {
         let copied_ids = original_ids
             .chain(self.history.iterate_authors())
             .filter(|&author| needs_heads && self.history.has_copy(author, &self.roster));
+        let predecessors = self.history.iterate_predecessors().filter(|(first, _)| {
+            let stream = self.history.get_stream(first.author);
+            let mut branches = stream.into_iter().flat_map(|stream| &stream.branches);
+            may_be_backup || branches.all(|branch| branch.get_watermarks(peer_id).acknowledged == 0)
+        });
         Ok(Inventory {
+            predecessors: predecessors.collect(),
             heads: self
                 .completeness
                 .describe_heads(self.import.get_heard_ids()),

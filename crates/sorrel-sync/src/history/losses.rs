@@ -43,10 +43,14 @@ impl SkippedGap {
 }
 
 impl History {
-    /// Lists the last record of each stream's lowest gap. It omits the streams whose first record waits
-    /// for its predecessor, because a report would precede that record.
-    pub fn list_lowest_gaps(&mut self, database: &mut Database) -> StorageResult<Vec<RecordId>> {
-        let blocked_authors = self.list_blocked_authors(database)?;
+    /// Lists the last record of each stream's lowest gap. It omits the streams that wait for a record
+    /// of an earlier ID, because their entries would precede that record.
+    pub fn list_lowest_gaps(
+        &mut self,
+        roster: &Roster,
+        database: &mut Database,
+    ) -> StorageResult<Vec<RecordId>> {
+        let blocked_authors = self.list_blocked_authors(roster, database)?;
         let gaps = self.list_gaps(database)?.values();
         let last_ids = gaps.filter_map(|gaps| Some(gaps.ranges.first()?.get_last_id()));
         Ok(Vec::from_iter(
@@ -62,7 +66,7 @@ impl History {
         database: &mut Database,
     ) -> StorageResult<Vec<RecordId>> {
         let mut last_ids = Vec::new();
-        for lowest in self.list_lowest_gaps(database)? {
+        for lowest in self.list_lowest_gaps(roster, database)? {
             let author = lowest.author;
             let gaps = &self.gaps[&author];
             for range in &gaps.ranges {

@@ -3,6 +3,9 @@
 //! The first record of a new ID has no parent. Its *predecessor* is the last record that its storage
 //! has under an earlier ID, and it stays an orphan until that one is applied or reported as lost.
 //! Every message with such a record names the predecessor in a *trailer* after the blobs.
+//!
+//! A device may have to skip that first record. So full statuses name the predecessor too, and no gap of the
+//! new ID is skipped before it.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +18,7 @@ use super::{History, StoredRecord};
 use crate::database::Database;
 use crate::identity::DeviceId;
 use crate::record::RecordId;
+use crate::roster::Roster;
 use crate::storage::StorageResult;
 
 /// The index of a record in its message, and its predecessor.
@@ -61,18 +65,54 @@ impl History {
         record.header.payload_bytes as usize + trailer.len()
     }
 
-    /// Lists the authors whose first record waits for its predecessor.
+    /// Iterates over the known first records of copies, each with its predecessor.
+    pub fn iterate_predecessors(&self) -> impl Iterator<Item = (RecordId, RecordId)> {
+        (self.predecessors.iter()).map(|(&first, &predecessor)| (first, predecessor))
+    }
+
+    /// Stores the `predecessor` of the record `first` from a status, unless that stream has begun or has
+    /// one. Returns whether it has thereby become a missing record.
+    pub fn apply_predecessor(
+        &mut self,
+        first: RecordId,
+        predecessor: RecordId,
+        database: &mut Database,
+    ) -> StorageResult<bool> {
+        if self.has_stream_begun(first.author) || self.knows_predecessor_of(first.author) {
+            return Ok(false);
+        }
+        self.record_predecessor(first, predecessor);
+        self.claim_predecessor(first, database)
+    }
+
+    /// Lists the authors whose gaps must not be skipped yet, because a record of an earlier ID is missing.
     pub fn list_blocked_authors(
         &self,
+        roster: &Roster,
         database: &mut Database,
     ) -> StorageResult<BTreeSet<DeviceId>> {
         let mut authors = BTreeSet::new();
         for (&id, &predecessor) in self.predecessors.iter() {
-            if self.is_orphan(id, database)? && self.locate_record(predecessor, database)?.is_none()
+            if self.is_pending(id, database)?
+                && self.locate_record(predecessor, database)?.is_none()
             {
                 authors.insert(id.author);
             }
         }
+        // If no member has named a copy's predecessor, it may be any missing record of an earlier ID.
+        let streams = self.iterate_streams().filter(|stream| {
+            stream.count_missing_records() > 0 && !authors.contains(&stream.author)
+        });
+        let incomplete_ids = Vec::from_iter(streams.map(|stream| stream.author));
+        authors.extend(incomplete_ids.iter().filter(|&&id| {
+            roster.is_copy(id)
+                && !self.has_stream_begun(id)
+                && !self.knows_predecessor_of(id)
+                && incomplete_ids.iter().any(|&earlier_id| {
+                    roster.may_have_signed_as(id, earlier_id)
+                        && !roster.may_have_signed_as(earlier_id, id)
+                })
+        }));
         Ok(authors)
     }
 
@@ -142,7 +182,7 @@ impl History {
         Ok((self.record_claim(predecessor, id.author, false, database)?).is_none())
     }
 
-    /// Lists the authors whose first record is an orphan with a predecessor by `author`.
+    /// Lists the authors whose first record is pending, and has a predecessor by `author`.
     pub(super) fn list_successors(
         &self,
         author: DeviceId,
@@ -150,30 +190,45 @@ impl History {
     ) -> StorageResult<Vec<DeviceId>> {
         let mut successors = Vec::new();
         for (&id, predecessor) in self.predecessors.iter() {
-            if predecessor.author == author && self.is_orphan(id, database)? {
+            if predecessor.author == author && self.is_pending(id, database)? {
                 successors.push(id.author);
             }
         }
         Ok(successors)
     }
 
-    /// Returns whether the record `id` is the predecessor of an orphan.
+    /// Returns whether the record `id` is a predecessor for which an orphan waits.
     pub(super) fn has_waiting_successor(
         &self,
         id: RecordId,
         database: &mut Database,
     ) -> StorageResult<bool> {
         for (&first, &predecessor) in self.predecessors.iter() {
-            if predecessor == id && self.is_orphan(first, database)? {
+            if predecessor == id
+                && self.is_pending(first, database)?
+                && !self
+                    .list_waiting_authors(first.author, database)?
+                    .is_empty()
+            {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn is_orphan(&self, id: RecordId, database: &mut Database) -> StorageResult<bool> {
-        let stream = self.get_stream(id.author);
-        stream.map_or(Ok(false), |stream| stream.has_orphan(id.position, database))
+    /// Returns whether the record `first` is an orphan, or its stream has not begun.
+    fn is_pending(&self, first: RecordId, database: &mut Database) -> StorageResult<bool> {
+        Ok(!self.has_stream_begun(first.author)
+            || self.streams[&first.author].has_orphan(first.position, database)?)
+    }
+
+    /// Returns whether a record of `author` is applied, deferred or reported as lost.
+    fn has_stream_begun(&self, author: DeviceId) -> bool {
+        (self.get_stream(author)).is_some_and(|stream| stream.get_highest_seq() > 0)
+    }
+
+    fn knows_predecessor_of(&self, author: DeviceId) -> bool {
+        self.predecessors.keys().any(|first| first.author == author)
     }
 }
 

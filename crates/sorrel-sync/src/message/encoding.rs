@@ -11,6 +11,7 @@
 //! | [`LostHistory::cause`] | The byte after the trailer in that hash |
 //! | [`Status::is_handing_over`], `lost_seq` of a summary | A [`Lag`] for the sender itself |
 //! | [`ShareRequest::ResidueCheck`] | An empty range |
+//! | [`Inventory::predecessors`] | A list after the last field, unless it is empty |
 
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
@@ -73,7 +74,7 @@ impl Status {
     pub fn encode(&self, sender_index: usize) -> Vec<u8> {
         let mut status = self.clone();
         insert_sender_lags(&mut status.report, sender_index, status.is_handing_over);
-        codec::encode(&EncodedStatus {
+        let mut bytes = codec::encode(&EncodedStatus {
             counter: status.counter,
             is_poll: status.is_poll,
             is_listening: status.is_listening,
@@ -84,15 +85,25 @@ impl Status {
             repair_answer: status.repair_answer,
             share_request: status.share_request,
             shares: status.shares,
-        })
+        });
+        if let Some(inventory) = &self.inventory
+            && !inventory.predecessors.is_empty()
+        {
+            bytes.extend(codec::encode(&inventory.predecessors));
+        }
+        bytes
     }
 
     /// `find_sender_index` returns the index of the sender among the members of an epoch.
     pub fn decode(
-        bytes: &[u8],
+        mut bytes: &[u8],
         find_sender_index: impl FnOnce(u64) -> Option<usize>,
     ) -> Option<Self> {
-        let mut status: EncodedStatus = codec::decode(bytes).ok()?;
+        let mut status: EncodedStatus = codec::decode_next(&mut bytes).ok()?;
+        let mut inventory = status.inventory.map(decode_inventory);
+        if !bytes.is_empty() {
+            inventory.as_mut()?.predecessors = codec::decode(bytes).ok()?;
+        }
         let is_handing_over = find_sender_index(status.report.epoch)
             .is_some_and(|index| take_sender_lags(&mut status.report, index));
         Some(Self {
@@ -101,7 +112,7 @@ impl Status {
             is_listening: status.is_listening,
             is_handing_over,
             report: status.report,
-            inventory: status.inventory.map(decode_inventory),
+            inventory,
             link: status.link,
             repair_request: status.repair_request,
             repair_answer: status.repair_answer,
@@ -212,6 +223,7 @@ fn decode_inventory(mut inventory: EncodedInventory) -> Inventory {
         heads,
         requests_heads: !inventory.has_heads,
         recovery,
+        predecessors: Vec::new(),
         copied_ids: inventory.copied_ids,
         unapplied: inventory.unapplied,
         former_public_identities: inventory.former_public_identities,

@@ -51,7 +51,9 @@ impl Repair {
         inputs: &mut RepairInputs,
         context: &mut Context,
     ) -> StorageResult<Option<RecordId>> {
-        if inputs.history.count_orphans() == 0 {
+        // A backup with its original's ID may lack records that were sent to that ID, and that members have
+        // pruned after the original's acknowledgment.
+        if inputs.history.count_orphans() == 0 || inputs.completeness.awaits_original() {
             return Ok(None);
         }
         for last in (inputs.history).list_blocking_gaps(inputs.roster, &mut context.database)? {

@@ -91,8 +91,9 @@ impl Oracle {
                 });
             }
         }
-        let deferrals = &mut self.installations[device.0].app.deferrals;
-        deferrals.ranges.push((sender_id, seqs));
+        let app = &mut self.installations[device.0].app;
+        app.has_deferred = true;
+        app.deferrals.ranges.push((sender_id, seqs));
         Ok(())
     }
 
