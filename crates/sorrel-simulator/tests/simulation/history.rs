@@ -321,3 +321,40 @@ fn reports_when_each_member_was_last_seen() {
         "difference={difference:?}"
     );
 }
+
+#[test]
+fn counts_backfilled_blobs_as_acknowledged_by_a_later_member() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, laptop] = simulation.create_group();
+    send_until_sent(&mut simulation, phone, 2);
+    simulation.run_until_converged();
+    assert_eq!(simulation.prune(phone), 2);
+    simulation.set_presence(laptop, Presence::Asleep);
+    send_until_sent(&mut simulation, phone, 2);
+    let tablet = simulation.add_device(phone);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_status(tablet).deferred_count, 2);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_until_converged();
+
+    // The watch reads the tablet's full status before it has the blobs on either side of the deferral.
+    let watch = simulation.add_dormant_device(phone);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[phone, laptop, tablet], Presence::Asleep);
+    for device in [watch, tablet, watch] {
+        simulation.set_presence(device, Presence::Online);
+        simulation.run_for(SECOND);
+        simulation.set_presence(device, Presence::Asleep);
+    }
+    assert_eq!(simulation.list_inbox(watch).len(), 0);
+    simulation.set_presences(&[phone, laptop, watch], Presence::Online);
+    simulation.run_for(10 * MINUTE);
+    assert_eq!(simulation.list_inbox(watch).len(), 4);
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.run_for(2 * HOUR);
+
+    for member in simulation.get_status(tablet).members {
+        assert_eq!(member.unacknowledged_count, 0, "{member:?}");
+    }
+    assert_eq!(simulation.prune(tablet), 4);
+}

@@ -905,3 +905,31 @@ fn assert_early_snapshot_waits(recovery_duration: Duration) {
         "{state:?}"
     );
 }
+
+#[test]
+fn reports_the_fork_that_a_member_has_found_although_the_signal_is_lost() {
+    let mut simulation = Simulation::from_seed(1);
+    let [phone, laptop, tablet] = simulation.create_group();
+    simulation.set_presence(tablet, Presence::Asleep);
+    simulation.force_removal(phone, tablet);
+    simulation.run_for(MINUTE);
+    simulation.set_presences(&[phone, laptop], Presence::Asleep);
+    simulation.wipe_relay();
+    simulation.set_presence(tablet, Presence::Online);
+    simulation.add_dormant_device(tablet);
+    simulation.destroy(tablet);
+    simulation.set_presence(phone, Presence::Online);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_sync_state(phone), SyncState::Forked);
+    simulation.set_presence(phone, Presence::Asleep);
+
+    // This erases the other branch and the signal. The phone answers before it seals the signal again.
+    simulation.wipe_relay();
+    simulation.clear_events(laptop);
+    simulation.set_presence(laptop, Presence::Online);
+    simulation.run_for(MINUTE);
+    run_session(&mut simulation, phone, MINUTE);
+
+    assert_eq!(simulation.get_sync_state(laptop), SyncState::Forked);
+    assert!(!has_synced(&simulation, laptop));
+}

@@ -159,11 +159,17 @@ impl Components {
         &mut self,
         sender: DeviceId,
         trailer: Option<RecoveryTrailer>,
+        context: &mut Context,
     ) {
         let Some(trailer) = trailer else {
             return;
         };
         if trailer.is_forked && self.roster.is_member(sender) {
+            // The relay may have lost the fork signal, so the status suffices. The check seals it again.
+            if !self.roster.is_forked() {
+                self.roster.mark_forked();
+                self.announce_to_peers(context);
+            }
             self.replay.request_fork_check();
         }
         // Its stream may fork, so a lost branch can repeat the numbers of received blobs.

@@ -81,6 +81,7 @@ impl Components {
         );
         let is_member = |id: DeviceId| id != own_id && self.roster.is_member(id);
         let mut has_acknowledged_own = false;
+        let mut crossed_breaks = Vec::new();
         for BranchSummary {
             head,
             pruned_seq,
@@ -110,6 +111,9 @@ impl Components {
                 continue;
             };
             let seq = head.position.seq;
+            if (self.history.get_stream_of(id)).is_first_past_break(id.index, sender, seq) {
+                crossed_breaks.push((id, sender));
+            }
             if is_member(sender) && self.history.record_statement(id, sender, seq) {
                 has_acknowledged_own |= self.outbox.find_stream(id).is_some();
             }
@@ -131,9 +135,14 @@ impl Components {
                     released: seq.saturating_sub(lag.map_or(u64::MAX, |lag| lag.unreleased_count)),
                     released_here: 0,
                 };
+                let stream = self.history.get_stream_of(id);
+                if stream.is_first_past_break(id.index, member_id, watermarks.acknowledged) {
+                    crossed_breaks.push((id, member_id));
+                }
                 self.history.raise_watermarks(id, member_id, watermarks);
             }
         }
+        self.request_echoes(crossed_breaks, context);
         Self::schedule_plan(context);
         if self.is_peer(sender, source) {
             self.exchange
@@ -166,7 +175,7 @@ impl Components {
         let follows_loss = self.follows_relay_loss(trailer);
         if let Some(inventory) = &status.inventory {
             self.apply_inventory(sender, inventory, context)?;
-            self.apply_recovery_trailer(sender, trailer);
+            self.apply_recovery_trailer(sender, trailer, context);
             if follows_loss {
                 self.apply_heads(sender, inventory.heads, source, context)?;
             }
@@ -272,6 +281,19 @@ impl Components {
             }
         }
         Ok(())
+    }
+
+    /// Sends a full status to each peer whose acknowledgment has crossed the break before a branch, and does
+    /// not cover the earlier branches. It may have read the last one before it had their heads to echo.
+    fn request_echoes(&mut self, crossed_breaks: Vec<(BranchId, DeviceId)>, context: &mut Context) {
+        for (id, peer_id) in crossed_breaks {
+            let stream = self.history.get_stream_of(id);
+            if stream.has_unacknowledged_before_break(id.index, peer_id)
+                && (self.liveness.iterate_peer_ids()).any(|other_id| other_id == peer_id)
+            {
+                self.exchange.announce(peer_id, &mut context.timers);
+            }
+        }
     }
 
     /// Lists the heads in a full `report` that this device has, and that its own heads do not imply to

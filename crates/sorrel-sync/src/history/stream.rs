@@ -258,6 +258,28 @@ impl Stream {
         self.branches[self.find_owner(index, 0)].base.seq
     }
 
+    /// Returns whether the path of branch `index` starts after a loss, and `acknowledged_seq` is the first
+    /// acknowledgment of `device_id` that reaches that start.
+    pub fn is_first_past_break(
+        &self,
+        index: usize,
+        device_id: DeviceId,
+        acknowledged_seq: u64,
+    ) -> bool {
+        let lost_seq = self.find_lost_seq(index);
+        (1..=acknowledged_seq).contains(&lost_seq)
+            && self.branches[index].get_watermarks(device_id).acknowledged < lost_seq
+    }
+
+    /// Returns whether `device_id` has not acknowledged a branch that ends before the path of branch `index`.
+    pub fn has_unacknowledged_before_break(&self, index: usize, device_id: DeviceId) -> bool {
+        let lost_seq = self.find_lost_seq(index);
+        self.branches.iter().any(|branch| {
+            branch.head.seq <= lost_seq
+                && branch.get_watermarks(device_id).acknowledged < branch.head.seq
+        })
+    }
+
     pub fn is_reported_lost(&self, seq: u64) -> bool {
         let mut ranges = self.lost_ranges.iter();
         ranges.any(|&(first_seq, last_seq)| (first_seq..=last_seq).contains(&seq))
