@@ -13,6 +13,7 @@ The wait is the documented one: after a power loss of all nodes, each waits for 
 **Wrong guess.** The harness's `corrupt_disk` had hit both manifests. That fault is not in the schedule before the failure.
 
 **Fix.** Each start syncs every file of the data directory, the directory, and its ancestors on that volume. The harness is unchanged.
+The same applies to the credentials, which have the storage key, and to the `state_directory`.
 
 | Option | Why not |
 |---|---|

@@ -109,3 +109,28 @@ def test_thread_limit_is_an_error_that_names_it(root, name):
             break
         assert "cannot start a thread" in result.stderr, thread_count
     assert thread_count > 2
+
+
+def test_node_syncs_its_credentials_and_state_directory_before_it_writes_its_store(root):
+    """Either may be a copy that is only in the page cache, and the store needs its key."""
+    cluster = Cluster(root, "a")
+    command = build_server_command(cluster, "node-0")
+    config_path = Path(command[-1])
+    state_directory = root / "state"
+    state_directory.mkdir()
+    (state_directory / "copied").write_text("copied")
+    config_path.write_text(f'state_directory = "{state_directory}"\n{config_path.read_text()}')
+    trace_path = root / "trace"
+    tracer = ["strace", "-D", "-f", "-y", "-o", trace_path, "-e", "trace=fsync,fdatasync"]
+    node = subprocess.Popen([*tracer, *command])
+    require_condition(
+        lambda: trace_path.exists() and "/data" in trace_path.read_text(), "no store was created"
+    )
+    node.kill()
+
+    trace = trace_path.read_text().partition("/data")[0]
+    credentials_directory = config_path.parent / "credentials"
+    for directory in (credentials_directory, state_directory):
+        assert f"<{directory}>" in trace
+    for path in (*credentials_directory.glob("*.toml"), state_directory / "copied"):
+        assert f"<{path}>" in trace

@@ -116,6 +116,7 @@ async fn serve_store(
     };
     let directory_watch = DirectoryWatch::new(&config.data_directory)?;
     let runtime_record = RuntimeRecord::open(config, &credentials.secrets)?;
+    startup::sync_local_files(config)?;
     let position_task = runtime_record.create_position_task();
     let node = open_node(config, &credentials.secrets, &runtime_record, notifier)?;
     let connector = LinkConnector::new(&credentials.tls)?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sorrel_net::Role;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
+use sorrel_store::fs::{DiskFileSystem, FileSystem};
 use sorrel_store::{
     DigestKey, Notifier, StorageKey, Store, StoreConfig, StoreError, StoreOptions, TieredStore,
 };
@@ -132,4 +133,26 @@ fn build_options(config: &NodeConfig, secrets: &NodeSecrets) -> Result<NodeOptio
 
 fn derive_digest_key(secrets: &NodeSecrets) -> DigestKey {
     DigestKey(derive_bytes("digest key", &[&secrets.cluster_secret.0]))
+}
+
+/// Makes the credentials and the state directory durable, since either may be an unsynced copy. The
+/// store is unreadable without its key.
+pub fn sync_local_files(config: &NodeConfig) -> std::io::Result<()> {
+    use std::io::ErrorKind::{NotFound, PermissionDenied};
+    let mut directories = vec![
+        config.credentials_directory.as_path(),
+        config.get_state_directory(),
+    ];
+    directories.dedup();
+    for directory in directories {
+        let result =
+            DiskFileSystem::open_unlocked(directory).and_then(|files| files.sync_all_files());
+        if let Err(error) = result
+            && !matches!(error.kind(), NotFound | PermissionDenied)
+        {
+            let message = format!("cannot sync directory={directory:?}: {error}");
+            return Err(std::io::Error::new(error.kind(), message));
+        }
+    }
+    Ok(())
 }
