@@ -113,7 +113,8 @@ pub fn find_key_problem(reports: &Reports) -> Option<String> {
     (later_count > answered_count).then(|| OUTDATED_KEY_PROBLEM.to_owned())
 }
 
-/// The leader's voters must be those in the map, be enough, and all vote.
+/// The leader's voters must be those in the map, be enough, and all vote. Each must have stored that
+/// membership: one with the joint membership before it still needs a majority of the former voters.
 fn find_group_problem(map: &ClusterMap, reports: &Reports) -> Option<&'static str> {
     let list_members = || reports.values().filter_map(|report| report.member.as_ref());
     let leader = list_members().find(|member| member.role == ControlRole::Leader);
@@ -121,7 +122,8 @@ fn find_group_problem(map: &ClusterMap, reports: &Reports) -> Option<&'static st
         return Some("the control group has no leader, so the map cannot change");
     };
     let voters = view.list_voters();
-    let voting = list_members().filter(|member| member.role >= ControlRole::Voter);
+    let voting = list_members()
+        .filter(|member| member.role >= ControlRole::Voter && member.view.as_ref() == Some(view));
     let voting: BTreeSet<_> = voting.map(|member| member.admission.member_id).collect();
     let is_complete = view.voter_sets.len() == 1
         && voters.len() >= get_voter_count(map).min(reports.len())

@@ -259,7 +259,8 @@ mod tests {
     use sorrel_wire::frame::NodeId;
 
     use super::*;
-    use crate::protocol::Report;
+    use crate::protocol::{MemberReport, Report};
+    use crate::raft::{Admission, MemberId, RaftPosition, VoterView};
     use sorrel_relay::ClusterConfig;
     use sorrel_relay::map::Incarnation;
 
@@ -281,6 +282,59 @@ mod tests {
             key_use: Default::default(),
             list_origin: Default::default(),
             gateways: Vec::new(),
+        }
+    }
+
+    /// Node 1 was wiped and has a new member. The leader is the first to store the final membership.
+    #[test]
+    fn control_group_is_incomplete_while_a_voter_has_the_joint_membership() {
+        let members = (0..3).map(|index| MemberConfig {
+            node_id: NodeId(index),
+            address: format!("node-{index}:1"),
+            zone: String::new(),
+        });
+        let mut map = ClusterMap::from_config(&ClusterConfig::new(members.collect())).unwrap();
+        let group_id = map.start_group(1, (0..3).map(NodeId).collect());
+        let [old_ids, new_ids] = [[0, 0, 0], [0, 1, 0]].map(|nonces| {
+            let pairs = (0..).map(NodeId).zip(nonces);
+            BTreeSet::from_iter(pairs.map(|(node_id, nonce)| MemberId { node_id, nonce }))
+        });
+        let joint_view = VoterView {
+            log_index: 7,
+            voter_sets: vec![old_ids, new_ids.clone()],
+        };
+        let final_view = VoterView {
+            log_index: 8,
+            voter_sets: vec![new_ids.clone()],
+        };
+        for (follower_view, expected) in [(&joint_view, true), (&final_view, false)] {
+            let reports = new_ids.iter().map(|&member_id| {
+                let (role, view) = match member_id.node_id {
+                    NodeId(0) => (ControlRole::Leader, &final_view),
+                    _ => (ControlRole::Voter, follower_view),
+                };
+                let mut report = build_report(map.get_version(), 0);
+                report.member = Some(MemberReport {
+                    admission: Admission {
+                        group_id,
+                        member_id,
+                        log_index: 0,
+                        map_version: map.get_version(),
+                    },
+                    role,
+                    view: Some(view.clone()),
+                    write_counts: Default::default(),
+                    position: RaftPosition {
+                        vote: None,
+                        last_log_id: None,
+                    },
+                    awaited_voter_ids: BTreeSet::new(),
+                });
+                (member_id.node_id, report)
+            });
+            let problems = list_replication_problems(&map, &reports.collect(), &[]);
+            let problem = "the control group lacks a voter".to_owned();
+            assert_eq!(problems.contains(&problem), expected, "{problems:?}");
         }
     }
 
