@@ -104,7 +104,6 @@ def test_groups_continue_beside_a_faulty_process(root, role, inject_fault, has_t
         assert_delivered_or_refused(pairs, may_refuse, timeout_s)
 
 
-@pytest.mark.known_issue("20.170")
 def test_idle_receiver_leaves_a_hung_gateway(root, has_trigger, timeout_s):
     """Without the trigger, the gateway is killed."""
     cluster = Cluster(root, gateway_count=2).start_all()
@@ -120,7 +119,7 @@ def test_idle_receiver_leaves_a_hung_gateway(root, has_trigger, timeout_s):
     sender = Session(phone)
     sender.send_blob(b"note")
 
-    # Here the time is the promise: the first ping ends the wait later.
+    # Here the time is the promise for a device in the foreground.
     assert wait_until(session.list_blobs, 30 if has_trigger else timeout_s)
 
 

@@ -210,6 +210,16 @@ impl Client {
         .await
     }
 
+    /// Says whether the user sees the app. If so, an idle client leaves a silent gateway within 30 s instead
+    /// of four minutes, for a ping every 20 s. A client that waits for an answer leaves it within seconds anyway.
+    pub async fn set_foreground(&self, is_foreground: bool) -> Result<(), ClientError> {
+        self.call_worker(move |worker| {
+            worker.set_foreground(is_foreground);
+            Ok(())
+        })
+        .await
+    }
+
     /// Calls the credit source again without its backoff, for example after the user's allowance has
     /// grown. Refused blobs follow as soon as it gives a token.
     pub async fn refill_credits(&self) -> Result<(), ClientError> {

@@ -1,13 +1,14 @@
 //! Connects a sans-IO [`Device`] to a gateway: connecting, backoff, reading, writing and timers.
 
+mod attempt;
+mod failover;
 mod refill;
 mod transfer_monitor;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
@@ -20,9 +21,11 @@ use sorrel_sync::{
 };
 use tokio::time::{Instant, sleep_until};
 
+use self::attempt::{Attempt, AttemptResult};
+use self::failover::{Action, Failover};
 use self::refill::Refill;
 pub use self::refill::{CreditError, CreditSource};
-use self::transfer_monitor::TransferMonitor;
+use self::transfer_monitor::{TransferMonitor, TransferProgress};
 
 /// Most received bytes that one commit covers. The rest waits in the socket.
 const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
@@ -36,6 +39,10 @@ const MAX_SLEEP_DURATION: Duration = Duration::from_secs(35);
 
 /// Each attempt that times out doubles the timeout of the next, up to this factor.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
+
+/// A gateway that hands off a connection of this age is left without a backoff. A younger connection
+/// gets one, so that gateways which close every connection cause no loop.
+const MIN_HANDOFF_AGE: Duration = Duration::from_secs(1);
 
 /// Drives one device on the caller's task. It spawns nothing, so one process can run thousands.
 ///
@@ -74,6 +81,9 @@ pub struct Driver<S> {
     /// The gateway that the last attempt has tried first.
     gateway_index: usize,
     transfer_monitor: TransferMonitor,
+    failover: Failover,
+    /// When the last connection was established.
+    connection_time: Instant,
     /// Both clocks at the current connection's last commit.
     last_commit_time: Option<(Timestamp, Instant)>,
     refill: Option<Box<Refill>>,
@@ -115,10 +125,7 @@ enum Link {
         /// The gateway asked for the delay, so nothing may shorten it.
         is_imposed: bool,
     },
-    Connecting {
-        attempt: Pin<Box<dyn Future<Output = Result<MessageSocket, ConnectError>> + Send>>,
-        has_completed_step: Arc<AtomicBool>,
-    },
+    Connecting(Attempt),
     Connected(MessageSocket),
 }
 
@@ -141,6 +148,15 @@ impl ConnectionError {
     /// Returns whether retrying is futile until the URL, the program or the deployment changes.
     pub fn is_permanent(&self) -> bool {
         matches!(self, Self::Connect(error) if error.is_permanent())
+    }
+
+    /// Returns whether the gateway has asked the device to use another one.
+    fn is_handoff(&self) -> bool {
+        use device::CloseReason::{Rebalance, Shutdown};
+        matches!(
+            self,
+            Self::Socket(SocketError::ClosedByPeer(Shutdown | Rebalance))
+        )
     }
 }
 
@@ -169,6 +185,8 @@ impl<S: Storage> Driver<S> {
             timeout_factor: 1,
             gateway_index: 0,
             transfer_monitor: TransferMonitor::default(),
+            failover: Failover::new(),
+            connection_time: Instant::now(),
             refill: None,
             last_commit_time: None,
         }
@@ -251,6 +269,14 @@ impl<S: Storage> Driver<S> {
         }
     }
 
+    /// In the foreground, the device checks an idle connection at once and then every 20 s, instead of after
+    /// up to four minutes.
+    pub fn set_foreground(&mut self, is_foreground: bool) {
+        if self.failover.set_foreground(is_foreground) {
+            self.device.probe_gateway();
+        }
+    }
+
     /// Makes the next attempt now, unless a gateway asked for the delay.
     pub fn skip_backoff(&mut self) {
         if let Link::Backoff { is_imposed, .. } = self.link
@@ -311,6 +337,7 @@ impl<S: Storage> Driver<S> {
                     || (self.refill.as_mut())
                         .is_some_and(|refill| refill.poll_progress(context).is_ready())
                     || self.check_transfer_progress()
+                    || self.poll_failover(context).is_ready()
                     || (self.commit_deadline).is_some_and(|deadline| deadline <= Instant::now())
                 {
                     return Poll::Ready(());
@@ -354,6 +381,9 @@ impl<S: Storage> Driver<S> {
             let backoff = self.disconnect();
             self.start_backoff(backoff, error);
         }
+        if let Link::Connected(_) = self.link {
+            (self.failover).update_stage(self.device.is_awaiting_answer(), self.device.is_idle());
+        }
         self.commit_deadline = match result {
             Ok(()) => (self.device.poll_timeout()).and_then(|delay| start.checked_add(delay)),
             Err(_) => Some(Instant::now() + COMMIT_RETRY_DELAY),
@@ -375,13 +405,10 @@ impl<S: Storage> Driver<S> {
         }
         match &mut self.link {
             Link::Offline | Link::Backoff { .. } => Poll::Pending,
-            Link::Connecting {
-                attempt,
-                has_completed_step,
-            } => {
-                let result = attempt.as_mut().poll(context);
+            Link::Connecting(attempt) => {
+                let result = attempt.poll_result(context);
                 // The steps of repeated attempts are no progress.
-                if has_completed_step.swap(false, Ordering::Relaxed) && self.last_error.is_none() {
+                if attempt.take_progress() && self.last_error.is_none() {
                     self.transfer_monitor.record_progress();
                 }
                 result.map(|result| self.finish_connecting(result))
@@ -401,9 +428,12 @@ impl<S: Storage> Driver<S> {
                         Poll::Pending => break,
                     }
                 }
-                if batch_bytes == 0 && socket.get_received_bytes() > previous_bytes {
+                if batch_bytes > 0 {
+                    self.failover.record_input();
+                } else if socket.get_received_bytes() > previous_bytes {
                     self.device.handle_transfer_progress();
                     self.transfer_monitor.record_progress();
+                    self.failover.record_input();
                 }
                 let has_input = batch_bytes > 0 || self.socket_error.is_some();
                 if has_input || had_unflushed_bytes && self.is_idle() {
@@ -415,9 +445,34 @@ impl<S: Storage> Driver<S> {
         }
     }
 
-    fn finish_connecting(&mut self, result: Result<MessageSocket, ConnectError>) {
+    /// Is ready when a commit is due.
+    fn poll_failover(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while let Link::Connected(_) = self.link {
+            match ready!(self.failover.poll_action(context)) {
+                Action::Ping => self.device.probe_gateway(),
+                Action::Connect(step_timeout) => {
+                    let attempt = self.start_attempt(step_timeout, true);
+                    self.failover.set_attempt(attempt);
+                    continue;
+                }
+                Action::Switch(established) => {
+                    // The commit in between ends the old connection's requests.
+                    self.disconnect();
+                    self.link = Link::Connecting(Attempt::from_established(established));
+                    self.last_error = Some(Arc::new(ConnectionError::Device(CloseReason::Timeout)));
+                }
+            }
+            return Poll::Ready(());
+        }
+        Poll::Pending
+    }
+
+    fn finish_connecting(&mut self, result: AttemptResult) {
         match result {
-            Ok(socket) => {
+            Ok(established) => {
+                let socket = established.socket;
+                (self.failover).watch_connection(established.handshake_duration);
+                self.connection_time = Instant::now();
                 (self.timeout_factor, self.last_commit_time) = (1, None);
                 self.device.handle_connected();
                 // A resumed snapshot of this process has a copy of each generator in its memory.
@@ -443,20 +498,24 @@ impl<S: Storage> Driver<S> {
             Link::Connected(socket) => Some(socket),
             _ => None,
         };
-        let has_progress = self.transfer_monitor.run_due_check(socket);
-        if has_progress {
+        let progress = self.transfer_monitor.run_due_check(socket);
+        if progress == TransferProgress::Advancing {
+            self.failover.record_input();
+        }
+        if progress != TransferProgress::None {
             self.device.handle_transfer_progress();
         }
-        has_progress
+        progress != TransferProgress::None
     }
 
     fn find_next_deadline(&self) -> Option<Instant> {
-        let retry_time = match self.link {
+        let link_deadline = match self.link {
             Link::Backoff { retry_time, .. } => Some(retry_time),
-            _ => None,
+            Link::Connected(_) => self.failover.get_deadline(),
+            Link::Offline | Link::Connecting(_) => None,
         };
         let check_time = self.transfer_monitor.check_time;
-        [self.commit_deadline, retry_time, check_time]
+        [self.commit_deadline, link_deadline, check_time]
             .into_iter()
             .flatten()
             .min()
@@ -496,39 +555,35 @@ impl<S: Storage> Driver<S> {
     }
 
     fn start_connecting(&mut self) {
-        let (connector, mut options) = (self.connector.clone(), self.connect_options);
-        options.timeout = options.timeout.saturating_mul(self.timeout_factor);
-        let is_rebalanced = matches!(
-            self.last_error.as_deref(),
-            Some(ConnectionError::Socket(SocketError::ClosedByPeer(
-                device::CloseReason::Rebalance
-            )))
-        );
-        let gateway_count = connector.get_url().gateways.len();
-        self.gateway_index =
-            select_gateway(gateway_count, is_rebalanced.then_some(self.gateway_index));
-        options
-            .first_gateway_index
-            .get_or_insert(self.gateway_index);
-        let flag = Arc::new(AtomicBool::new(false));
-        self.link = Link::Connecting {
-            has_completed_step: Arc::clone(&flag),
-            attempt: Box::pin(async move {
-                let report_step = || flag.store(true, Ordering::Relaxed);
-                connector.connect_with_progress(options, &report_step).await
-            }),
-        };
+        let timeout = (self.connect_options.timeout).saturating_mul(self.timeout_factor);
+        let is_handoff = (self.last_error.as_deref()).is_some_and(ConnectionError::is_handoff);
+        self.link = Link::Connecting(self.start_attempt(timeout, is_handoff));
+    }
+
+    fn start_attempt(&mut self, timeout: Duration, should_change_gateway: bool) -> Attempt {
+        let gateway_count = self.connector.get_url().gateways.len();
+        let excluded_index = should_change_gateway.then_some(self.gateway_index);
+        self.gateway_index = select_gateway(gateway_count, excluded_index);
+        let mut options = self.connect_options;
+        options.timeout = timeout;
+        (options.first_gateway_index).get_or_insert(self.gateway_index);
+        Attempt::start(self.connector.clone(), options)
     }
 
     /// Tells the device that the connection has ended, and returns its backoff.
     fn disconnect(&mut self) -> Duration {
         self.socket_error = None;
+        self.failover.cancel();
         // Going offline may cancel a timer or start one.
         self.commit_deadline = Some(Instant::now());
         self.device.handle_disconnected()
     }
 
-    fn start_backoff(&mut self, backoff: Duration, error: ConnectionError) {
+    fn start_backoff(&mut self, mut backoff: Duration, error: ConnectionError) {
+        // The gateway spreads its handoffs over time, so they need no jitter.
+        if error.is_handoff() && self.connection_time.elapsed() >= MIN_HANDOFF_AGE {
+            backoff = Duration::ZERO;
+        }
         let retry_after = match error {
             ConnectionError::Connect(ConnectError::Overloaded { retry_after }) => retry_after,
             _ => Duration::ZERO,

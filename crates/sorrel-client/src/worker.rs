@@ -86,6 +86,7 @@ impl Worker {
         let commit_watcher = (device.get_storage()).watch_commits(options.foreign_commit_interval);
         let connector = GatewayConnector::new(relay_url).with_proxy(options.proxy.clone());
         let mut driver = Driver::new(device, connector);
+        driver.set_foreground(options.is_foreground);
         if let Some(source) = &options.credit_source {
             driver.set_credit_source(source.clone());
         }
@@ -155,9 +156,8 @@ impl Worker {
         self.driver.skip_credit_backoff();
     }
 
-    /// Drops the connection. The next commit starts another.
-    pub(crate) fn reconnect(&mut self) {
-        self.driver.set_online(false);
+    pub(crate) fn set_foreground(&mut self, is_foreground: bool) {
+        self.driver.set_foreground(is_foreground);
     }
 
     pub(crate) fn add_subscriber(&mut self, mut subscriber: Subscriber) {

@@ -206,6 +206,12 @@ impl Client {
         Ok(run_call(self.0.set_online(is_online)).await?)
     }
 
+    /// Says whether the user sees the app. If so, an idle client leaves a silent gateway within 30 s
+    /// instead of four minutes, for a ping every 20 s.
+    pub async fn set_foreground(&self, is_foreground: bool) -> Result<(), SorrelError> {
+        Ok(run_call(self.0.set_foreground(is_foreground)).await?)
+    }
+
     /// Commits the endpoint at which this device is woken, or its removal. The client registers it when
     /// it is next connected. The current endpoint changes nothing.
     pub async fn set_push_endpoint(

@@ -229,6 +229,19 @@ impl<S: Storage> Device<S> {
         self.context.session.restart_connection_timeout();
     }
 
+    /// Returns whether the gateway owes the connection an answer.
+    pub fn is_awaiting_answer(&self) -> bool {
+        self.context.session.is_awaiting_answer()
+    }
+
+    /// Pings the gateway, unless the connection has no relay key yet or has an open ping.
+    pub fn probe_gateway(&mut self) {
+        let session = &mut self.context.session;
+        if session.is_established() && !session.is_ping_open() {
+            session.send_ping();
+        }
+    }
+
     /// Asks for a new drain. The device is [draining](SyncState::Draining), and not idle, until
     /// the relay has answered a request that was sent after this call.
     pub fn request_sync(&mut self) {

@@ -26,6 +26,8 @@ pub struct ClientOptions {
     /// While online, tell the members that write that this device needs no wake-up. That costs each a
     /// second status at the end, so turn it off in a process that soon exits. Default: true.
     pub is_listening: bool,
+    /// See [`Client::set_foreground`]. Default: false.
+    pub is_foreground: bool,
     /// How often to look for a commit of another process that was killed before it could announce
     /// it. Other commits are noticed at once. Default: 10 s.
     pub foreign_commit_interval: Duration,
@@ -49,6 +51,7 @@ impl Default for ClientOptions {
             storage: StorageOptions::default(),
             is_online: true,
             is_listening: true,
+            is_foreground: false,
             foreign_commit_interval: Duration::from_secs(10),
             channel_lifetime: None,
             max_assembled_blob_bytes: MAX_BLOB_BYTES,

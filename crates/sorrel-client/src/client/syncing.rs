@@ -9,17 +9,11 @@ use tokio::time::timeout;
 
 use super::Client;
 use super::waiting::ConnectionLease;
-use crate::worker::Worker;
 use crate::{ClientError, ConnectionState, Progress, SyncPhase};
 
 /// How long a sync stays for a peer's answer after the last received data. A peer that is online
 /// answers within it.
 const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A connection from before the call is replaced if it is silent for a quarter of the call's time
-/// limit, within these bounds. The upper one is twice the longest supported round trip.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How far [`Client::sync_once`] got. Whatever it received is committed in every case.
 #[derive(Debug, Clone)]
@@ -132,15 +126,11 @@ impl Client {
     }
 
     async fn start_sync(&self, is_roster_sufficient: bool) -> Result<SyncHandle, ClientError> {
-        let was_connected = self.progress.borrow().connection.is_connected();
         let sync = self.call_device(|device| Ok(device.start_sync())).await?;
         let is_answered = |progress: &Progress| {
             let report = &progress.sync_reports[&sync.get_id()];
             report.state != SyncState::Draining || is_roster_sufficient && report.is_roster_checked
         };
-        if was_connected {
-            self.replace_connection_if_silent(is_answered).await?;
-        }
         self.wait_for_sync(&sync, is_answered).await?;
         Ok(sync)
     }
@@ -194,33 +184,6 @@ impl Client {
         }
     }
 
-    /// Watches the current connection until the drain ends. One sign of life is not enough, since a
-    /// proxy can acknowledge bytes that it never forwards.
-    async fn replace_connection_if_silent(
-        &self,
-        is_drained: impl Fn(&Progress) -> bool,
-    ) -> Result<(), ClientError> {
-        let silence_timeout = (self.time_limit.unwrap_or(Duration::MAX) / 4)
-            .clamp(MIN_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT);
-        let is_draining =
-            |progress: &Progress| !is_drained(progress) && progress.connection.is_connected();
-        let mut progress = self.progress.borrow().clone();
-        while is_draining(&progress) {
-            let traffic = measure_traffic(&progress);
-            let change = self
-                .wait_for_progress(|next| !is_draining(next) || measure_traffic(next) != traffic);
-            let Ok(result) = timeout(silence_timeout, change).await else {
-                let reconnect = |worker: &mut Worker| {
-                    worker.reconnect();
-                    Ok(())
-                };
-                return self.call_worker(reconnect).await;
-            };
-            progress = result?;
-        }
-        Ok(())
-    }
-
     pub(super) async fn wait_until_flushed(
         &self,
         sync: &SyncHandle,
@@ -248,12 +211,4 @@ impl Client {
             _ => Ok(progress),
         }
     }
-}
-
-/// Returns a value that changes with every sign of life from the gateway.
-fn measure_traffic(progress: &Progress) -> [u64; 2] {
-    [
-        progress.counters.downloaded_bytes,
-        progress.transfer_progress_count,
-    ]
 }

@@ -25,6 +25,16 @@ pub(super) struct TransferMonitor {
     tolerated_silence: Duration,
 }
 
+/// What a check has found since the previous one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TransferProgress {
+    None,
+    /// Progress that was recorded, or a silence that is still tolerated.
+    Recent,
+    /// The kernel shows progress that reading does not.
+    Advancing,
+}
+
 impl TransferMonitor {
     /// Records a handshake step, a heartbeat, or bytes of an incomplete message.
     pub fn record_progress(&mut self) {
@@ -41,11 +51,10 @@ impl TransferMonitor {
         );
     }
 
-    /// Returns whether a check was due and has found progress since the previous one.
-    pub fn run_due_check(&mut self, socket: Option<&mut MessageSocket>) -> bool {
+    pub fn run_due_check(&mut self, socket: Option<&mut MessageSocket>) -> TransferProgress {
         let now = Instant::now();
         if (self.check_time.take_if(|time| *time <= now)).is_none() {
-            return false;
+            return TransferProgress::None;
         }
         let sample = socket.map_or(TransferSample::Idle, MessageSocket::sample_transfer);
         let has_advanced = std::mem::take(&mut self.has_unreported_progress)
@@ -68,6 +77,10 @@ impl TransferMonitor {
         }
         let has_progress = has_advanced || !remaining_tolerance.is_zero();
         self.report_count += u64::from(has_progress);
-        has_progress
+        match sample {
+            TransferSample::Advancing => TransferProgress::Advancing,
+            _ if has_progress => TransferProgress::Recent,
+            _ => TransferProgress::None,
+        }
     }
 }

@@ -128,6 +128,7 @@ pub fn run_observed_workload(
         observer: observer.clone(),
         runtime: runtime.handle().clone(),
         connector: GatewayConnector::new(url),
+        is_foreground: options.foreground_devices,
         suspends_offline_devices: options.suspend_offline_devices,
         credit_source: options
             .issuer

@@ -54,6 +54,13 @@ pub struct RunOptions {
     #[arg(long)]
     pub suspend_offline_devices: bool,
 
+    /// Let every connected device ping as an app in the foreground does, so that an idle one leaves a silent
+    /// gateway within 30 s instead of four minutes
+    // Off by default: most connections of a fleet belong to apps in the background, and these pings would
+    // overstate a gateway's CPU time. Use it when a gateway goes silent; see journal/gateway-failover.md.
+    #[arg(long)]
+    pub foreground_devices: bool,
+
     /// Where the devices of a group first meet
     // `in-process` is not the default, because it leaves enrolment on the real relay untested. Use it
     // for millions of devices, where it saves minutes; see journal/load-generator.md.

@@ -283,10 +283,14 @@ impl Connection {
         silence.max(self.unconfirmed_silence)
     }
 
+    /// Returns whether a ping or a request is open, or the relay key is due.
+    pub fn is_waiting(&self) -> bool {
+        self.open_ping_count > 0 || !self.has_relay_key || !self.requests.is_empty()
+    }
+
     /// Returns whether an answer has been due for too long, with no bytes moving.
     pub fn has_timed_out(&mut self, timers: &mut Timers) -> bool {
-        let is_waiting =
-            self.open_ping_count > 0 || !self.has_relay_key || !self.requests.is_empty();
+        let is_waiting = self.is_waiting();
         if std::mem::take(&mut self.has_progressed) || !is_waiting {
             timers.stop(Timer::ConnectionTimeout);
         }

@@ -263,7 +263,8 @@ impl DirectoryArguments {
         self.run_with_listening(false, command).await
     }
 
-    /// Like [`Self::run_with_client`]. A command that stays connected `is_listening`.
+    /// Like [`Self::run_with_client`]. A command that stays connected `is_listening`, and counts as
+    /// being in the foreground.
     pub async fn run_with_listening(
         &self,
         is_listening: bool,
@@ -271,6 +272,7 @@ impl DirectoryArguments {
     ) -> anyhow::Result<()> {
         let options = ClientOptions {
             is_listening,
+            is_foreground: is_listening,
             ..self.build_options()?
         };
         let opening = Client::open(&self.directory, options);

@@ -101,10 +101,11 @@ async fn stores_and_delivers_once_what_a_sender_replays_after_a_cold_restart() {
 
     // The relay stores the other blobs, and the sender never gets the confirmations.
     let cell_count = relay.count_stored_cells().await;
-    proxy.stall_connections();
+    proxy.stall_gateway();
     queue_blobs(&sender, &blobs[1..]).await;
     wait_until(async || relay.count_stored_cells().await >= cell_count + 3 * BLOB_COUNT).await;
     sender.close().await;
+    proxy.resume_gateway();
     relay.cluster.wait_until_healthy().await.unwrap();
     // A graceful stop moves every cell to the cold tier.
     relay.cluster.terminate(&NODES).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use sorrel_client::{Client, RelayUrl};
@@ -35,6 +35,7 @@ pub struct Proxy {
     pub url: RelayUrl,
     pub traffic: Arc<Traffic>,
     stall_signal: Arc<Notify>,
+    is_gateway_stalled: Arc<AtomicBool>,
     task: JoinHandle<()>,
 }
 
@@ -66,11 +67,16 @@ impl Proxy {
         let task_traffic = Arc::clone(&traffic);
         let stall_signal = Arc::<Notify>::default();
         let task_signal = Arc::clone(&stall_signal);
+        let is_gateway_stalled = Arc::<AtomicBool>::default();
+        let should_stall = Arc::clone(&is_gateway_stalled);
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((device, _)) = listener.accept().await {
                 let (address, traffic) = (gateway_address.clone(), Arc::clone(&task_traffic));
                 let stall = Arc::clone(&task_signal).notified_owned();
+                if should_stall.load(Ordering::Relaxed) {
+                    task_signal.notify_waiters();
+                }
                 connections.spawn(forward_connection(
                     device,
                     address,
@@ -84,6 +90,7 @@ impl Proxy {
             url,
             traffic,
             stall_signal,
+            is_gateway_stalled,
             task,
         }
     }
@@ -92,6 +99,17 @@ impl Proxy {
     /// New connections work.
     pub fn stall_connections(&self) {
         self.stall_signal.notify_waiters();
+    }
+
+    /// Like [`Self::stall_connections`], and a new connection gets no answer either.
+    pub fn stall_gateway(&self) {
+        self.is_gateway_stalled.store(true, Ordering::Relaxed);
+        self.stall_connections();
+    }
+
+    /// Lets new connections work again.
+    pub fn resume_gateway(&self) {
+        self.is_gateway_stalled.store(false, Ordering::Relaxed);
     }
 
     /// Makes `client` reconnect through this proxy.
