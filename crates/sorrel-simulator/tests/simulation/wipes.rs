@@ -873,9 +873,7 @@ fn snapshot_from_before_the_first_sync_waits_for_the_blobs_of_its_original() {
     assert_early_snapshot_waits(60 * MINUTE);
 }
 
-/// Expected failure for known issue: 22.101.
 #[test]
-#[should_panic(expected = "forbidden deferral")]
 fn snapshot_that_returns_during_a_recovery_waits_for_the_blobs_of_its_original() {
     assert_early_snapshot_waits(Duration::ZERO);
 }
@@ -887,7 +885,7 @@ fn assert_early_snapshot_waits(recovery_duration: Duration) {
     let original = simulation.add_dormant_device(author);
     let backup = simulation.take_closed_backup(original);
     simulation.set_presence(original, Presence::Online);
-    simulation.send_blobs(author, 3, SMALL_BLOB_BYTES);
+    let mut blobs = simulation.send_blobs(author, 3, SMALL_BLOB_BYTES);
     simulation.run_sessions(DAY, 2);
     assert_eq!(simulation.prune(author), 3);
     simulation.destroy(original);
@@ -896,7 +894,7 @@ fn assert_early_snapshot_waits(recovery_duration: Duration) {
     simulation.set_presence(holder, Presence::Asleep);
 
     let restored = simulation.restore_snapshot(&backup);
-    simulation.send_blob(author, b"later");
+    blobs.push(simulation.send_blob(author, b"later"));
     simulation.run_for(60 * MINUTE);
 
     let state = simulation.get_sync_state(restored);
@@ -904,6 +902,9 @@ fn assert_early_snapshot_waits(recovery_duration: Duration) {
         matches!(state, SyncState::Waiting { missing: 3, .. }),
         "{state:?}"
     );
+    simulation.set_presence(holder, Presence::Online);
+    simulation.run_for(60 * MINUTE);
+    assert_eq!(simulation.list_inbox(restored), blobs);
 }
 
 #[test]

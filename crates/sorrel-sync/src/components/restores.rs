@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::identity::DeviceId;
 use crate::message::Report;
+use crate::reader::Source;
 use crate::storage::StorageResult;
 
 impl Components {
@@ -28,18 +29,26 @@ impl Components {
         }
     }
 
-    /// Notices a restore from `report`, which is in a status of the peer `sender` in the current epoch.
+    /// Notices a restore from `report`, which is in a status of `sender`.
+    ///
+    /// Tokens reveal a restore, unless the relay has lost them. A storage in its initial sync may have had
+    /// no token to miss, and would skip what members have pruned after its original's acknowledgment.
     pub(super) fn check_own_history(
         &mut self,
         sender: DeviceId,
         report: &Report,
+        source: Source,
         context: &mut Context,
     ) {
-        if self.completeness.is_restore_proven() || !self.completeness.has_noticed_loss() {
+        let own_id = self.identities.get_current_id();
+        let may_lack_tokens =
+            self.completeness.has_noticed_loss() || self.holdings.is_initial_sync(own_id);
+        let is_addressed = source.owner_id == own_id && source.epoch == report.epoch;
+        if self.completeness.is_restore_proven() || !may_lack_tokens || !is_addressed {
             return;
         }
-        let own_id = self.identities.get_current_id();
-        let own_index = (self.roster.iterate_members()).position(|(id, _)| id == own_id);
+        let own_index =
+            (self.roster.iterate_members_of(report.epoch)).position(|(id, _)| id == own_id);
         let has_foreign_acknowledgment = report.summaries.iter().any(|summary| {
             let Some(lags) = &summary.lags else {
                 return summary.head.author == own_id
@@ -50,7 +59,10 @@ impl Components {
             (summary.head.position.seq).saturating_sub(unacknowledged_count)
                 > self.find_highest_seq(summary.head.author)
         });
-        if (has_foreign_acknowledgment || !self.exchange.has_sent(sender, report.seen_counter))
+        let has_foreign_status = self.is_peer(sender, source)
+            && self.roster.get_epoch() == Some(report.epoch)
+            && !self.exchange.has_sent(sender, report.seen_counter);
+        if (has_foreign_acknowledgment || has_foreign_status)
             && self.completeness.handle_restore_proof()
         {
             self.announce_restore(context);

@@ -180,9 +180,7 @@ impl Components {
                 self.apply_heads(sender, inventory.heads, source, context)?;
             }
         }
-        if self.is_peer(sender, source) && self.roster.get_epoch() == Some(status.report.epoch) {
-            self.check_own_history(sender, &status.report, context);
-        }
+        self.check_own_history(sender, &status.report, source, context);
         self.apply_report(sender, &status.report, source, context)?;
         if self.is_peer(sender, source) {
             self.wake_ups.apply_status(sender, &status);
