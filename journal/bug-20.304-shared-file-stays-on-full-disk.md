@@ -8,6 +8,6 @@ Open.
 
 **Cause.** A gap in 20.301. `estimate_output_bytes` takes the live bytes of the whole shard for those of the merged runs, so the merges do not seem to fit the reserve.
 
-**Attempt.** None.
+**Attempt.** The estimate now counts only the records of the merged runs (`bound_live_bytes` in `tiered/cold.rs`), and the test passed in its one run since. Older live cells of the shard still count.
 
 **Test.** `test_shared_file_without_live_cells_is_freed_on_a_full_disk`, an expected failure that depends on the timing of a checkpoint.

@@ -26,6 +26,10 @@ struct Disk {
     remaining_operation_count: Option<u64>,
     /// Operations until another program takes the free space.
     fill_operation_count: Option<u64>,
+    /// It takes the free space again after each this many operations.
+    fill_period: Option<u64>,
+    /// Removed files keep their blocks while they have a handle.
+    removed_inodes: Vec<SharedInode>,
     should_fail_sync: bool,
     are_reads_failing: bool,
     blocking_read_count: u64,
@@ -43,6 +47,7 @@ struct Inode {
     unreadable_ranges: Vec<std::ops::Range<usize>>,
     /// The file has been synced. Until then a durable name does not make it exist.
     is_durable: bool,
+    handle_count: usize,
 }
 
 /// An atomic change to the directory; a rename has both parts.
@@ -110,6 +115,12 @@ impl SimulatedFileSystem {
     /// here include queries of the free space.
     pub fn fill_after_operations(&self, operation_count: u64) {
         lock_mutex(&self.0).fill_operation_count = Some(operation_count);
+    }
+
+    /// Repeats [`Self::fill_after_operations`] without end, like a program that retries its writes.
+    pub fn fill_periodically(&self, operation_count: u64) {
+        self.fill_after_operations(0);
+        lock_mutex(&self.0).fill_period = Some(operation_count);
     }
 
     /// Returns whether the last [`Self::fill_after_operations`] has yet to take effect.
@@ -189,6 +200,7 @@ impl SimulatedFileSystem {
     }
 
     fn create_handle(&self, inode: SharedInode, is_direct: bool) -> Arc<dyn File> {
+        lock_mutex(&inode).handle_count += 1;
         Arc::new(Handle {
             disk: self.0.clone(),
             inode,
@@ -201,6 +213,7 @@ impl Disk {
     fn advance_fill(&mut self) {
         if self.fill_operation_count == Some(0) {
             self.capacity_bytes = Some(self.get_used_bytes());
+            self.fill_operation_count = self.fill_period;
         }
         self.fill_operation_count =
             (self.fill_operation_count).and_then(|count| count.checked_sub(1));
@@ -225,6 +238,13 @@ impl Disk {
 
     fn change_directory(&mut self, change: DirectoryChange) -> io::Result<()> {
         self.begin_operation()?;
+        let removed_name = match &change.linked {
+            Some((name, _)) => Some(name),
+            None => change.unlinked.as_ref(),
+        };
+        let removed_inode = removed_name.and_then(|name| self.entries.get(name));
+        self.removed_inodes.extend(removed_inode.cloned());
+        (self.removed_inodes).retain(|inode| lock_mutex(inode).handle_count > 0);
         change.apply_to(&mut self.entries);
         self.unsynced_changes.push(change);
         Ok(())
@@ -238,8 +258,9 @@ impl Disk {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.entries
-            .values()
+        let open_inodes =
+            (self.removed_inodes.iter()).filter(|inode| lock_mutex(inode).handle_count > 0);
+        (self.entries.values().chain(open_inodes))
             .map(|inode| lock_mutex(inode).contents.len() as u64)
             .sum()
     }
@@ -361,6 +382,15 @@ impl Handle {
             "direct I/O at offset={offset} with length={} is not aligned",
             buffer.len()
         );
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        // A failed assertion may have poisoned the lock.
+        if let Ok(mut inode) = self.inode.lock() {
+            inode.handle_count -= 1;
+        }
     }
 }
 

@@ -232,6 +232,10 @@ impl File for fs::File {
         Ok(self.metadata()?.len())
     }
 
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.blocks() * 512)
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.set_len(length)
     }

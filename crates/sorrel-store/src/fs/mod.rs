@@ -39,7 +39,7 @@ pub trait FileSystem: Send + Sync {
     fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     /// Atomically replaces `new_name` with the file `name`.
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
-    /// Removes a file. Open handles stay readable.
+    /// Removes a file. Open handles stay usable, and keep its blocks allocated.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes the directory's entries durable.
     fn sync_directory(&self) -> io::Result<()>;
@@ -75,6 +75,10 @@ pub trait File: Send + Sync {
     }
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+    /// Returns the size of the file's blocks, which excludes holes.
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.get_length()
+    }
     /// Truncates or extends the file.
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents durable.

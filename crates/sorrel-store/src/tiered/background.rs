@@ -17,6 +17,7 @@ use super::memtable::{Body, Memtable};
 use super::merges::MergedSlice;
 use super::repairs::RepairStep;
 use super::run::Run;
+use super::space::PendingWork;
 use super::summaries::SummaryTable;
 use crate::executor::TaskQueue;
 use crate::fs::is_disk_full;
@@ -129,15 +130,13 @@ impl TieredStore {
     }
 
     pub(super) fn measure_space(&mut self) -> Result<(), StoreError> {
-        let memory_bytes = self.state.active_bytes + self.frozen_bytes;
-        self.space = self.space.measure_disk(
-            &self.context,
-            &self.state,
-            &self.log,
-            memory_bytes,
-            self.imports.count_pending_bytes(),
-            self.options.slice_bytes,
-        )?;
+        let work = PendingWork {
+            finished_log_index: self.find_finished_log_index(),
+            memory_bytes: self.state.active_bytes + self.frozen_bytes,
+            import_bytes: self.imports.count_pending_bytes(),
+            slice_bytes: self.options.slice_bytes,
+        };
+        self.space = (self.space).measure_disk(&self.context, &self.state, &self.log, work)?;
         Ok(())
     }
 
@@ -250,11 +249,7 @@ impl TieredStore {
 
     /// Grows the reserve file into space that another program has freed.
     fn start_reserve_job(&mut self) {
-        let reserve_file = &self.context.reserve_file;
-        if !self.is_growing_reserve
-            && self.space.free_bytes > 0
-            && reserve_file.get_length() < reserve_file.get_max_length()
-        {
+        if !self.is_growing_reserve && (self.context.reserve_file).can_grow(self.space.free_bytes) {
             self.is_growing_reserve = true;
             self.spawn_job(TaskQueue::Checkpoint, |context| {
                 Event::ReserveGrown(context.reserve_file.open_and_grow())

@@ -60,10 +60,11 @@ impl ColdTier {
         count_disk_bytes(&self.layers)
     }
 
-    /// Returns about what a merge of all layers would write.
-    pub fn count_live_bytes(&self) -> u64 {
+    /// Returns about the most that a merge of `inputs` writes.
+    pub fn bound_live_bytes(&self, inputs: &[Layer]) -> u64 {
+        let record_bytes: u64 = inputs.iter().map(|layer| layer.totals.record_bytes).sum();
         count_live_bytes(self.cell_count, self.generations.tombstone_counts)
-            + self.record_totals.byte_count
+            + record_bytes.min(self.record_totals.byte_count)
     }
 
     /// Returns the index of each incomplete merge's output, and its inputs.
@@ -108,6 +109,18 @@ impl ColdTier {
         };
         (self.layers).insert(plan.start, Layer::new(header, Vec::new()));
         &mut self.layers[plan.start]
+    }
+
+    /// Removes a merge, unless it has finished a slice.
+    pub fn cancel_unstarted_merge(&mut self, merge_id: MergeId) {
+        let is_cancelled = |(index, inputs): &(usize, &[Layer])| {
+            self.layers[*index].merge_id == merge_id
+                && inputs[0].header.first_id == MailboxRange::ALL.first
+        };
+        let merge = self.iterate_merges().find(is_cancelled);
+        if let Some((index, _)) = merge {
+            self.layers.remove(index);
+        }
     }
 
     /// Replaces the inputs' IDs up to `last_id` with `output`, and moves the runs that are no longer

@@ -144,6 +144,10 @@ impl File for Observed<dyn File> {
         self.inner.get_length()
     }
 
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.inner.get_allocated_bytes()
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.inner.set_length(length)
     }

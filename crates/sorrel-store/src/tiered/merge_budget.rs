@@ -19,6 +19,14 @@ const UNCOMMITTED_DIVISOR: u64 = 4;
 /// stop the merges before the file is freed.
 const COPY_SAFETY_FACTOR: u64 = 2;
 
+/// On a contended disk, another program takes a part of what a merge writes. So its inputs must be
+/// this many times its output, unless they are [`MIN_CONTENDED_INPUT_COUNT`] layers.
+const MIN_CONTENDED_SIZE_RATIO: u64 = 2;
+const MIN_CONTENDED_INPUT_COUNT: usize = 8;
+
+/// Its output must also fit in what the reserve may lose, plus this many steps.
+const CONTENDED_STEP_COUNT: u64 = 4;
+
 pub(super) struct MergeBudget {
     /// Bytes that a slice may write.
     mergeable_bytes: u64,
@@ -27,6 +35,7 @@ pub(super) struct MergeBudget {
     pub max_uncommitted_bytes: u64,
     /// The shared files whose runs may be copied into the reserve, because all of them fit.
     reclaimable_files: BTreeSet<RunId>,
+    is_contended: bool,
     slice_bytes: u64,
 }
 
@@ -52,11 +61,20 @@ impl MergeBudget {
         let sixteenth_bytes = reserve_file.get_max_length() / 16;
         let min_bytes = MIN_UPDATE_SIXTEENTHS * sixteenth_bytes + reserve_file.get_manifest_bytes();
         let unreserved_bytes = usable_bytes.saturating_sub(reserve_file.get_max_length());
+        let is_contended = reserve_file.is_contended();
+        let contended_bytes = reserve_file.count_losable_bytes()
+            + CONTENDED_STEP_COUNT * reserve_file.get_step_bytes();
+        let max_bytes = if is_contended {
+            contended_bytes
+        } else {
+            u64::MAX
+        };
         Self {
-            mergeable_bytes: usable_bytes.saturating_sub(min_bytes),
+            mergeable_bytes: usable_bytes.saturating_sub(min_bytes).min(max_bytes),
             unreserved_bytes,
             max_uncommitted_bytes: unreserved_bytes / UNCOMMITTED_DIVISOR + sixteenth_bytes,
             reclaimable_files: BTreeSet::new(),
+            is_contended,
             slice_bytes,
         }
     }
@@ -99,13 +117,17 @@ impl MergeBudget {
 
     /// Returns about the most that one slice of a merge of `inputs` writes.
     pub fn estimate_output_bytes(&self, cold: &ColdTier, inputs: &[Layer]) -> u64 {
-        (count_disk_bytes(inputs).min(cold.count_live_bytes())).min(self.slice_bytes)
+        (count_disk_bytes(inputs).min(cold.bound_live_bytes(inputs))).min(self.slice_bytes)
     }
 
     pub fn has_space_for_slice(&self, cold: &ColdTier, inputs: &[Layer]) -> bool {
         // The cost of a file includes the newer layers, so the oldest file decides.
         let oldest_file_id = inputs.iter().find_map(Layer::get_shared_file_id);
-        self.estimate_output_bytes(cold, inputs) <= self.mergeable_bytes
+        let output_bytes = self.estimate_output_bytes(cold, inputs);
+        let is_worth_losses = MIN_CONTENDED_SIZE_RATIO * output_bytes <= count_disk_bytes(inputs)
+            || inputs.len() >= MIN_CONTENDED_INPUT_COUNT;
+        output_bytes <= self.mergeable_bytes
+            && (!self.is_contended || is_worth_losses)
             && oldest_file_id.is_none_or(|file_id| {
                 self.reclaimable_files.contains(&file_id)
                     || self.estimate_cost(cold, inputs).retained_bytes <= self.unreserved_bytes

@@ -87,6 +87,10 @@ impl TieredStore {
         for running_id in &mut self.merges.running_ids {
             running_id.take_if(|id| *id == slice.merge_id);
         }
+        if slice.result.is_err() {
+            // Its next plan includes the removals that arrive meanwhile, and so writes less.
+            (self.state.shards[slice.shard_index].cold).cancel_unstarted_merge(slice.merge_id);
+        }
         if let Some(output) = self.confine_corruption(slice.deletion_count, slice.result)? {
             let output_bytes = output.as_ref().map(|run| run.descriptor.get_disk_bytes());
             self.merges.written_bytes += output_bytes.unwrap_or(0);

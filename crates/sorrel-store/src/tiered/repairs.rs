@@ -236,7 +236,7 @@ impl TieredStore {
             return Some(Step::Waiting(self.now));
         }
         if (shard.get_visible_frozen()).is_some_and(|memtable| !memtable.is_empty())
-            || shard.cold.count_live_bytes() > self.space.free_bytes
+            || shard.cold.bound_live_bytes(&shard.cold.layers) > self.space.free_bytes
         {
             return Some(Step::Waiting(self.now));
         }

@@ -26,7 +26,10 @@ const RESERVE_MARGIN_DIVISOR: u64 = 4;
 /// log's share, and space for the checkpoints that empty the log.
 pub(super) const MIN_UPDATE_SIXTEENTHS: u64 = 5;
 
-/// The same for a removal, whose tombstones must leave space for deliveries and merges.
+/// Sixteenths that must be left for an update even while a flush or a merge borrows space.
+const MIN_LOG_SIXTEENTHS: u64 = 3;
+
+/// Sixteenths that must be left for a removal, whose tombstones must leave space for deliveries and merges.
 const MIN_REMOVAL_SIXTEENTHS: u64 = 11;
 
 /// Sixteenths of the reserve file's size that deliveries may use on a full disk, until cells are removed.
@@ -43,6 +46,10 @@ pub(super) struct DiskSpace {
     pub free_bytes: u64,
     /// `free_bytes` and the length of the reserve file.
     usable_bytes: u64,
+    /// What flushes and merges in progress occupy twice, and free when they finish.
+    borrowed_bytes: u64,
+    /// What other programs have taken from the reserve.
+    lost_bytes: u64,
     max_reserve_bytes: u64,
     /// The part of the reserve file that no run may use.
     min_reserve_bytes: u64,
@@ -57,19 +64,33 @@ pub(super) struct DiskSpace {
     margin_bytes: u64,
 }
 
+/// What the store has yet to write or to free.
+pub(super) struct PendingWork {
+    /// The log file that the checkpoint in progress is about to trim.
+    pub finished_log_index: Option<usize>,
+    /// The size of the memory tier, which bounds what a flush writes.
+    pub memory_bytes: usize,
+    /// What imports have accepted, and no layer holds yet.
+    pub import_bytes: u64,
+    pub slice_bytes: u64,
+}
+
 impl DiskSpace {
-    /// `memory_bytes` is the size of the memory tier, which bounds what a flush writes.
-    /// `import_bytes` is what imports have accepted, and no layer holds yet.
     pub fn measure_disk(
         &self,
         context: &Context,
         state: &State,
         log: &Log,
-        memory_bytes: usize,
-        import_bytes: u64,
-        slice_bytes: u64,
+        work: PendingWork,
     ) -> io::Result<Self> {
-        let log_bytes = log.files[0].get_length()? + log.files[1].get_length()?;
+        let PendingWork {
+            finished_log_index,
+            memory_bytes,
+            import_bytes,
+            slice_bytes,
+        } = work;
+        let log_lengths = [log.files[0].get_length()?, log.files[1].get_length()?];
+        let log_bytes = log_lengths[0] + log_lengths[1];
         let run_bytes: u64 = state
             .shards
             .iter()
@@ -113,6 +134,9 @@ impl DiskSpace {
             .run_file_bytes
             .load(Ordering::Relaxed)
             .saturating_sub(run_bytes);
+        let merged_bytes = shared_file_bytes.saturating_sub(shared_run_bytes);
+        let borrowed_bytes = transient_bytes.saturating_sub(merged_bytes)
+            + finished_log_index.map_or(0, |index| log_lengths[index]);
         let reserve_file = &context.reserve_file;
         let usable_bytes = free_bytes.saturating_add(reserve_file.get_length());
         let margin_bytes =
@@ -122,6 +146,8 @@ impl DiskSpace {
             log_bytes,
             free_bytes,
             usable_bytes,
+            borrowed_bytes,
+            lost_bytes: reserve_file.get_lost_bytes(),
             max_reserve_bytes: reserve_file.get_max_length(),
             min_reserve_bytes: reserve_file.get_min_length(WriteClass::Run),
             allocated_margin_bytes: (usable_bytes - free_bytes)
@@ -160,12 +186,20 @@ impl DiskSpace {
 
     /// Returns whether the reserve file admits an update. One that the log cannot commit would delay
     /// every later vote. `is_deferrable` means that no delivery depends on it.
+    ///
+    /// Replicas merge at the same time, and a device repeats a refused ack only at its next sync. So
+    /// what a merge has borrowed counts as free, and losses reduce the share of merges first.
     pub fn can_log_update(&self, is_deferrable: bool) -> bool {
-        self.usable_bytes
-            >= match is_deferrable {
-                true => self.count_reserve_bytes(MIN_REMOVAL_SIXTEENTHS) - self.delivery_bytes,
-                false => self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS),
-            }
+        let min_update_bytes = self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS);
+        let min_removal_bytes = (self.count_reserve_bytes(MIN_REMOVAL_SIXTEENTHS))
+            .saturating_sub(self.delivery_bytes + self.lost_bytes)
+            .max(self.count_reserve_bytes(MIN_UPDATE_SIXTEENTHS + 1));
+        let min_bytes = match is_deferrable {
+            true => min_removal_bytes,
+            false => min_update_bytes,
+        };
+        self.usable_bytes.saturating_add(self.borrowed_bytes) >= min_bytes
+            && self.usable_bytes >= self.count_reserve_bytes(MIN_LOG_SIXTEENTHS)
     }
 
     pub fn record_removals(&mut self, removed_count: u64) {

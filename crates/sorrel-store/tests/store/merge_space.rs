@@ -110,11 +110,52 @@ fn manifest_frees_merged_runs_after_the_log_has_taken_its_space() {
     assert_garbage_is_freed(&mut node);
 }
 
-/// Known issue 20.232.
 #[test]
-#[should_panic(expected = "reserve file shrank")]
 fn merged_runs_restore_the_reserve_file_despite_a_concurrent_write() {
     assert_reserve_survives_a_concurrent_write(|| create_node_with_garbage(400));
+}
+
+#[test]
+fn removals_continue_while_a_merge_borrows_the_reserve_file() {
+    let mut node = create_node_with_garbage(600);
+    set_free_bytes(&node, 0);
+    node.store.run_maintenance(node.now).unwrap();
+    run_merge_tasks(&mut node);
+    node.store.run_maintenance(node.now).unwrap();
+    assert!(get_reserve_length(&node) < RESERVE_FILE_BYTES / 2);
+    (node.remove_cells(list_mailbox_indexes()[0], 100..101)).unwrap();
+}
+
+#[test]
+fn all_removals_complete_while_another_program_keeps_filling_the_disk() {
+    const RESERVE_BYTES: u64 = 4 << 20;
+    for (cell_count, fill_period) in itertools::iproduct!([2048, 8192], (23..220).step_by(29)) {
+        let mut node = Node::create(StoreOptions {
+            reserve_file_bytes: RESERVE_BYTES,
+            ..StoreOptions::default()
+        });
+        let list_batches = || (0..cell_count).step_by(64).map(|first| first..first + 64);
+        for (index, batch) in (1..).zip(list_batches()) {
+            node.append_cells(0, batch).unwrap();
+            node.append_cells(index % 16 + 1, 0..1).unwrap();
+        }
+        node.run_seconds(25);
+        node.disk.fill_periodically(fill_period);
+        for batch in list_batches() {
+            node.run_seconds(1);
+            let result = node.remove_cells(0, batch.clone());
+            assert!(
+                result.is_ok(),
+                "{result:?} for batch={batch:?} with cell_count={cell_count} and fill_period={fill_period}"
+            );
+        }
+        node.run_seconds(2);
+        let expected_position = node.store.get_applied_position();
+        assert_eq!(
+            node.store.poll_durable_position().unwrap(),
+            expected_position
+        );
+    }
 }
 
 #[test]

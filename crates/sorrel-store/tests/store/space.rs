@@ -114,8 +114,11 @@ pub fn create_reserve_options() -> StoreOptions {
     }
 }
 
+/// Includes the removed files that the store keeps open.
 pub fn get_reserve_length(node: &Node) -> u64 {
-    node.disk.read_files()["reserve"].len() as u64
+    let mut files = node.disk.read_files();
+    files.remove("reserve");
+    node.disk.get_used_bytes() - files.values().map(Vec::len).sum::<usize>() as u64
 }
 
 pub fn assert_log_commits(node: &mut Node) {
