@@ -13,8 +13,7 @@ and `verify` then needs every node that is not declared lost. The certificate of
 
 | Remainder | Needs |
 |---|---|
-| Devices trust a stolen gateway certificate, and a relay key that has leaked. | A signed revocation list that devices fetch. Its thief can withhold it unless it expires, and devices must work with a clock that is years wrong. |
-| The authority and the signing key cannot be rotated. | A second anchor in the URL. |
+| Until it gets the URL of a [root rotation](root-rotation.md), a device trusts a stolen gateway certificate, and a relay key that has leaked. | A signed revocation list that devices fetch. Its thief can withhold it unless it expires, and devices must work with a clock that is years wrong. |
 | Above 4 million revocations, the oldest revoked wake ticket works until it expires. | Revocations that the notifier reads from disk. |
 | A listed gateway accepts the tokens of its file. `status` names it. | Tokens that the nodes distribute, so that a gateway admits no device before it has asked one. |
 

@@ -215,6 +215,7 @@ impl<S: Storage> Driver<S> {
 
     /// Uses `connector` for later attempts, and skips the current backoff.
     pub fn set_connector(&mut self, connector: GatewayConnector) {
+        (self.device).set_relay_verifying_key(connector.get_url().verifying_key);
         self.connector = connector;
         self.skip_backoff();
     }

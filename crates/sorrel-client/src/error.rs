@@ -85,7 +85,9 @@ pub enum ClientError {
     PushRejected(PushRejection),
 
     /// A replacement relay URL names another relay.
-    #[error("the URL belongs to another relay: its verifying key differs from the pinned one")]
+    #[error(
+        "the URL belongs to another relay, or predates a rotation: the pinned root key has not signed its keys"
+    )]
     RelayKeyMismatch,
 
     /// The client's thread or runtime could not be started.

@@ -182,11 +182,10 @@ impl Worker {
     /// Stores `relay_url`. Every process on the directory, this one too, reads it back after a
     /// commit.
     pub(crate) fn set_relay_url(&mut self, relay_url: &RelayUrl) -> Result<(), ClientError> {
-        if relay_url.verifying_key != self.driver.get_connector().get_url().verifying_key {
-            return Err(ClientError::RelayKeyMismatch);
-        }
         // A failure inside the device's transaction could roll it back without its knowledge.
         self.commit();
+        let relay_url = (read_relay_url(self.get_storage())?.accept_replacement(relay_url))
+            .ok_or(ClientError::RelayKeyMismatch)?;
         Ok(self.get_storage().write_relay_url(&relay_url.to_string())?)
     }
 
@@ -349,11 +348,13 @@ impl Worker {
     }
 
     /// Keeps the current URL on an error: the next commit reads it again. An established
-    /// connection does not need the URL.
+    /// connection does not need the URL, but ends if the keys that it trusted were replaced.
     fn reload_relay_url(&mut self) {
-        if !self.driver.get_connection_state().is_connected()
-            && let Ok(relay_url) = read_relay_url(self.get_storage())
-            && relay_url != *self.driver.get_connector().get_url()
+        let current_url = self.driver.get_connector().get_url();
+        if let Ok(relay_url) = read_relay_url(self.get_storage())
+            && relay_url != *current_url
+            && (relay_url.verifying_key != current_url.verifying_key
+                || !self.driver.get_connection_state().is_connected())
         {
             // Cancels an attempt with the old URL, and forgets its error.
             self.driver.set_online(false);

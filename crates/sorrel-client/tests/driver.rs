@@ -44,6 +44,7 @@ impl Harness {
         let mut url = RelayUrl {
             gateways: Vec::new(),
             trust_anchor: credentials.get_trust_anchor(),
+            root_chain: Default::default(),
             verifying_key: create_signing_key().get_verifying_key(),
             access_token: AccessToken::generate(),
         };

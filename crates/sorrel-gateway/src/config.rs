@@ -35,7 +35,7 @@ pub struct GatewayConfig {
     /// A device needs one of them. List two during a rotation.
     pub access_tokens: Vec<AccessToken>,
     /// Sent to every device.
-    #[serde(with = "key_text")]
+    #[serde(with = "relay_key_text")]
     pub relay_key: SignedRelayKey,
     /// The key in the relay URL, with which devices verify `relay_key`. Release 0.2.0 did not write it.
     #[serde(
@@ -345,6 +345,23 @@ mod key_text {
             .decode(text.as_bytes())
             .map_err(Error::custom)?;
         codec::decode(&bytes).map_err(Error::custom)
+    }
+}
+
+mod relay_key_text {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use sorrel_net::secrets::EncodedKey;
+
+    use super::SignedRelayKey;
+
+    pub fn serialize<S: Serializer>(key: &SignedRelayKey, output: S) -> Result<S::Ok, S::Error> {
+        EncodedKey(key.to_stored_bytes()).serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<SignedRelayKey, D::Error> {
+        SignedRelayKey::from_stored_bytes(&EncodedKey::deserialize(input)?.0)
+            .ok_or_else(|| Error::custom("expected a public key and its signatures"))
     }
 }
 

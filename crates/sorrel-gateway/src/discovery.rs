@@ -199,6 +199,12 @@ impl Discovery {
             version: RELEASE_VERSION.to_owned(),
             key_epoch: config.relay_key.get_key_epoch(),
             token_digests: tokens.map(AccessToken::compute_digest).collect(),
+            trust_anchors: Vec::from_iter(
+                self.connector
+                    .get_trust_anchors()
+                    .iter()
+                    .map(ToString::to_string),
+            ),
         }
     }
 

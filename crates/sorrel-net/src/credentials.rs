@@ -33,15 +33,26 @@ pub enum Role {
 /// Issues the certificates of one cluster. Only an operator has it.
 pub struct CertificateAuthority {
     issuer: Issuer<'static, KeyPair>,
-    certificate_pem: String,
+    certificate: CertificateDer<'static>,
+    predecessor: Option<Predecessor>,
 }
 
 /// One process's private key, its certificate and the CA certificate.
 pub struct Credentials {
     role: Role,
     pub(crate) private_key: PrivateKeyDer<'static>,
-    pub(crate) certificate: CertificateDer<'static>,
-    pub(crate) ca_certificate: CertificateDer<'static>,
+    certificate: CertificateDer<'static>,
+    ca_certificate: CertificateDer<'static>,
+    predecessor: Option<Predecessor>,
+}
+
+/// The CA that a rotation is replacing.
+#[derive(Clone)]
+struct Predecessor {
+    /// The new CA's key with the old CA's signature. Through it, a peer that trusts only the old CA
+    /// accepts the new one's certificates.
+    cross_certificate: CertificateDer<'static>,
+    ca_certificate: CertificateDer<'static>,
 }
 
 /// Why credentials could not be generated or loaded. It contains no key material.
@@ -110,26 +121,53 @@ impl CertificateAuthority {
     pub fn generate() -> Result<Self, CredentialsError> {
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
         let parameters = build_ca_parameters();
-        let certificate_pem = parameters.self_signed(&key)?.pem();
         Ok(Self {
+            certificate: parameters.self_signed(&key)?.into(),
             issuer: Issuer::new(parameters, key),
-            certificate_pem,
+            predecessor: None,
         })
+    }
+
+    /// Generates a CA whose credentials and those of this one accept each other.
+    pub fn generate_successor(&self) -> Result<Self, CredentialsError> {
+        let mut successor = Self::generate()?;
+        let certificate = build_ca_parameters().signed_by(successor.issuer.key(), &self.issuer)?;
+        successor.predecessor = Some(Predecessor {
+            cross_certificate: certificate.into(),
+            ca_certificate: self.certificate.clone(),
+        });
+        Ok(successor)
+    }
+
+    /// Returns whether its credentials also trust the CA that it succeeds.
+    pub fn has_predecessor(&self) -> bool {
+        self.predecessor.is_some()
+    }
+
+    /// Returns the CA with credentials that trust no other.
+    #[must_use]
+    pub fn remove_predecessor(self) -> Self {
+        Self {
+            predecessor: None,
+            ..self
+        }
     }
 
     /// Parses the output of [`Self::to_pem`].
     pub fn from_pem(text: &str) -> Result<Self, CredentialsError> {
         let private_key = PrivateKeyDer::from_pem_slice(text.as_bytes())?;
-        let [certificate] = parse_certificates(text)?;
+        let ([certificate], predecessor) = parse_certificates(text)?;
         Ok(Self {
             issuer: Issuer::new(build_ca_parameters(), KeyPair::try_from(&private_key)?),
-            certificate_pem: encode_pem("CERTIFICATE", &certificate),
+            certificate,
+            predecessor,
         })
     }
 
-    /// Returns the private key and the certificate.
+    /// Returns the private key, the certificate, and those of a predecessor.
     pub fn to_pem(&self) -> String {
-        self.issuer.key().serialize_pem() + &self.certificate_pem
+        let certificates = list_ca_chain(&self.certificate, &self.predecessor);
+        self.issuer.key().serialize_pem() + &encode_certificates(certificates)
     }
 
     /// Generates a key and a certificate for `role`.
@@ -139,8 +177,13 @@ impl CertificateAuthority {
         parameters
             .distinguished_name
             .push(DnType::CommonName, role.to_string());
-        let certificate_pem = parameters.signed_by(&key, &self.issuer)?.pem();
-        Credentials::from_pem(&(key.serialize_pem() + &certificate_pem + &self.certificate_pem))
+        Ok(Credentials {
+            role,
+            certificate: parameters.signed_by(&key, &self.issuer)?.into(),
+            private_key: key.into(),
+            ca_certificate: self.certificate.clone(),
+            predecessor: self.predecessor.clone(),
+        })
     }
 }
 
@@ -159,20 +202,55 @@ impl Credentials {
     /// Parses the output of [`Self::to_pem`].
     pub fn from_pem(text: &str) -> Result<Self, CredentialsError> {
         let text = text.trim_start_matches('\u{feff}');
-        let [certificate, ca_certificate] = parse_certificates(text)?;
+        let ([certificate, ca_certificate], predecessor) = parse_certificates(text)?;
         Ok(Self {
             role: Role::from_certificate(&certificate).ok_or(CredentialsError::MissingRole)?,
             private_key: PrivateKeyDer::from_pem_slice(text.as_bytes())?,
             certificate,
             ca_certificate,
+            predecessor,
         })
     }
 
-    /// Returns the private key, the certificate and the CA certificate, in that order.
+    /// Returns the private key, the certificate, the CA certificate and those of a predecessor, in that order.
     pub fn to_pem(&self) -> String {
         encode_pem("PRIVATE KEY", self.private_key.secret_der())
-            + &encode_pem("CERTIFICATE", &self.certificate)
-            + &encode_pem("CERTIFICATE", &self.ca_certificate)
+            + &encode_certificates(self.list_chain().iter())
+    }
+
+    /// Returns the credentials without trust in the CA that theirs has replaced.
+    #[must_use]
+    pub fn remove_predecessor(self) -> Self {
+        Self {
+            predecessor: None,
+            ..self
+        }
+    }
+
+    /// Returns the CAs that the holder trusts, newest first.
+    pub fn list_trust_anchors(&self) -> Vec<TrustAnchor> {
+        (self
+            .list_ca_certificates()
+            .map(TrustAnchor::from_certificate))
+        .collect()
+    }
+
+    pub(crate) fn list_ca_certificates(&self) -> impl Iterator<Item = &CertificateDer<'static>> {
+        let previous = self
+            .predecessor
+            .iter()
+            .map(|previous| &previous.ca_certificate);
+        [&self.ca_certificate].into_iter().chain(previous)
+    }
+
+    /// Peers have only the digest of a CA certificate, so the chain includes it.
+    pub(crate) fn list_chain(&self) -> Vec<CertificateDer<'static>> {
+        let ca_chain = list_ca_chain(&self.ca_certificate, &self.predecessor);
+        [&self.certificate]
+            .into_iter()
+            .chain(ca_chain)
+            .cloned()
+            .collect()
     }
 
     /// Returns the role that the certificate states.
@@ -243,16 +321,38 @@ fn build_ca_parameters() -> CertificateParams {
 
 fn parse_certificates<const COUNT: usize>(
     text: &str,
-) -> Result<[CertificateDer<'static>; COUNT], CredentialsError> {
-    let certificates: Vec<_> =
+) -> Result<([CertificateDer<'static>; COUNT], Option<Predecessor>), CredentialsError> {
+    let mut certificates: Vec<_> =
         CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
     let certificate_count = certificates.len();
-    certificates
-        .try_into()
-        .map_err(|_| CredentialsError::CertificateCount {
-            certificate_count,
-            expected_count: COUNT,
-        })
+    let error = || CredentialsError::CertificateCount {
+        certificate_count,
+        expected_count: COUNT,
+    };
+    let predecessor = match &certificates.split_off(COUNT.min(certificate_count))[..] {
+        [] => None,
+        [cross_certificate, ca_certificate] => Some(Predecessor {
+            cross_certificate: cross_certificate.clone(),
+            ca_certificate: ca_certificate.clone(),
+        }),
+        _ => return Err(error()),
+    };
+    Ok((certificates.try_into().map_err(|_| error())?, predecessor))
+}
+
+fn list_ca_chain<'a>(
+    ca_certificate: &'a CertificateDer<'static>,
+    predecessor: &'a Option<Predecessor>,
+) -> impl Iterator<Item = &'a CertificateDer<'static>> {
+    let previous = (predecessor.iter())
+        .flat_map(|previous| [&previous.cross_certificate, &previous.ca_certificate]);
+    [ca_certificate].into_iter().chain(previous)
+}
+
+fn encode_certificates<'a>(
+    certificates: impl Iterator<Item = &'a CertificateDer<'static>>,
+) -> String {
+    (certificates.map(|certificate| encode_pem("CERTIFICATE", certificate))).collect()
 }
 
 fn encode_pem(label: &str, der: &[u8]) -> String {

@@ -120,6 +120,7 @@ fn parses_version_1_relay_url_and_refuses_unknown_version() {
     let expected = RelayUrl {
         gateways: gateways.map(|text| text.parse().unwrap()).into(),
         trust_anchor: TrustAnchor([0xfb; 32]),
+        root_chain: Default::default(),
         verifying_key: VerifyingKey([2; 32]),
         access_token: ACCESS_TOKEN.parse().unwrap(),
     };

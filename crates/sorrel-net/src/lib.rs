@@ -26,6 +26,7 @@ pub mod process;
 #[cfg(feature = "server")]
 pub mod proxy_protocol;
 pub mod relay_url;
+pub mod root_chain;
 #[cfg(feature = "server")]
 pub mod secrets;
 #[cfg(feature = "server")]

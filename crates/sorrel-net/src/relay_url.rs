@@ -1,11 +1,11 @@
 //! Everything a device needs to reach a relay, as one word that needs no shell quoting:
 //!
-//! `sorrel1://HOST:PORT,HOST:PORT/TRUST_ANCHOR/VERIFYING_KEY/ACCESS_TOKEN/CHECKSUM`
+//! `sorrel1://HOST:PORT,HOST:PORT/TRUST_ANCHOR/VERIFYING_KEY/ACCESS_TOKEN/ROOT_CHAIN/CHECKSUM`
 //!
-//! The last four parts are unpadded base64url. An IPv6 address is written without brackets.
+//! The last five parts are unpadded base64url. An IPv6 address is written without brackets.
 //!
 //! A device keeps its keys for good, so the checksum covers them and the token. It omits the addresses,
-//! which people edit. Earlier releases printed and stored URLs without it.
+//! which people edit. Earlier releases printed and stored URLs without the last two parts.
 
 use std::fmt;
 use std::str::FromStr;
@@ -16,6 +16,8 @@ use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::signature::VerifyingKey;
 use sorrel_wire::text::clean_pasted_text;
 use subtle::ConstantTimeEq;
+
+use crate::root_chain::RootChain;
 
 const SCHEME: &str = "sorrel1://";
 
@@ -30,6 +32,8 @@ pub struct RelayUrl {
     pub verifying_key: VerifyingKey,
     /// Admits the device.
     pub access_token: AccessToken,
+    /// Verifies the URL that replaces this one.
+    pub root_chain: RootChain,
 }
 
 /// The SHA-256 digest of the CA certificate. Devices pin it.
@@ -55,7 +59,9 @@ pub struct AccessToken([u8; 16]);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum UrlError {
     /// The scheme or the number of parts is wrong.
-    #[error("expected {SCHEME}HOST:PORT/TRUST_ANCHOR/VERIFYING_KEY/ACCESS_TOKEN/CHECKSUM")]
+    #[error(
+        "expected {SCHEME}HOST:PORT/TRUST_ANCHOR/VERIFYING_KEY/ACCESS_TOKEN/ROOT_CHAIN/CHECKSUM"
+    )]
     Structure,
 
     /// A character of a key, the token or the checksum was changed.
@@ -78,11 +84,13 @@ pub enum UrlError {
 
 impl RelayUrl {
     fn compute_checksum(&self) -> String {
-        let parts: [&[u8]; 3] = [
+        let root_chain = self.root_chain.encode();
+        let mut parts: Vec<&[u8]> = vec![
             &self.trust_anchor.0,
             &self.verifying_key.0,
             &self.access_token.0,
         ];
+        parts.extend(root_chain.as_deref().map(str::as_bytes));
         BASE64URL_NOPAD.encode(&derive_bytes::<3>("relay url", &parts))
     }
 }
@@ -118,6 +126,10 @@ impl FromStr for RelayUrl {
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
             .ok_or(UrlError::Structure)?;
         let mut parts: Vec<_> = remainder.split('/').collect();
+        let root_chain = match parts.len() {
+            6 => RootChain::decode(parts.remove(4)).ok_or(UrlError::Checksum)?,
+            _ => RootChain::default(),
+        };
         let checksum = (parts.len() == 5).then(|| parts.remove(4));
         let [gateways, trust_anchor, verifying_key, access_token] = parts[..] else {
             return Err(UrlError::Structure);
@@ -130,6 +142,7 @@ impl FromStr for RelayUrl {
             trust_anchor: TrustAnchor(decode_part("TRUST_ANCHOR", trust_anchor)?),
             verifying_key: VerifyingKey(decode_part("VERIFYING_KEY", verifying_key)?),
             access_token: access_token.parse()?,
+            root_chain,
         };
         match checksum.is_none_or(|checksum| checksum == url.compute_checksum()) {
             true => Ok(url),
@@ -143,11 +156,12 @@ impl fmt::Display for RelayUrl {
         let gateways: Vec<_> = self.gateways.iter().map(ToString::to_string).collect();
         write!(
             formatter,
-            "{SCHEME}{}/{}/{}/{}/{}",
+            "{SCHEME}{}/{}/{}/{}/{}{}",
             gateways.join(","),
-            BASE64URL_NOPAD.encode_display(&self.trust_anchor.0),
+            self.trust_anchor,
             BASE64URL_NOPAD.encode_display(&self.verifying_key.0),
             self.access_token,
+            (self.root_chain.encode()).map_or(String::new(), |text| text + "/"),
             self.compute_checksum(),
         )
     }
@@ -182,6 +196,12 @@ impl From<std::net::SocketAddr> for HostPort {
 impl fmt::Display for HostPort {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+impl fmt::Display for TrustAnchor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        BASE64URL_NOPAD.encode_write(&self.0, formatter)
     }
 }
 

@@ -29,6 +29,7 @@ impl Server {
         let url = RelayUrl {
             gateways: vec![listener.local_addr().unwrap().into()],
             trust_anchor: credentials.get_trust_anchor(),
+            root_chain: Default::default(),
             verifying_key: VerifyingKey([3; 32]),
             access_token: AccessToken::generate(),
         };

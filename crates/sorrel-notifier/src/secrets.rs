@@ -4,11 +4,9 @@ use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPai
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use sorrel_net::secrets::Secret;
-use sorrel_wire::codec;
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::notifier::SignedNotifierKey;
-use sorrel_wire::relay_key::RelayPrivateKey;
-use sorrel_wire::signature::SigningKey;
+use sorrel_wire::relay_key::{RelayPrivateKey, RelaySigner};
 
 use crate::tickets::TicketKey;
 
@@ -40,27 +38,29 @@ pub(crate) struct VapidKey {
 }
 
 impl NotifierSecrets {
-    /// Generates the keys of a notifier for the relay that `signing_key` belongs to.
-    pub fn generate(signing_key: &SigningKey) -> Self {
+    /// Generates the keys of a notifier for the relay that `signer` belongs to.
+    pub fn generate(signer: &RelaySigner) -> Self {
         let seed = Secret::generate();
-        let public_key = derive_private_key(&seed).get_public_key();
-        let signed_key = SignedNotifierKey::new(public_key, signing_key);
         let vapid_key = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_FIXED_SIGNING)
             .and_then(|key| key.to_pkcs8v1())
             .expect("the system has a random source");
         Self {
+            signed_key: encode_signed_key(&seed, signer),
             seed,
-            signed_key: BASE64URL_NOPAD.encode(&codec::encode(&signed_key)),
             vapid_key: BASE64URL_NOPAD.encode(vapid_key.as_ref()),
         }
+    }
+
+    /// Replaces the signatures of the key. Tickets stay valid.
+    pub fn sign_key(&mut self, signer: &RelaySigner) {
+        self.signed_key = encode_signed_key(&self.seed, signer);
     }
 
     /// The error names the key that is wrong.
     pub(crate) fn decode_keys(&self) -> Result<Keys, &'static str> {
         let decode_text = |text: &str| BASE64URL_NOPAD.decode(text.as_bytes()).unwrap_or_default();
         let private_key = derive_private_key(&self.seed);
-        let signed_key = codec::decode::<SignedNotifierKey>(&decode_text(&self.signed_key)).ok();
-        let signed_key = signed_key
+        let signed_key = SignedNotifierKey::from_stored_bytes(&decode_text(&self.signed_key))
             .filter(|key| key.get_unverified_key() == private_key.get_public_key())
             .ok_or("signed_key does not belong to seed")?;
         let pkcs8 = decode_text(&self.vapid_key);
@@ -74,6 +74,11 @@ impl NotifierSecrets {
             vapid_key: VapidKey { pkcs8, public_key },
         })
     }
+}
+
+fn encode_signed_key(seed: &Secret, signer: &RelaySigner) -> String {
+    let key = SignedNotifierKey::from_signer(derive_private_key(seed).get_public_key(), signer);
+    BASE64URL_NOPAD.encode(&key.to_stored_bytes())
 }
 
 fn derive_private_key(seed: &Secret) -> RelayPrivateKey {

@@ -183,6 +183,11 @@ impl<S: Storage> Device<S> {
         self.context.counters
     }
 
+    /// Replaces [`RuntimeConfig::relay_verifying_key`]. Call it between connections.
+    pub fn set_relay_verifying_key(&mut self, key: sorrel_wire::signature::VerifyingKey) {
+        self.context.session.channels.set_pinned_key(key);
+    }
+
     /// Reports that a connection to a gateway is open.
     pub fn handle_connected(&mut self) {
         self.forget_drain();
@@ -394,7 +399,7 @@ impl<S: Storage> Device<S> {
         Ok(Self {
             refresh: Refresh::None,
             is_migrated: false,
-            relay_tag: derive_relay_tag(&runtime.relay_verifying_key),
+            relay_tag: derive_relay_tag(&runtime.relay_identity_key),
             requests: AppRequests::default(),
             syncs: Syncs::default(),
             reconnect_backoff: Backoff::default(),

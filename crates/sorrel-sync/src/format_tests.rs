@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sorrel_fixtures::Fixtures;
 use sorrel_wire::notifier::WakeTicket;
-use sorrel_wire::relay_key::SignedRelayKey;
+use sorrel_wire::relay_key::StoredRelayKey;
 use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, WriteKey, codec};
@@ -178,7 +178,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::ReplayEpoch | Singleton::HeadsEpoch | Singleton::SentTokenEpoch => {
             Fixtures::assert_samples::<Option<u64>>
         }
-        Singleton::RelayKey => Fixtures::assert_samples::<Option<SignedRelayKey>>,
+        Singleton::RelayKey => Fixtures::assert_samples::<Option<StoredRelayKey>>,
         Singleton::Predecessors => Fixtures::assert_samples::<BTreeMap<RecordId, RecordId>>,
         Singleton::Deferrals => Fixtures::assert_samples::<ByDevice<history::Deferral>>,
         Singleton::Keys => Fixtures::assert_samples::<history::StoredKeys>,

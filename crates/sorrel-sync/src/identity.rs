@@ -271,8 +271,8 @@ pub(crate) fn parse_hexadecimal<const LENGTH: usize>(text: &str) -> Option<[u8; 
     bytes.try_into().ok()
 }
 
-pub(crate) fn derive_relay_tag(relay_verifying_key: &VerifyingKey) -> RelayTag {
-    derive_bytes("relay tag", &[&relay_verifying_key.0])
+pub(crate) fn derive_relay_tag(relay_identity_key: &VerifyingKey) -> RelayTag {
+    derive_bytes("relay tag", &[&relay_identity_key.0])
 }
 
 fn compute_checksum(content: &[u8]) -> [u8; LINK_CODE_CHECKSUM_BYTES] {

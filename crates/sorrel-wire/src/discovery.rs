@@ -46,6 +46,8 @@ pub struct GatewayReport {
     pub key_epoch: u32,
     /// The digests of the access tokens that it accepts, oldest first.
     pub token_digests: Vec<String>,
+    /// The CAs that it trusts and presents, newest first, as relay URLs name them.
+    pub trust_anchors: Vec<String>,
 }
 
 /// Asks for the nodes that a gateway links to.

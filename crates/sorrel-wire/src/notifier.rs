@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::aead::Nonce;
 use crate::channel::{Channel, ChannelError, ChannelHeader, Context, Sealed};
 use crate::keys::derive_bytes;
+use crate::relay_key::{KeySignature, RelaySigner, decode_stored_key, encode_stored_key};
 use crate::relay_key::{RelayPrivateKey, RelayPublicKey};
-use crate::signature::{Signature, SigningKey, VerifyingKey};
+use crate::signature::{SigningKey, VerifyingKey};
 use crate::{codec, define_opaque_bytes};
 
 /// Longest URL or token of a [`PushEndpoint`]. UnifiedPush limits a URL to 1,000 bytes.
@@ -86,7 +87,7 @@ pub struct WakeTicket {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedNotifierKey {
     key: RelayPublicKey,
-    signature: Signature,
+    signature: KeySignature,
 }
 
 /// What a gateway sees of a request. On its link to the notifier, a frame is a tag and one of these.
@@ -188,8 +189,24 @@ impl PushEndpoint {
 impl SignedNotifierKey {
     /// Signs `key` with the relay's long-term key.
     pub fn new(key: RelayPublicKey, signing_key: &SigningKey) -> Self {
-        let signature = signing_key.sign(&compute_key_digest(&key));
+        let signature = KeySignature::new(signing_key, &compute_key_digest(&key));
         Self { key, signature }
+    }
+
+    /// Signs `key` for the devices of both URLs.
+    pub fn from_signer(key: RelayPublicKey, signer: &RelaySigner) -> Self {
+        let signature = signer.sign_digest(&compute_key_digest(&key));
+        Self { key, signature }
+    }
+
+    /// Returns the form in the notifier's secrets.
+    pub fn to_stored_bytes(&self) -> Vec<u8> {
+        encode_stored_key(self.key, self.signature)
+    }
+
+    /// Parses the output of [`Self::to_stored_bytes`].
+    pub fn from_stored_bytes(bytes: &[u8]) -> Option<Self> {
+        decode_stored_key(bytes).map(|(key, signature)| Self { key, signature })
     }
 
     /// Returns the key without checking the signature.
@@ -199,8 +216,10 @@ impl SignedNotifierKey {
 
     /// Returns the key if `pinned_key` signed it.
     pub fn verify(&self, pinned_key: &VerifyingKey) -> Option<RelayPublicKey> {
-        let is_signed = pinned_key.verify(&compute_key_digest(&self.key), &self.signature);
-        is_signed.then_some(self.key)
+        let digest = compute_key_digest(&self.key);
+        self.signature
+            .find_valid(pinned_key, &digest)
+            .map(|_| self.key)
     }
 }
 

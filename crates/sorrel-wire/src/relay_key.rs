@@ -28,8 +28,28 @@ pub struct RelayPublicKey {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRelayKey {
     key: RelayPublicKey,
+    signature: KeySignature,
+}
+
+/// A [`SignedRelayKey`] as a device stores it: with only the signature that it has verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredRelayKey {
+    /// The key.
+    pub key: RelayPublicKey,
     signature: Signature,
 }
+
+/// The relay tier's long-term key, and during its rotation the one that some devices still pin.
+pub struct RelaySigner {
+    /// The key of the newest relay URL.
+    pub key: SigningKey,
+    /// The key of the URL before.
+    pub previous_key: Option<SigningKey>,
+}
+
+/// The signatures of a [`RelaySigner`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeySignature(Signature, Option<Signature>);
 
 /// The private half. Every relay node has it; no gateway does.
 pub struct RelayPrivateKey {
@@ -37,12 +57,46 @@ pub struct RelayPrivateKey {
     public_key: RelayPublicKey,
 }
 
+impl RelaySigner {
+    pub(crate) fn sign_digest(&self, digest: &[u8; 32]) -> KeySignature {
+        let previous_signature = self.previous_key.as_ref().map(|key| key.sign(digest));
+        KeySignature(self.key.sign(digest), previous_signature)
+    }
+
+    /// Signs `key` for the devices of both URLs.
+    pub fn sign_relay_key(&self, key: RelayPublicKey) -> SignedRelayKey {
+        let signature = self.sign_digest(&key.compute_digest());
+        SignedRelayKey { key, signature }
+    }
+}
+
+impl KeySignature {
+    pub(crate) fn new(signing_key: &SigningKey, digest: &[u8; 32]) -> Self {
+        Self(signing_key.sign(digest), None)
+    }
+
+    pub(crate) fn find_valid(
+        &self,
+        pinned_key: &VerifyingKey,
+        digest: &[u8; 32],
+    ) -> Option<Signature> {
+        ([self.0].into_iter().chain(self.1)).find(|signature| pinned_key.verify(digest, signature))
+    }
+}
+
+impl From<StoredRelayKey> for SignedRelayKey {
+    fn from(StoredRelayKey { key, signature }: StoredRelayKey) -> Self {
+        let signature = KeySignature(signature, None);
+        Self { key, signature }
+    }
+}
+
 impl RelayPublicKey {
     /// Signs this key with the relay tier's long-term key.
     pub fn sign(self, signing_key: &SigningKey) -> SignedRelayKey {
         SignedRelayKey {
             key: self,
-            signature: signing_key.sign(&self.compute_digest()),
+            signature: KeySignature::new(signing_key, &self.compute_digest()),
         }
     }
 
@@ -52,6 +106,16 @@ impl RelayPublicKey {
 }
 
 impl SignedRelayKey {
+    /// Returns the form in a gateway's configuration.
+    pub fn to_stored_bytes(&self) -> Vec<u8> {
+        encode_stored_key(self.key, self.signature)
+    }
+
+    /// Parses the output of [`Self::to_stored_bytes`].
+    pub fn from_stored_bytes(bytes: &[u8]) -> Option<Self> {
+        decode_stored_key(bytes).map(|(key, signature)| Self { key, signature })
+    }
+
     /// Returns the generation that the key claims, without checking the signature.
     pub fn get_key_epoch(&self) -> u32 {
         self.key.key_epoch
@@ -64,9 +128,36 @@ impl SignedRelayKey {
 
     /// Returns the key if `pinned_key` signed it.
     pub fn verify(&self, pinned_key: &VerifyingKey) -> Option<RelayPublicKey> {
-        pinned_key
-            .verify(&self.key.compute_digest(), &self.signature)
-            .then_some(self.key)
+        self.verify_for_storage(pinned_key).map(|stored| stored.key)
+    }
+
+    /// The same, with the signature of `pinned_key`.
+    pub fn verify_for_storage(&self, pinned_key: &VerifyingKey) -> Option<StoredRelayKey> {
+        let signature = self
+            .signature
+            .find_valid(pinned_key, &self.key.compute_digest())?;
+        Some(StoredRelayKey {
+            key: self.key,
+            signature,
+        })
+    }
+}
+
+/// Returns a signed key as a configuration file stores it: the key and its one or two signatures.
+pub(crate) fn encode_stored_key(key: RelayPublicKey, signature: KeySignature) -> Vec<u8> {
+    match signature {
+        KeySignature(signature, None) => codec::encode(&(key, signature)),
+        KeySignature(signature, Some(previous)) => codec::encode(&(key, signature, previous)),
+    }
+}
+
+pub(crate) fn decode_stored_key(bytes: &[u8]) -> Option<(RelayPublicKey, KeySignature)> {
+    match codec::decode(bytes) {
+        Ok((key, signature)) => Some((key, KeySignature(signature, None))),
+        Err(_) => {
+            let (key, signature, previous) = codec::decode(bytes).ok()?;
+            Some((key, KeySignature(signature, Some(previous))))
+        }
     }
 }
 

@@ -112,7 +112,7 @@ fn derives_stored_keys_and_identifiers() {
             ("write key", &write_key.0),
             ("mailbox ID", &mailbox_id.0),
             ("cell ID", &cell_id.0),
-            ("signed relay key", &codec::encode(&signed_key)),
+            ("signed relay key", &signed_key.to_stored_bytes()),
             ("node list query", &codec::encode(&query)),
         ],
     );

@@ -164,6 +164,7 @@ impl Client {
             let storage = open_storage(&options.storage)?;
             let relay_url = read_relay_url(&storage)?;
             let mut runtime_config = RuntimeConfig::new(relay_url.verifying_key, rand::random());
+            runtime_config.relay_identity_key = relay_url.get_identity_key();
             runtime_config.max_assembled_blob_bytes = options.max_assembled_blob_bytes;
             if let Some(channel_lifetime) = options.channel_lifetime {
                 runtime_config.channel_lifetime = channel_lifetime;

@@ -119,6 +119,7 @@ impl Harness {
         let url = RelayUrl {
             gateways: vec![gateway.get_listen_address().into()],
             trust_anchor: credentials.get_trust_anchor(),
+            root_chain: Default::default(),
             verifying_key: SigningKey::from_seed(&[0; 32]).get_verifying_key(),
             access_token: config.access_tokens[0].clone(),
         };

@@ -30,6 +30,7 @@ impl Relay {
             url: RelayUrl {
                 gateways: Vec::new(),
                 trust_anchor: credentials.get_trust_anchor(),
+                root_chain: Default::default(),
                 verifying_key: VerifyingKey([3; 32]),
                 access_token: AccessToken::generate(),
             },

@@ -379,6 +379,7 @@ mod tests {
         let connector = GatewayConnector::new(RelayUrl {
             gateways: vec![listener.local_addr().unwrap().into()],
             trust_anchor: credentials.get_trust_anchor(),
+            root_chain: Default::default(),
             verifying_key: sorrel_wire::signature::VerifyingKey([3; 32]),
             access_token: tokens[0].clone(),
         });

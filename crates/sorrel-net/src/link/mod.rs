@@ -83,6 +83,7 @@ pub struct LinkConnector {
     data: TlsConnector,
     control: TlsConnector,
     is_excluded: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
+    trust_anchors: Arc<[crate::TrustAnchor]>,
 }
 
 /// Accepts links on a relay node. Cloning shares the TLS configuration.
@@ -114,7 +115,13 @@ impl LinkConnector {
             data: Arc::new(config).into(),
             control: Arc::new(control_config).into(),
             is_excluded: Arc::new(|_| false),
+            trust_anchors: credentials.list_trust_anchors().into(),
         })
+    }
+
+    /// Returns the [`Credentials::list_trust_anchors`] of its credentials.
+    pub fn get_trust_anchors(&self) -> &[crate::TrustAnchor] {
+        &self.trust_anchors
     }
 
     /// Returns a connector that opens no link to a node while `is_excluded` returns true for its ID.

@@ -43,18 +43,19 @@ impl TrustAnchor {
 /// [`GATEWAY_NAME`] in the certificate whatever that name is.
 pub(crate) fn build_device_config(trust_anchor: TrustAnchor) -> ClientConfig {
     let required_name = ServerName::try_from(GATEWAY_NAME).expect("it is a valid DNS name");
-    let mut config = start_client_config(trust_anchor, Some(required_name)).with_no_client_auth();
+    let mut config =
+        start_client_config(vec![trust_anchor], Some(required_name)).with_no_client_auth();
     config.resumption = Resumption::disabled();
     config
 }
 
 fn start_client_config(
-    trust_anchor: TrustAnchor,
+    trust_anchors: Vec<TrustAnchor>,
     required_name: Option<ServerName<'static>>,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = build_provider();
     let verifier = PinnedVerifier {
-        trust_anchor,
+        trust_anchors,
         required_name,
         algorithms: provider.signature_verification_algorithms,
     };
@@ -69,9 +70,13 @@ fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-fn build_root_store(ca_certificate: &CertificateDer<'_>) -> Result<RootCertStore, Error> {
+fn build_root_store<'a, 'der: 'a>(
+    ca_certificates: impl IntoIterator<Item = &'a CertificateDer<'der>>,
+) -> Result<RootCertStore, Error> {
     let mut roots = RootCertStore::empty();
-    roots.add(ca_certificate.clone())?;
+    for certificate in ca_certificates {
+        roots.add(certificate.clone())?;
+    }
     Ok(roots)
 }
 
@@ -89,7 +94,7 @@ impl TimeProvider for FixedTime {
 /// Standard path validation, with the presented CA certificate as root if its digest is pinned.
 #[derive(Debug)]
 struct PinnedVerifier {
-    trust_anchor: TrustAnchor,
+    trust_anchors: Vec<TrustAnchor>,
     /// By default the connection's server name.
     required_name: Option<ServerName<'static>>,
     algorithms: WebPkiSupportedAlgorithms,
@@ -106,11 +111,19 @@ impl ServerCertVerifier for PinnedVerifier {
     ) -> Result<ServerCertVerified, Error> {
         let ca_certificate = intermediates
             .iter()
-            .find(|certificate| TrustAnchor::from_certificate(certificate) == self.trust_anchor)
+            .find(|certificate| {
+                (self.trust_anchors).contains(&TrustAnchor::from_certificate(certificate))
+            })
             .ok_or(CertificateError::UnknownIssuer)?;
-        let roots = build_root_store(ca_certificate)?;
+        let roots = build_root_store([ca_certificate])?;
         let parsed = ParsedCertificate::try_from(end_entity)?;
-        verify_server_cert_signed_by_trust_anchor(&parsed, &roots, &[], now, self.algorithms.all)?;
+        verify_server_cert_signed_by_trust_anchor(
+            &parsed,
+            &roots,
+            intermediates,
+            now,
+            self.algorithms.all,
+        )?;
         verify_server_name(&parsed, self.required_name.as_ref().unwrap_or(server_name))?;
         Ok(ServerCertVerified::assertion())
     }

@@ -17,7 +17,7 @@ pub(crate) fn build_public_server_config(credentials: &Credentials) -> Result<Se
 
 /// Returns the configuration of a server that requires a certificate from the cluster's CA.
 pub(crate) fn build_mutual_server_config(credentials: &Credentials) -> Result<ServerConfig, Error> {
-    let roots = build_root_store(&credentials.ca_certificate)?;
+    let roots = build_root_store(credentials.list_ca_certificates())?;
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), build_provider())
         .build()
         .expect("the root store is not empty and there are no revocation lists");
@@ -26,9 +26,9 @@ pub(crate) fn build_mutual_server_config(credentials: &Credentials) -> Result<Se
 
 /// Returns the configuration of a client that presents `credentials` and trusts their CA.
 pub(crate) fn build_mutual_client_config(credentials: &Credentials) -> Result<ClientConfig, Error> {
-    let builder = start_client_config(credentials.get_trust_anchor(), None);
+    let builder = start_client_config(credentials.list_trust_anchors(), None);
     let mut config = builder.with_client_auth_cert(
-        vec![credentials.certificate.clone()],
+        credentials.list_chain(),
         credentials.private_key.clone_key(),
     )?;
     config.resumption = Resumption::disabled();
@@ -40,15 +40,13 @@ fn build_server_config(
     credentials: &Credentials,
     verifier: Arc<dyn ClientCertVerifier>,
 ) -> Result<ServerConfig, Error> {
-    // Clients have only the digest of the CA certificate, so the chain includes it.
-    let chain = vec![
-        credentials.certificate.clone(),
-        credentials.ca_certificate.clone(),
-    ];
     let mut config = ServerConfig::builder_with_details(build_provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_single_cert(chain, credentials.private_key.clone_key())?;
+        .with_single_cert(
+            credentials.list_chain(),
+            credentials.private_key.clone_key(),
+        )?;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(config)

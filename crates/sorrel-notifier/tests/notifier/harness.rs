@@ -89,7 +89,10 @@ pub fn write_files(directory: &Path, authority: &CertificateAuthority) {
         credentials.to_pem(),
     )
     .unwrap();
-    let secrets = NotifierSecrets::generate(&create_signing_key());
+    let secrets = NotifierSecrets::generate(&sorrel_wire::relay_key::RelaySigner {
+        key: create_signing_key(),
+        previous_key: None,
+    });
     save_toml(&directory.join(&config.secrets_file), &secrets).unwrap();
     save_toml(&directory.join("config.toml"), &config).unwrap();
 }

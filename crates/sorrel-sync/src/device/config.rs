@@ -24,6 +24,8 @@ pub struct DeviceConfig {
 pub struct RuntimeConfig {
     /// The relay tier's long-term key, from the relay URL.
     pub relay_verifying_key: VerifyingKey,
+    /// Identifies the relay in link codes, also after `relay_verifying_key` has changed.
+    pub relay_identity_key: VerifyingKey,
     /// How long one sealed channel is used. For that long a relay node can tell that requests for a
     /// mailbox come from one writer. Zero costs a public-key operation per request.
     pub channel_lifetime: Duration,
@@ -62,6 +64,7 @@ impl RuntimeConfig {
     pub fn new(relay_verifying_key: VerifyingKey, rng_seed: [u8; 32]) -> Self {
         Self {
             relay_verifying_key,
+            relay_identity_key: relay_verifying_key,
             channel_lifetime: Duration::from_secs(60 * 60),
             rng_seed,
             max_assembled_blob_bytes: MAX_BLOB_BYTES,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::codec;
-use sorrel_wire::relay_key::SignedRelayKey;
+use sorrel_wire::relay_key::StoredRelayKey;
 
 use super::roster::Entry;
 use crate::history::InboxBounds;
@@ -45,7 +45,7 @@ pub(super) struct Profile {
 #[derive(Deserialize)]
 pub(super) struct Core {
     pub clock: Clock,
-    pub relay_key: Option<SignedRelayKey>,
+    pub relay_key: Option<StoredRelayKey>,
     pub sent_seq: u64,
     pub delivered_seq: u64,
     pub inbox: InboxBounds,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::CryptoRng;
 use sorrel_wire::MailboxId;
 use sorrel_wire::channel::Channel;
-use sorrel_wire::relay_key::{RelayPublicKey, SignedRelayKey};
+use sorrel_wire::relay_key::{SignedRelayKey, StoredRelayKey};
 use sorrel_wire::signature::VerifyingKey;
 
 use crate::error::CloseReason;
@@ -16,7 +16,7 @@ use crate::time::Instant;
 pub(crate) struct Channels {
     pinned_key: VerifyingKey,
     lifetime: Duration,
-    relay_key: Option<(SignedRelayKey, RelayPublicKey)>,
+    relay_key: Option<StoredRelayKey>,
     /// Each channel with its expiry.
     by_mailbox: BTreeMap<MailboxId, (Arc<Channel>, Instant)>,
 }
@@ -35,22 +35,25 @@ impl Channels {
         &self.pinned_key
     }
 
-    pub fn get_relay_key(&self) -> Option<SignedRelayKey> {
-        self.relay_key.map(|(signed_key, _)| signed_key)
+    /// Also discards the relay key, whose epoch a holder of the previous key could have chosen.
+    pub fn set_pinned_key(&mut self, pinned_key: VerifyingKey) {
+        if pinned_key != self.pinned_key {
+            *self = Self::new(pinned_key, self.lifetime);
+        }
+    }
+
+    pub fn get_relay_key(&self) -> Option<StoredRelayKey> {
+        self.relay_key
     }
 
     /// Uses `signed_key` unless a newer key is known. Nodes accept a key before any gateway sends
     /// it, so the newer one also works through a gateway that lags during a rotation.
     pub fn adopt_relay_key(&mut self, signed_key: SignedRelayKey) -> Result<(), CloseReason> {
-        if self.get_relay_key() != Some(signed_key) {
-            let key = signed_key
-                .verify(&self.pinned_key)
+        if self.relay_key.map(SignedRelayKey::from) != Some(signed_key) {
+            let verified = (signed_key.verify_for_storage(&self.pinned_key))
                 .ok_or(CloseReason::InvalidRelayKey)?;
-            if self
-                .relay_key
-                .is_none_or(|(_, known_key)| known_key.key_epoch < key.key_epoch)
-            {
-                self.relay_key = Some((signed_key, key));
+            if (self.relay_key).is_none_or(|known| known.key.key_epoch < verified.key.key_epoch) {
+                self.relay_key = Some(verified);
                 self.by_mailbox.clear();
             }
         }
@@ -69,7 +72,7 @@ impl Channels {
         {
             return Some(channel.clone());
         }
-        let channel = Arc::new(Channel::initiate(&self.relay_key?.1, rng).ok()?);
+        let channel = Arc::new(Channel::initiate(&self.relay_key?.key, rng).ok()?);
         (self.by_mailbox).insert(mailbox_id, (channel.clone(), now + self.lifetime));
         Some(channel)
     }

@@ -13,6 +13,7 @@ use sorrel_notifier::AllowedOrigin;
 use sorrel_wire::frame::NodeId;
 
 use super::endpoint::{Location, parse_address, parse_location_without_zone};
+use super::root_rotation::RootStep;
 use super::rotation::{KeyStep, TokenStep};
 use crate::json::FormatArguments;
 
@@ -89,6 +90,11 @@ pub enum ClusterCommand {
 
     /// Replace the key that seals requests to the nodes; devices switch by themselves
     RotateKey(RotateKeyArguments),
+
+    /// Replace the root key, the certificate authority, the signing key and the access token, in steps
+    ///
+    /// Devices keep their groups and blobs. Each needs the new URL, which it accepts at any later time.
+    RotateRoot(RotateRootArguments),
 }
 
 #[derive(Debug, Args)]
@@ -370,6 +376,20 @@ pub struct RotateKeyArguments {
 
     /// The steps, in order
     pub(super) step: KeyStep,
+}
+
+/// The arguments of `sorrel cluster rotate-root`.
+#[derive(Debug, Args)]
+pub struct RotateRootArguments {
+    #[command(flatten)]
+    pub(super) directory: DirectoryArgument,
+
+    /// The steps, in order
+    pub(super) step: RootStep,
+
+    /// The root key, which `start` reads and replaces [default: DIR/operator/root-key.toml]
+    #[arg(long = "root-key", value_name = "FILE")]
+    pub(super) root_key_file: Option<PathBuf>,
 }
 
 impl RemoveArguments {

@@ -20,7 +20,8 @@ use super::progress::wait_for_status;
 use super::provisioning::{Shape, build_size_settings};
 use super::record::build_next_setting;
 use super::{
-    ClusterOptions, ClusterStatus, LocalCluster, ProcessId, gateways, membership, rotation,
+    ClusterOptions, ClusterStatus, LocalCluster, ProcessId, gateways, membership, root_rotation,
+    rotation,
 };
 use crate::output::{print_line, print_note};
 
@@ -55,6 +56,7 @@ impl ClusterCommand {
                 Self::Recover(arguments) => recover_cluster(arguments).await,
                 Self::RotateToken(arguments) => rotate_token(arguments).await,
                 Self::RotateKey(arguments) => rotate_key(arguments).await,
+                Self::RotateRoot(arguments) => rotate_root(arguments).await,
             }
         })
     }
@@ -337,6 +339,13 @@ async fn rotate_key(arguments: RotateKeyArguments) -> Result<()> {
     let (layout, _lock) = load_current_layout(&arguments.directory).await?;
     print_note(rotation::rotate_key(&layout, arguments.step).await?);
     Ok(())
+}
+
+async fn rotate_root(arguments: RotateRootArguments) -> Result<()> {
+    let (mut layout, _lock) = load_current_layout(&arguments.directory).await?;
+    let path = (arguments.root_key_file).unwrap_or_else(|| layout.get_root_key_file());
+    print_note(root_rotation::rotate_root(&mut layout, arguments.step, &path).await?);
+    print_line(layout.get_url())
 }
 
 /// Returns the directory with its lock, unless the cluster shows that it is out of date.

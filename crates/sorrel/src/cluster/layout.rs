@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! cluster.toml   the URL and the processes; written last, so it marks a complete cluster
-//! operator/      ca.pem, tls.pem, signing-key.toml, and in a large cluster founders.toml
+//! operator/      ca.pem, tls.pem, signing-key.toml, root-key.toml unless it is offline, and in a
+//!                large cluster founders.toml
 //! node-N/        config.toml, credentials/, a hard link to that list, and once it has run here,
 //!                data/ and process.log
 //! gateway-N/     config.toml, tls.pem, and once it has run here, process.log
@@ -228,9 +229,18 @@ impl Layout {
         Ok(())
     }
 
+    pub fn load_operator_credentials(&self) -> Result<Credentials> {
+        Ok(Credentials::load(
+            &self.get_operator_directory().join(TLS_FILE_NAME),
+        )?)
+    }
+
     pub fn build_operator(&self) -> Result<Operator> {
-        let credentials = Credentials::load(&self.get_operator_directory().join(TLS_FILE_NAME))?;
-        let connector = LinkConnector::new(&credentials)?;
+        self.build_operator_with(&self.load_operator_credentials()?)
+    }
+
+    pub fn build_operator_with(&self, credentials: &Credentials) -> Result<Operator> {
+        let connector = LinkConnector::new(credentials)?;
         let mut seeds = self.summary.nodes.clone();
         seeds.extend(self.list_unlisted_members()?);
         Ok(Operator::new(connector, seeds))

@@ -30,7 +30,7 @@ impl Layout {
         let mut config = NotifierConfig::new(endpoint.bind.listen, endpoint.bind.metrics);
         config.web_push.allowed_origins = origins.to_vec();
         let credentials = self.load_authority()?.issue_credentials(Role::Notifier)?;
-        let secrets = NotifierSecrets::generate(&self.load_signing_key()?);
+        let secrets = NotifierSecrets::generate(&self.load_signer()?);
         create_private_directory(&directory)?;
         write_file_atomically(
             &directory.join(&config.credentials_file),

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sorrel_gateway::{Aperture, GatewayConfig, NodeAddress};
 use sorrel_net::config::{create_private_directory, load_toml, save_toml, write_file_atomically};
 use sorrel_net::relay_url::HostPort;
@@ -16,15 +16,12 @@ use sorrel_relay::{ClusterConfig, FounderList, MemberConfig, NodeConfig};
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::relay_key::SignedRelayKey;
-use sorrel_wire::signature::SigningKey;
 
 use super::ProcessId;
 use super::endpoint::{Endpoint, check_ports};
 use super::layout::{Addresses, Layout, SUMMARY_FILE_NAME, TLS_FILE_NAME};
+use super::operator_keys::KeyFile;
 use super::summary::{Summary, build_gateway_entries};
-
-const AUTHORITY_FILE_NAME: &str = "ca.pem";
-const SIGNING_KEY_FILE_NAME: &str = "signing-key.toml";
 
 const FOUNDERS_FILE_NAME: &str = "founders.toml";
 
@@ -52,12 +49,6 @@ pub(super) struct Shape {
     pub has_proxy_protocol: bool,
 }
 
-/// Signs the relay key and the notifier's. No server process has it.
-#[derive(Serialize, Deserialize)]
-struct SigningKeyFile {
-    seed: Secret,
-}
-
 impl Layout {
     /// Writes a new cluster. `settings` are further keys of every node's configuration.
     pub fn create(
@@ -71,13 +62,15 @@ impl Layout {
         let mut cluster = build_cluster_config(nodes, shape)?;
         let authority = CertificateAuthority::generate()?;
         let operator_credentials = authority.issue_credentials(Role::Operator)?;
-        let seed = Secret::generate();
-        let url = RelayUrl {
+        let (signing_file, root_file) = (KeyFile::generate(None), KeyFile::generate(None));
+        let mut url = RelayUrl {
             gateways: shape.public_addresses.clone(),
             trust_anchor: operator_credentials.get_trust_anchor(),
-            verifying_key: SigningKey::from_seed(&seed.0).get_verifying_key(),
+            verifying_key: signing_file.derive_key().get_verifying_key(),
             access_token: AccessToken::generate(),
+            root_chain: Default::default(),
         };
+        url.sign_keys(None, &root_file.derive_key());
         let mut layout = Self::new(directory, Summary::new(url, cluster.replication_factor));
         // New credentials would make existing data unreadable.
         for member in &cluster.nodes {
@@ -109,18 +102,13 @@ impl Layout {
         create_private_directory(directory)?;
         write_file_atomically(&incomplete_file, "")?;
         create_private_directory(&operator_directory)?;
-        write_file_atomically(
-            &operator_directory.join(AUTHORITY_FILE_NAME),
-            authority.to_pem(),
-        )?;
+        layout.save_authority(&authority)?;
         write_file_atomically(
             &operator_directory.join(TLS_FILE_NAME),
             operator_credentials.to_pem(),
         )?;
-        save_toml(
-            &operator_directory.join(SIGNING_KEY_FILE_NAME),
-            &SigningKeyFile { seed },
-        )?;
+        signing_file.save(&layout.get_signing_key_file())?;
+        root_file.save(&layout.get_root_key_file())?;
         if let Some(founders) = founders {
             save_toml(&operator_directory.join(FOUNDERS_FILE_NAME), &founders)?;
         }
@@ -216,13 +204,7 @@ impl Layout {
 
     pub fn sign_relay_key(&self, key: &RelayKeySeed) -> Result<SignedRelayKey> {
         let public_key = key.derive_private_key().get_public_key();
-        Ok(public_key.sign(&self.load_signing_key()?))
-    }
-
-    pub fn load_signing_key(&self) -> Result<SigningKey> {
-        let path = self.get_operator_directory().join(SIGNING_KEY_FILE_NAME);
-        let SigningKeyFile { seed } = load_toml(&path)?;
-        Ok(SigningKey::from_seed(&seed.0))
+        Ok(self.load_signer()?.sign_relay_key(public_key))
     }
 
     fn write_nodes(
@@ -332,16 +314,6 @@ impl Layout {
             config.insert(key.to_owned(), address.to_string().into());
         }
         Ok(save_toml(&self.get_config_file(id), &config)?)
-    }
-
-    pub fn load_authority(&self) -> Result<CertificateAuthority> {
-        let path = self.get_operator_directory().join(AUTHORITY_FILE_NAME);
-        let load = || {
-            Ok(CertificateAuthority::from_pem(&std::fs::read_to_string(
-                &path,
-            )?)?)
-        };
-        load().map_err(|error: anyhow::Error| error.context(format!("cannot load {path:?}")))
     }
 
     /// Returns the nodes that each gateway starts from: its pod, if the current nodes had founded

@@ -69,7 +69,7 @@ pub enum DeviceCommand {
     /// While it has no connection, the relay's notifier sends a content-free push there when something
     /// waits for it. Run `recv` then.
     SetPush(SetPushArguments),
-    /// Replace the relay URL, after its access token or its gateways have changed.
+    /// Replace the relay URL, after its keys, its access token or its gateways have changed.
     SetRelay(SetRelayArguments),
 }
 

@@ -18,6 +18,7 @@ mod pods;
 mod rejoin;
 mod relay_key;
 mod restore;
+mod root_rotation;
 mod rotation;
 mod service_order;
 mod status;

@@ -44,7 +44,7 @@ impl Devices {
         command
     }
 
-    async fn run_command(&self, name: &str, subcommand: &str, arguments: &[&str]) -> String {
+    pub async fn run_command(&self, name: &str, subcommand: &str, arguments: &[&str]) -> String {
         let output = self.create_command(name, subcommand, arguments).output();
         let output = with_timeout(output).await.unwrap();
         assert!(output.status.success(), "{output:?}");

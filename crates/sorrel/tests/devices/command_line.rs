@@ -162,6 +162,7 @@ async fn rejects_link_code_of_another_relay() {
     let [phone] = relay.create_closed_group(["a"], LONG_RELEASE_AFTER).await;
     let mut other_url = relay.get_url().clone();
     other_url.verifying_key.0[0] ^= 1;
+    other_url.root_chain = Default::default();
     let arguments = ["--relay", &other_url.to_string()];
     let code = run_command("link", &relay.get_path("laptop"), &arguments).await;
 

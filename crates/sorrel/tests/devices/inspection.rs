@@ -29,7 +29,8 @@ const LINKS_KEY: [u8; 2] = [18, 10];
 /// Opens the device in `directory` without a driver, so it never connects or commits.
 pub fn open_device(relay: &TestRelay, directory: &Path) -> Device<SqliteStorage> {
     let storage = SqliteStorage::open(directory, &StorageOptions::default()).unwrap();
-    let runtime = RuntimeConfig::new(relay.get_url().verifying_key, rand::random());
+    let mut runtime = RuntimeConfig::new(relay.get_url().verifying_key, rand::random());
+    runtime.relay_identity_key = relay.get_url().get_identity_key();
     Device::open(storage, runtime, Timestamp(0)).unwrap()
 }
 

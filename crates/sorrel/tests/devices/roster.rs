@@ -135,7 +135,7 @@ async fn refuses_device_beyond_limit_until_one_is_removed() {
     let relay = TestRelay::start().await;
     let [creator] = relay.create_group(["creator"], LONG_RELEASE_AFTER).await;
     let additions = (1..MAX_GROUP_DEVICES).map(|index| {
-        let runtime = RuntimeConfig::new(relay.get_url().verifying_key, [index as u8; 32]);
+        let runtime = RuntimeConfig::new(relay.get_url().get_identity_key(), [index as u8; 32]);
         let device = Device::link(
             MemoryStorage::default(),
             DeviceConfig::default(),
