@@ -11,6 +11,9 @@ use crate::{
     PrefetchId, ReadMode, Record, ShardId, ShardLayout, ShardPage, StoreError, Summary, Update,
 };
 
+/// [`Store::scan_cell_ids`] may visit this many entries, whatever its limit.
+pub const MIN_SCAN_ENTRIES: usize = 2048;
+
 /// One node's cells, tombstones, records and metadata.
 ///
 /// A mutation is visible to reads at once and returns a [`LogPosition`]. It survives a crash once
@@ -170,14 +173,32 @@ pub trait Store: Send {
         limit: usize,
     ) -> Vec<(MailboxId, Summary)>;
 
+    /// Returns up to `limit` live cell IDs above `after`, in ID order. It visits at most about
+    /// `limit` or [`MIN_SCAN_ENTRIES`] entries of the runs, including those of removed cells.
+    fn scan_cell_ids(
+        &mut self,
+        mailbox_id: &MailboxId,
+        after: Option<CellId>,
+        limit: usize,
+    ) -> Result<CellIdPage, StoreError>;
+
     /// Returns the first `limit` live cell IDs above `after`, in ID order. Fewer than `limit` means
-    /// that the scan is complete.
+    /// that the scan is complete. Its time grows with the mailbox's tombstones.
     fn list_cell_ids(
         &mut self,
         mailbox_id: &MailboxId,
         after: Option<CellId>,
         limit: usize,
-    ) -> Result<Vec<CellId>, StoreError>;
+    ) -> Result<Vec<CellId>, StoreError> {
+        let mut page = self.scan_cell_ids(mailbox_id, after, limit)?;
+        while page.cell_ids.len() < limit && page.resume_after.is_some() {
+            let remaining_count = limit - page.cell_ids.len();
+            let next_page = self.scan_cell_ids(mailbox_id, page.resume_after, remaining_count)?;
+            page.cell_ids.extend(next_page.cell_ids);
+            page.resume_after = next_page.resume_after;
+        }
+        Ok(page.cell_ids)
+    }
 
     /// Reads the live cells among `cell_ids`, in request order, and verifies their checksums.
     fn read_cells(
@@ -267,6 +288,17 @@ pub enum EntryState {
     Tombstone,
     /// Neither.
     Absent,
+}
+
+/// The result of [`Store::scan_cell_ids`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct CellIdPage {
+    /// Live cells. There may be none even if the scan is incomplete.
+    pub cell_ids: Vec<CellId>,
+    /// Where the next page starts. `None` means that the scan is complete, or that `limit` was 0.
+    pub resume_after: Option<CellId>,
+    /// The work that the page took, in entries.
+    pub visited_count: usize,
 }
 
 /// The result of [`Store::read_cells`].

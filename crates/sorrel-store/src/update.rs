@@ -3,7 +3,7 @@
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 use sorrel_wire::{Cell, CellId, MailboxId};
 
-use crate::{EntryState, LogPosition, Record, StoreError};
+use crate::{Digest, EntryState, LogPosition, Record, StoreError};
 
 /// Appends, removals and a new record in one mailbox, applied entirely or not at all.
 #[derive(Debug, Clone, Copy)]
@@ -50,6 +50,8 @@ pub struct Applied {
     pub inserted_mask: u64,
     /// Number of live cells that the update removed.
     pub removed_count: u64,
+    /// What the update added to the wrapping sum of the mailbox's cell and record digests.
+    pub digest_change: Digest,
 }
 
 /// The effect of an update, computed before anything changes. Reused to avoid allocation.
@@ -169,8 +171,9 @@ impl UpdatePlan {
     }
 
     /// Returns the result of the update, once it is logged at `position`.
-    pub fn to_applied(&self, position: LogPosition) -> Applied {
+    pub fn to_applied(&self, position: LogPosition, digest_change: Digest) -> Applied {
         Applied {
+            digest_change,
             position,
             cell_count: self.cell_count,
             inserted_mask: self.inserted_mask,

@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use sorrel_store::{
-    Applied, CellKey, CellPage, Digest, EntryState, ExportId, ImportState, LogPosition,
+    Applied, CellIdPage, CellKey, CellPage, Digest, EntryState, ExportId, ImportState, LogPosition,
     MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport, ShardId,
     ShardPage, Store, StoreConfig, StoreError, Summary, Update, UpdatePlan, Usage,
 };
@@ -263,6 +263,16 @@ impl State {
     }
 }
 
+impl MemoryStore {
+    fn sum_digests(&self, mailbox_id: &MailboxId) -> u64 {
+        let summarize_record = |record| self.config.digest_key.summarize_record(mailbox_id, record);
+        let mut summary = self.summarize_mailbox(mailbox_id);
+        summary +=
+            (self.current.records.get(mailbox_id)).map_or_else(Summary::default, summarize_record);
+        summary.digest.0
+    }
+}
+
 impl Store for MemoryStore {
     fn set_read_mode(&mut self, _mode: ReadMode) {}
 
@@ -281,6 +291,7 @@ impl Store for MemoryStore {
             Some(record) => record.plan_replacement(self.current.records.get(&mailbox_id))?,
             None => None,
         };
+        let previous_digest = self.sum_digests(&mailbox_id);
         let mut plan = UpdatePlan::default();
         plan.compute(&update, cell_count, |cell_id| {
             self.get_state(&mailbox_id, cell_id)
@@ -305,7 +316,8 @@ impl Store for MemoryStore {
                 record,
             });
         }
-        Ok(plan.to_applied(self.current.position))
+        let digest_change = self.sum_digests(&mailbox_id).wrapping_sub(previous_digest);
+        Ok(plan.to_applied(self.current.position, Digest(digest_change)))
     }
 
     fn has_bulk_capacity(&self, _shard: ShardId) -> bool {
@@ -481,12 +493,12 @@ impl Store for MemoryStore {
             .collect()
     }
 
-    fn list_cell_ids(
+    fn scan_cell_ids(
         &mut self,
         mailbox_id: &MailboxId,
         after: Option<CellId>,
         limit: usize,
-    ) -> Result<Vec<CellId>, StoreError> {
+    ) -> Result<CellIdPage, StoreError> {
         let bounds = (
             after.map_or(Bound::Unbounded, Bound::Excluded),
             Bound::Unbounded,
@@ -495,7 +507,13 @@ impl Store for MemoryStore {
         let cells = mailbox
             .into_iter()
             .flat_map(|mailbox| mailbox.cells.range(bounds));
-        Ok(cells.map(|(cell_id, _)| *cell_id).take(limit).collect())
+        let mut remaining_ids = cells.map(|(cell_id, _)| *cell_id);
+        let cell_ids: Vec<_> = remaining_ids.by_ref().take(limit).collect();
+        Ok(CellIdPage {
+            resume_after: remaining_ids.next().and(cell_ids.last().copied()),
+            visited_count: cell_ids.len(),
+            cell_ids,
+        })
     }
 
     fn read_cells(

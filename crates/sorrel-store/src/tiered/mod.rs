@@ -73,7 +73,7 @@ use self::view::MailboxView;
 use crate::executor::{Executor, TaskQueue};
 use crate::update::UpdatePlan;
 use crate::{
-    Applied, CellKey, CellPage, Digest, EntryState, ExportId, ImportState, LogPosition,
+    Applied, CellIdPage, CellKey, CellPage, Digest, EntryState, ExportId, ImportState, LogPosition,
     MailboxRange, Prefetch, PrefetchClass, PrefetchId, ReadMode, Record, ScrubReport, ShardId,
     ShardPage, SpaceClass, Store, StoreError, Summary, Update, Usage,
 };
@@ -275,6 +275,7 @@ impl Store for TieredStore {
                 let appended_ids = update.append.iter().map(|cell| cell.id);
                 view.describe_lookup_miss(error, appended_ids.chain(update.remove.iter().copied()))
             })?;
+        let mut digest_change = Digest::default();
         if !self.plan.is_empty() || record_change.is_some() {
             let record_bytes = record_change
                 .as_ref()
@@ -293,7 +294,7 @@ impl Store for TieredStore {
             let cells = plan
                 .select_inserted(update.append)
                 .map(|cell| (cell.id, cell.body.as_ref()));
-            self.state.apply_update(
+            digest_change = self.state.apply_update(
                 mailbox_id,
                 cells,
                 plan.tombstones.iter().copied(),
@@ -303,7 +304,7 @@ impl Store for TieredStore {
                 self.start_checkpoint();
             }
         }
-        Ok(self.plan.to_applied(self.log.get_position()))
+        Ok(self.plan.to_applied(self.log.get_position(), digest_change))
     }
 
     fn has_bulk_capacity(&self, shard: ShardId) -> bool {
@@ -539,13 +540,13 @@ impl Store for TieredStore {
             .collect()
     }
 
-    fn list_cell_ids(
+    fn scan_cell_ids(
         &mut self,
         mailbox_id: &MailboxId,
         after: Option<CellId>,
         limit: usize,
-    ) -> Result<Vec<CellId>, StoreError> {
-        self.view_mailbox(mailbox_id).list_cell_ids(after, limit)
+    ) -> Result<CellIdPage, StoreError> {
+        self.view_mailbox(mailbox_id).scan_cell_ids(after, limit)
     }
 
     fn read_cells(

@@ -145,6 +145,11 @@ impl Shard {
         self.active.is_after_deletion = true;
     }
 
+    /// Returns the wrapping sum of the digests of all cells and records.
+    pub fn sum_digests(&self) -> u64 {
+        (self.totals.summary.digest.0).wrapping_add(self.record_totals.summaries.summary.digest.0)
+    }
+
     pub fn get_summary(&self, hasher: &KeyHasher, mailbox_id: &MailboxId) -> Summary {
         match self.active.find_mailbox(hasher, mailbox_id) {
             Some(changes) => changes.summary,

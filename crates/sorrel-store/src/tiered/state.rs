@@ -12,7 +12,7 @@ use super::memtable::Body;
 use super::records::{RecordCache, RecordChange};
 use super::shard::Shard;
 use super::unsealed_cache::UnsealedCache;
-use crate::{MailboxRange, ShardId, StoreConfig, StoreOptions, Update};
+use crate::{Digest, MailboxRange, ShardId, StoreConfig, StoreOptions, Update};
 
 pub(super) struct State {
     pub config: StoreConfig,
@@ -78,24 +78,28 @@ impl State {
 
     pub fn apply_record(&mut self, record: Record<'_>) {
         match record {
-            Record::Update(update) => self.apply_update(
-                &update.mailbox_id,
-                update.iterate_cells(),
-                update.iterate_tombstones(),
-                update.record_change.clone(),
-            ),
+            Record::Update(update) => {
+                _ = self.apply_update(
+                    &update.mailbox_id,
+                    update.iterate_cells(),
+                    update.iterate_tombstones(),
+                    update.record_change.clone(),
+                )
+            }
             Record::Control(control) => self.apply_control(control),
         }
     }
 
     /// Adds `cells`, which must be absent, and `tombstones`, each with whether its cell is live.
+    /// Returns [`crate::Applied::digest_change`].
     pub fn apply_update<'a>(
         &mut self,
         mailbox_id: &MailboxId,
         cells: impl Iterator<Item = (CellId, &'a [u8])>,
         tombstones: impl Iterator<Item = (CellId, bool)>,
         record_change: Option<RecordChange>,
-    ) {
+    ) -> Digest {
+        let previous_digest = self.get_shard(mailbox_id).sum_digests();
         let StoreConfig { layout, digest_key } = self.config;
         if let Some(change) = &record_change {
             self.record_cache
@@ -127,6 +131,7 @@ impl State {
                 );
             },
         );
+        Digest((self.get_shard(mailbox_id).sum_digests()).wrapping_sub(previous_digest))
     }
 
     pub fn apply_control(&mut self, control: Control) {

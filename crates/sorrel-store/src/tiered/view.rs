@@ -18,7 +18,7 @@ use super::run::format::{Entry, decode_entry};
 use super::run::page_cache::{PageCache, add_searches};
 use super::shard::Shard;
 use super::state::State;
-use crate::{CellKey, CellPage, EntryState, Prefetch, StoreError};
+use crate::{CellIdPage, CellKey, CellPage, EntryState, MIN_SCAN_ENTRIES, Prefetch, StoreError};
 
 /// Most unrequested bodies that one read may span, which is cheaper than a second read.
 const MAX_GAP_BODIES: u32 = 3;
@@ -48,7 +48,14 @@ struct BodyRead {
     request_index: usize,
 }
 
-/// The keys of one tier's cells in ascending order, including removed ones. In a memtable a key may repeat.
+#[derive(Clone, Copy)]
+struct Candidate {
+    key: u128,
+    /// False for a marker.
+    is_cell: bool,
+}
+
+/// The keys of one tier's entries in ascending order. In a memtable a key may repeat.
 enum Candidates<'a> {
     Memory(BinaryHeap<Reverse<u128>>),
     Run(&'a Run, Range<u32>),
@@ -101,11 +108,11 @@ impl<'a> MailboxView<'a> {
         }
     }
 
-    pub fn list_cell_ids(
+    pub fn scan_cell_ids(
         &mut self,
         after: Option<CellId>,
         limit: usize,
-    ) -> Result<Vec<CellId>, StoreError> {
+    ) -> Result<CellIdPage, StoreError> {
         self.merge_cell_ids(after, limit)
             .map_err(|error| self.describe_index_miss(error))
     }
@@ -114,27 +121,39 @@ impl<'a> MailboxView<'a> {
         &mut self,
         after: Option<CellId>,
         limit: usize,
-    ) -> Result<Vec<CellId>, StoreError> {
-        let limit = limit.min(self.get_cell_count() as usize);
+    ) -> Result<CellIdPage, StoreError> {
+        let (mut page, cell_count) = (CellIdPage::default(), self.get_cell_count() as usize);
         let first_key = after.map_or(Some(0), |cell_id| to_sort_key(&cell_id).checked_add(1));
-        let Some(first_key) = first_key.filter(|_| limit > 0) else {
-            return Ok(Vec::new());
+        let Some(first_key) = first_key.filter(|_| limit.min(cell_count) > 0) else {
+            return Ok(page);
         };
         let mut tiers = self.open_candidates(first_key)?;
-        let mut cell_ids = Vec::with_capacity(limit);
-        while cell_ids.len() < limit
-            && let Some(key) = tiers.iter().filter_map(|(head, _)| *head).min()
+        page.cell_ids.reserve(limit.min(cell_count));
+        let mut last_id = None;
+        while page.cell_ids.len() < cell_count
+            && let Some(key) = tiers
+                .iter()
+                .filter_map(|(head, _)| Some((*head)?.key))
+                .min()
         {
+            if page.cell_ids.len() == limit || page.visited_count >= limit.max(MIN_SCAN_ENTRIES) {
+                page.resume_after = last_id;
+                break;
+            }
+            let mut has_cell = false;
             for (head, candidates) in &mut tiers {
-                while *head == Some(key) {
-                    *head = candidates.read_next_key(self.page_cache)?;
+                while let Some(candidate) = head.filter(|candidate| candidate.key == key) {
+                    has_cell |= candidate.is_cell;
+                    page.visited_count += 1;
+                    *head = candidates.read_candidate(self.page_cache)?;
                 }
             }
-            if self.get_state(&to_cell_id(key))? == EntryState::Live {
-                cell_ids.push(to_cell_id(key));
+            let cell_id = *last_id.insert(to_cell_id(key));
+            if has_cell && self.get_state(&cell_id)? == EntryState::Live {
+                page.cell_ids.push(cell_id);
             }
         }
-        Ok(cell_ids)
+        Ok(page)
     }
 
     pub fn read_cells(&mut self, cell_ids: &[CellId]) -> Result<CellPage, StoreError> {
@@ -298,7 +317,7 @@ impl<'a> MailboxView<'a> {
     fn open_candidates(
         &mut self,
         first_key: u128,
-    ) -> Result<Vec<(Option<u128>, Candidates<'a>)>, StoreError> {
+    ) -> Result<Vec<(Option<Candidate>, Candidates<'a>)>, StoreError> {
         let mut tiers = Vec::new();
         let mut layers = self.layers;
         for (age, memtable) in self.memtables.into_iter().flatten().enumerate() {
@@ -329,26 +348,26 @@ impl<'a> MailboxView<'a> {
             }
         }
         for (head, candidates) in &mut tiers {
-            *head = candidates.read_next_key(self.page_cache)?;
+            *head = candidates.read_candidate(self.page_cache)?;
         }
         Ok(tiers)
     }
 }
 
 impl Candidates<'_> {
-    fn read_next_key(&mut self, page_cache: &mut PageCache) -> Result<Option<u128>, StoreError> {
-        let (run, indexes) = match self {
-            Self::Memory(keys) => return Ok(keys.pop().map(|key| key.0)),
-            Self::Run(run, indexes) => (run, indexes),
-        };
-        while indexes.start < indexes.end {
-            for encoded in page_cache.read_entries(run, indexes.clone())? {
+    fn read_candidate(
+        &mut self,
+        page_cache: &mut PageCache,
+    ) -> Result<Option<Candidate>, StoreError> {
+        Ok(match self {
+            Self::Memory(keys) => (keys.pop()).map(|Reverse(key)| Candidate { key, is_cell: true }),
+            Self::Run(_, indexes) if indexes.start == indexes.end => None,
+            Self::Run(run, indexes) => {
+                let (key, entry) = decode_entry(&page_cache.read_entries(run, indexes.clone())?[0]);
                 indexes.start += 1;
-                if let (key, Entry::Cell { .. }) = decode_entry(encoded) {
-                    return Ok(Some(key));
-                }
+                let is_cell = matches!(entry, Entry::Cell { .. });
+                Some(Candidate { key, is_cell })
             }
-        }
-        Ok(None)
+        })
     }
 }

@@ -6,7 +6,9 @@ use sorrel_store::fs::File;
 use sorrel_store::{ReadMode, Store, StoreOptions};
 use sorrel_store_fakes::MemoryStore;
 
-use crate::common::{Operation, assert_same_contents, create_config, create_mailbox_id};
+use crate::common::{
+    Operation, assert_same_contents, create_cell, create_config, create_mailbox_id,
+};
 use crate::node::{Node, create_small_options};
 
 #[test]
@@ -63,4 +65,26 @@ fn cached_read_of_a_real_file_never_reports_bytes_past_its_end() {
     assert_eq!(buffer, [7; 60]);
     assert!(!file.read_cached_at(&mut buffer, 41).unwrap());
     assert!(!file.read_cached_at(&mut buffer, 100).unwrap());
+}
+
+#[test]
+fn scan_of_cell_ids_visits_a_bounded_number_of_tombstones() {
+    let mut node = Node::create(StoreOptions::default());
+    node.append_cells(0, 0..5).unwrap();
+    node.remove_cells(0, 5..20_000).unwrap();
+    node.store.write_checkpoint().unwrap();
+
+    let (mut cell_ids, mut after) = (Vec::new(), None);
+    loop {
+        let page = (node.store.scan_cell_ids(&create_mailbox_id(0), after, 64)).unwrap();
+        assert!(page.visited_count <= sorrel_store::MIN_SCAN_ENTRIES);
+        cell_ids.extend(page.cell_ids);
+        after = page.resume_after;
+        if after.is_none() {
+            break assert!(page.visited_count > 0);
+        }
+    }
+    let mut expected: Vec<_> = (0..5).map(|index| create_cell(index).id).collect();
+    expected.sort();
+    assert_eq!(cell_ids, expected);
 }
