@@ -160,6 +160,10 @@ pub struct Timeouts {
     /// A node whose round trip exceeds 1.5 times the median by this much gets no new requests.
     #[serde(with = "sorrel_net::duration")]
     pub slow: Duration,
+    /// A node whose least round trip exceeds that of the nearest by this much gets only the requests
+    /// that nearer ones cannot take.
+    #[serde(with = "sorrel_net::duration")]
+    pub distant: Duration,
     /// A node that leaves a ping unanswered this long gets no new writes, and its open writes are
     /// hedged. False alarms raise it up to fourfold.
     #[serde(with = "sorrel_net::duration")]
@@ -195,6 +199,10 @@ pub struct Timeouts {
     /// its output for this long or 90 s. Devices are told to ping 60 s earlier.
     #[serde(with = "sorrel_net::duration")]
     pub idle: Duration,
+    /// A gateway that stops closes its connections one by one, at least 200 per second and thread, and
+    /// all within this time.
+    #[serde(with = "sorrel_net::duration")]
+    pub handoff: Duration,
 }
 
 impl GatewayConfig {
@@ -286,6 +294,7 @@ impl Default for Timeouts {
         Self {
             batch: Duration::from_millis(2),
             slow: Duration::from_millis(2),
+            distant: Duration::from_millis(10),
             suspect: Duration::from_millis(30),
             unresponsive: Duration::from_millis(70),
             link: Duration::from_secs(15),
@@ -296,6 +305,7 @@ impl Default for Timeouts {
             write: Duration::from_secs(5),
             handshake: Duration::from_secs(30),
             idle: Duration::from_secs(300),
+            handoff: Duration::from_secs(10),
         }
     }
 }

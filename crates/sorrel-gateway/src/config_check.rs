@@ -23,6 +23,9 @@ const DEVICE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Above the interval of an idle device's pings, with a margin for a slow network.
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(35);
 
+/// With the longest `timeouts.write`, it ends before the process exits, 60 s after the signal.
+const MAX_HANDOFF_TIMEOUT: Duration = Duration::from_secs(35);
+
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Holds the largest message, 128 KiB, in the three quarters that large writes may use.
@@ -112,6 +115,8 @@ fn check_ranges(config: &GatewayConfig) -> Result<(), GatewayError> {
     for (key, value, min_ms, max) in [
         ("timeouts.batch", timeouts.batch, 0, from_ms(100)),
         ("timeouts.slow", timeouts.slow, 0, MAX_TIMEOUT),
+        ("timeouts.distant", timeouts.distant, 0, MAX_TIMEOUT),
+        ("timeouts.handoff", timeouts.handoff, 0, MAX_HANDOFF_TIMEOUT),
         ("timeouts.suspect", timeouts.suspect, 1, MAX_TIMEOUT),
         (
             "timeouts.unresponsive",

@@ -63,6 +63,8 @@ pub(crate) struct FailureDetector {
     /// The part of `silence` in which writes were open.
     write_silence: Duration,
     is_ping_unanswered: bool,
+    /// The silence that the network alone explains.
+    pub distance: Duration,
     timeout_factor: u32,
     timeout_factor_age: Duration,
 }
@@ -74,6 +76,7 @@ impl FailureDetector {
             silence: Duration::ZERO,
             write_silence: Duration::ZERO,
             is_ping_unanswered: false,
+            distance: Duration::ZERO,
             timeout_factor: 1,
             timeout_factor_age: Duration::ZERO,
         }
@@ -136,11 +139,12 @@ impl FailureDetector {
 
     fn classify_silence(&self, timeouts: &Timeouts) -> Liveness {
         let suspect_factor = self.timeout_factor.min(MAX_SUSPECT_FACTOR);
-        if self.silence >= timeouts.link {
+        let silence = self.silence.saturating_sub(self.distance);
+        if silence >= timeouts.link {
             Liveness::Disconnected
-        } else if self.silence >= timeouts.unresponsive.saturating_mul(self.timeout_factor) {
+        } else if silence >= timeouts.unresponsive.saturating_mul(self.timeout_factor) {
             Liveness::Unresponsive
-        } else if self.silence >= timeouts.suspect.saturating_mul(suspect_factor) {
+        } else if silence >= timeouts.suspect.saturating_mul(suspect_factor) {
             Liveness::Suspect
         } else {
             Liveness::Responsive

@@ -1,4 +1,5 @@
-//! Measures a link's round trip with pings, to find nodes that answer but are much slower than the rest.
+//! Measures a link's round trip with pings: the least one, which is the node's *distance*, and the
+//! recent one, to find nodes that answer but are much slower than the rest.
 //!
 //! A majority hides a slow replica, but nothing hides a slow coordinator. Pings find one without
 //! delaying a write, and also cover the nodes that get no writes (`journal/scale-run.md`).
@@ -10,7 +11,19 @@ use std::time::{Duration, Instant};
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const SMOOTHING_DIVISOR: u32 = 4;
 
-/// One stall must not mark a node for long.
+/// Replaces [`PROBE_INTERVAL`] if only the distance is needed, and that has [`MIN_SAMPLE_COUNT`].
+const DISTANCE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The least of fewer samples may still be a queue or a stall.
+const MIN_SAMPLE_COUNT: u32 = 8;
+
+/// The distance is the least sample of one or two such periods, so it follows a change of the route.
+const DISTANCE_PERIOD: Duration = Duration::from_secs(300);
+
+/// Above any terrestrial round trip. It bounds what a stalled node adds to a timeout.
+const MAX_DISTANCE: Duration = Duration::from_millis(400);
+
+/// Above the distance. One stall must not mark a node for long.
 const MAX_SAMPLE: Duration = Duration::from_millis(100);
 
 /// With fewer nodes a median says little, and the others could not absorb a slow one's share.
@@ -22,12 +35,24 @@ pub(crate) struct RoundTrip {
     unanswered_pings: VecDeque<Instant>,
     last_ping_at: Option<Instant>,
     smoothed: Option<Duration>,
+    sample_count: u32,
+    /// The start of the current period, and the least samples of it and of the previous one.
+    minimums: Option<(Instant, [Duration; 2])>,
 }
 
 impl RoundTrip {
-    pub fn is_probe_due(&self, now: Instant) -> bool {
+    /// With `is_compared`, the recent round trip is needed too.
+    pub fn is_probe_due(&self, is_compared: bool, now: Instant) -> bool {
+        let interval = match is_compared || self.sample_count < MIN_SAMPLE_COUNT {
+            true => PROBE_INTERVAL,
+            false => DISTANCE_PROBE_INTERVAL,
+        };
         self.unanswered_pings.is_empty()
-            && (self.last_ping_at).is_none_or(|last_ping_at| now >= last_ping_at + PROBE_INTERVAL)
+            && (self.last_ping_at).is_none_or(|last_ping_at| now >= last_ping_at + interval)
+    }
+
+    pub fn is_unmeasured(&self) -> bool {
+        self.last_ping_at.is_none()
     }
 
     pub fn record_ping(&mut self, now: Instant) {
@@ -37,10 +62,33 @@ impl RoundTrip {
 
     pub fn record_pong(&mut self, now: Instant) {
         if let Some(sent_at) = self.unanswered_pings.pop_front() {
-            let sample = (now - sent_at).min(MAX_SAMPLE);
+            let sample = now - sent_at;
+            self.sample_count = self.sample_count.saturating_add(1);
+            self.minimums = Some(match self.minimums {
+                None => (now, [sample; 2]),
+                Some((started_at, [current, _])) if now - started_at >= DISTANCE_PERIOD => {
+                    (now, [sample, current])
+                }
+                Some((started_at, [current, previous])) => {
+                    (started_at, [current.min(sample), previous])
+                }
+            });
+            let sample = sample.min(self.get_distance() + MAX_SAMPLE);
             let smoothed = self.smoothed.unwrap_or(sample);
             self.smoothed = Some((smoothed * (SMOOTHING_DIVISOR - 1) + sample) / SMOOTHING_DIVISOR);
         }
+    }
+
+    /// Returns the least round trip, or zero before the first.
+    pub fn get_distance(&self) -> Duration {
+        (self.minimums).map_or(Duration::ZERO, |(_, [current, previous])| {
+            current.min(previous).min(MAX_DISTANCE)
+        })
+    }
+
+    /// Returns the distance once it has enough samples to rank the node by.
+    pub fn get_settled_distance(&self) -> Option<Duration> {
+        (self.sample_count >= MIN_SAMPLE_COUNT).then(|| self.get_distance())
     }
 
     pub fn get_smoothed(&self) -> Option<Duration> {
@@ -72,11 +120,27 @@ mod tests {
         round_trip.record_ping(start + MILLISECOND);
         round_trip.record_pong(start + 4 * MILLISECOND);
         assert_eq!(round_trip.get_smoothed(), Some(4 * MILLISECOND));
-        assert!(!round_trip.is_probe_due(start + 2 * PROBE_INTERVAL));
+        assert!(!round_trip.is_probe_due(true, start + 2 * PROBE_INTERVAL));
 
         round_trip.record_pong(start + 5_000 * MILLISECOND);
-        assert_eq!(round_trip.get_smoothed(), Some(28 * MILLISECOND));
-        assert!(round_trip.is_probe_due(start + 5_000 * MILLISECOND));
+        assert_eq!(round_trip.get_smoothed(), Some(29 * MILLISECOND));
+        assert!(round_trip.is_probe_due(true, start + 5_000 * MILLISECOND));
+    }
+
+    #[test]
+    fn distance_ignores_a_queue_and_follows_a_longer_route() {
+        let (mut round_trip, mut now) = (RoundTrip::default(), Instant::now());
+        let mut measure_distance = |duration: Duration, sample_ms| {
+            for _ in 0..duration.as_secs() {
+                now += Duration::from_secs(1);
+                round_trip.record_ping(now - sample_ms * MILLISECOND);
+                round_trip.record_pong(now);
+            }
+            round_trip.get_distance().as_millis()
+        };
+        assert_eq!(measure_distance(DISTANCE_PERIOD / 2, 10), 10);
+        assert_eq!(measure_distance(DISTANCE_PERIOD, 150), 10);
+        assert_eq!(measure_distance(DISTANCE_PERIOD, 150), 150);
     }
 
     #[test]

@@ -290,7 +290,11 @@ impl Worker {
         tasks.close();
         self.router.borrow_mut().start_draining(Instant::now());
         // Every write is answered by its deadline. Whatever remains then is a stalled device.
-        let _ = timeout(self.timeouts.write + CLOSE_TIMEOUT, tasks.wait()).await;
+        let _ = timeout(
+            self.timeouts.handoff + self.timeouts.write + CLOSE_TIMEOUT,
+            tasks.wait(),
+        )
+        .await;
     }
 
     /// The handshake is boxed, so that an open connection's task stays small.

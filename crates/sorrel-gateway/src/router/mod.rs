@@ -13,6 +13,7 @@ mod reachability;
 mod rebalancing;
 mod redemptions;
 mod subscriptions;
+mod sweep;
 mod write_queue;
 mod writes;
 
@@ -40,7 +41,7 @@ pub use nodes::LINK_QUEUE_BYTES;
 pub use notifier::NOTIFIER_QUEUE_BYTES;
 pub use reachability::Reachability;
 
-use self::connections::{ConnectionTable, IDLE_CHECK_SLICE_COUNT, Origin};
+use self::connections::{ConnectionTable, Origin};
 use self::failover::SubscriptionFailover;
 use self::nodes::NodeTable;
 use self::notifier::NotifierQueue;
@@ -48,6 +49,7 @@ use self::partial_messages::PartialMessages;
 use self::reachability::ReachabilityProbes;
 use self::redemptions::LEDGER_TAG;
 use self::subscriptions::Subscription;
+use self::sweep::Sweep;
 use self::writes::Write;
 use crate::budget::Budget;
 use crate::config::{GatewayConfig, Limits, Timeouts};
@@ -62,7 +64,8 @@ const OVERLOADED: Failure = Failure::Overloaded {
     retry_after_ms: 200,
 };
 
-/// An answer that takes longer tells admission control that the nodes are not keeping up.
+/// An answer that takes this much longer than its way through the network tells admission control that
+/// the nodes are not keeping up.
 const CONGESTED_LATENCY: Duration = Duration::from_millis(200);
 
 /// Each check scans all open writes, which costs less than a timer per write.
@@ -70,9 +73,6 @@ const WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// While nodes answer, a paced upload continues this often, instead of in bursts at each tick.
 const THROTTLE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
-
-/// Each connection is checked about once a second.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(1_000 / IDLE_CHECK_SLICE_COUNT as u64);
 
 /// They fill eight bytes of the variable-length encoding.
 const LINK_TAG_BITS: u32 = 56;
@@ -86,6 +86,7 @@ pub struct Router {
     writes: HashMap<Tag, Write, foldhash::fast::FixedState>,
     subscriptions: HashMap<Tag, Subscription, foldhash::fast::FixedState>,
     failovers: BTreeMap<NodeId, SubscriptionFailover>,
+    sweep: Sweep,
     probes: ReachabilityProbes,
     partial_messages: PartialMessages,
     /// Memory held by `writes`.
@@ -106,7 +107,6 @@ pub struct Router {
     ticked_at: Instant,
     writes_checked_at: Instant,
     throttled_checked_at: Instant,
-    idle_checked_at: Instant,
 }
 
 impl Router {
@@ -119,6 +119,7 @@ impl Router {
             writes: HashMap::default(),
             subscriptions: HashMap::default(),
             failovers: BTreeMap::new(),
+            sweep: Sweep::default(),
             probes: ReachabilityProbes::new(now),
             partial_messages: PartialMessages::default(),
             request_bytes: 0,
@@ -137,7 +138,6 @@ impl Router {
             ticked_at: now,
             writes_checked_at: now,
             throttled_checked_at: now,
-            idle_checked_at: now,
         }
     }
 
@@ -152,6 +152,9 @@ impl Router {
         // A reload may have revoked the token during the handshake.
         let is_revoked = !self.access_tokens.contains(&access_token);
         let id = self.connections.insert(access_token, budget, now);
+        let is_draining = self.is_draining();
+        let connection = self.connections.get_mut(id);
+        (connection.settings_version, connection.is_leaving) = (self.sweep.version, is_draining);
         if self.credit_policy.is_some() {
             self.connections
                 .send_frame(id, &self.build_terms_frame(), now);
@@ -190,6 +193,7 @@ impl Router {
     /// read for each subscription, which overloaded nodes cannot spare.
     pub fn is_movable(&mut self, id: ConnectionId) -> bool {
         self.queue.is_empty()
+            && !self.is_draining()
             && self.connections.get_mut(id).is_quiescent()
             && !self.notifier.has_requests_of(id)
     }
@@ -209,6 +213,7 @@ impl Router {
     /// Ends the subscriptions of a connection that moves, since they belong to this worker's links.
     /// Returns the relay key that the device has. The caller takes the remaining output.
     pub fn prepare_move(&mut self, id: ConnectionId, now: Instant) -> SignedRelayKey {
+        self.refresh_connection(id, now);
         for tag in self.connections.get_mut(id).subscriptions.list_link_tags() {
             self.request_resubscription(tag, now);
         }
@@ -254,6 +259,10 @@ impl Router {
 
     /// Handles a message from a device. A protocol violation closes only that connection.
     pub fn handle_device_message(&mut self, id: ConnectionId, message: &[u8], now: Instant) {
+        self.refresh_connection(id, now);
+        if self.connections.get_mut(id).is_closing() {
+            return;
+        }
         let (mut frame_count, mut has_ack) = (0, false);
         let result = decode_frames(message).try_for_each(|frame| {
             frame_count += 1;
@@ -353,10 +362,8 @@ impl Router {
         self.connections.wake_throttled(now);
         self.connections.wake_deferred(now);
         self.connections.enforce_output_limit();
-        if now - self.idle_checked_at >= IDLE_CHECK_INTERVAL {
-            self.idle_checked_at = now;
-            self.connections.close_idle(now, &self.timeouts);
-        }
+        self.advance_sweep(now);
+        self.advance_handoff(now);
         let bytes = [
             self.request_bytes,
             self.connections.get_output_bytes(),
@@ -381,32 +388,6 @@ impl Router {
             && self.nodes.is_settled()
             && self.probes.is_idle()
             && !self.notifier.has_delayed_requests()
-    }
-
-    /// Closes connections whose token `config` omits, and sends a changed relay key to the others.
-    pub fn apply_credentials(&mut self, config: &GatewayConfig, now: Instant) {
-        self.set_credit_policy(config.credit_policy.clone(), now);
-        let is_key_changed = self.relay_key != config.relay_key;
-        self.relay_key = config.relay_key;
-        self.notifier.is_configured = config.notifier_address.is_some();
-        self.access_tokens.clone_from(&config.access_tokens);
-        for id in self.connections.list_ids() {
-            if !self
-                .access_tokens
-                .contains(&self.connections.get_mut(id).access_token)
-            {
-                self.connections.close(id, CloseReason::Unauthorized);
-            } else if is_key_changed {
-                self.connections
-                    .send_frame(id, &GatewayFrame::RelayKey(self.relay_key), now);
-            }
-        }
-    }
-
-    /// Stops reading from devices, and closes each connection once its writes are answered.
-    pub fn start_draining(&mut self, now: Instant) {
-        self.shed_queued_writes(|_| true, now);
-        self.connections.start_draining();
     }
 
     fn handle_node_frame(&mut self, node_id: NodeId, frame: NodeLinkFrame, now: Instant) {
@@ -502,10 +483,10 @@ impl Router {
         self.connections
             .send_frame(origin.connection_id, &frame, now);
     }
-}
 
-/// Returns whether the first answer to a request tells admission control to slow down.
-fn is_congested(body: &DownstreamBody, latency: Duration) -> bool {
-    latency >= CONGESTED_LATENCY
-        || matches!(body, DownstreamBody::Failure(Failure::Overloaded { .. }))
+    /// Returns whether the first answer to a request tells admission control to slow down.
+    fn is_congested(&self, body: &DownstreamBody, latency: Duration) -> bool {
+        latency >= CONGESTED_LATENCY + self.nodes.get_network_delay()
+            || matches!(body, DownstreamBody::Failure(Failure::Overloaded { .. }))
+    }
 }

@@ -26,9 +26,20 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
 /// Longest wait of an ack for another frame to share a packet with.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(100);
 
+/// A subscription takes a redirect, the request and a majority read. Two nodes are at most twice as far
+/// apart as the farthest is from the gateway.
+const ROUND_TRIPS_PER_REQUEST: u32 = 4;
+
+/// A smaller share of near nodes than one zone of this many gets no preference.
+const MAX_ZONE_COUNT: usize = 5;
+
 pub(super) struct NodeTable {
     /// Sorted by ID, so that all gateways agree on the ring that their apertures divide.
     nodes: Vec<Node>,
+    /// The indexes of those that are not distant, if some are and enough remain.
+    near_indexes: Vec<usize>,
+    /// The longest time that a request may spend in the network.
+    network_delay: Duration,
     aperture: Aperture,
     metrics: Arc<Metrics>,
 }
@@ -41,6 +52,8 @@ pub(super) struct Node {
     ack_deadline: Option<Instant>,
     /// It has not been ready since it was last lagging, unresponsive or disconnected.
     is_absent: bool,
+    /// It is `timeouts.distant` farther than the nearest node.
+    is_distant: bool,
     /// For how long it has been unresponsive or disconnected.
     outage_duration: Duration,
     pub round_trip: RoundTrip,
@@ -53,6 +66,8 @@ impl NodeTable {
     pub fn new(aperture: Aperture, metrics: Arc<Metrics>) -> Self {
         Self {
             nodes: Vec::new(),
+            near_indexes: Vec::new(),
+            network_delay: Duration::ZERO,
             aperture,
             metrics,
         }
@@ -67,6 +82,7 @@ impl NodeTable {
                 avoided_until: None,
                 ack_deadline: None,
                 is_absent: true,
+                is_distant: false,
                 outage_duration: Duration::ZERO,
                 round_trip: RoundTrip::default(),
                 write_count: 0,
@@ -74,12 +90,14 @@ impl NodeTable {
                 displaced: Displaced::default(),
             };
             self.nodes.insert(index, node);
+            self.near_indexes.clear();
         }
     }
 
     /// Removes a node that has no link and no request.
     pub fn remove(&mut self, id: NodeId) {
         self.nodes.retain(|node| node.id != id);
+        self.near_indexes.clear();
     }
 
     /// Returns a node that has a link or an open request, and so is listed.
@@ -109,6 +127,10 @@ impl NodeTable {
     pub fn is_settled(&self) -> bool {
         let has_answered = |link: &(_, FailureDetector)| !link.1.is_ping_unanswered();
         (self.nodes.iter()).all(|node| node.is_ready() && node.link.iter().all(has_answered))
+    }
+
+    pub fn get_network_delay(&self) -> Duration {
+        self.network_delay
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -163,7 +185,7 @@ impl NodeTable {
 
     /// Returns the node for `channel` while all nodes are ready.
     pub fn find_first_choice(&self, channel: &ChannelHeader) -> Option<NodeId> {
-        let index = rank_indexes(self.aperture, channel, self.nodes.len()).next()?;
+        let index = self.rank_nodes(channel).next()?;
         Some(self.nodes[index].id)
     }
 
@@ -181,15 +203,16 @@ impl NodeTable {
         excluded: &[NodeId],
         worst: Liveness,
     ) -> Option<NodeId> {
-        let indexes = rank_indexes(self.aperture, channel, self.nodes.len());
+        let indexes = self.rank_nodes(channel);
         choose_node(indexes.map(|index| &self.nodes[index]), excluded, worst)
     }
 
-    /// Returns the best connected node of `candidates` that is not `excluded`.
+    /// Returns the best connected node of `candidates` that is not `excluded`. A near one is better.
     pub fn choose_from(&self, candidates: &[NodeId], excluded: &[NodeId]) -> Option<NodeId> {
         let indexes = candidates.iter().filter_map(|id| self.find_index(*id).ok());
         let nodes = indexes.map(|index| &self.nodes[index]);
-        choose_node(nodes, excluded, Liveness::Unresponsive)
+        let near_nodes = nodes.clone().filter(|node| !node.is_distant);
+        choose_node(near_nodes.chain(nodes), excluded, Liveness::Unresponsive)
     }
 
     /// Sends pings and closes dead links. Returns the nodes that should lose their subscriptions.
@@ -212,6 +235,7 @@ impl NodeTable {
                 || (node.is_absent && !node.is_ready());
         }
         self.avoid_slow_nodes(now, timeouts.slow);
+        self.update_distances(timeouts.distant);
         // If half of the nodes are silent, the cause is shared, and moving devices adds only load.
         let count_nodes = |liveness| {
             let nodes = self.nodes.iter();
@@ -236,6 +260,39 @@ impl NodeTable {
             due.extend(node.displaced.handle_tick().map(|tag| (node.id, tag)));
         }
         due
+    }
+
+    /// Returns the indexes of all nodes, the near ones first and then once more.
+    fn rank_nodes(&self, channel: &ChannelHeader) -> impl Iterator<Item = usize> {
+        let near_ranks = rank_indexes(self.aperture, channel, self.near_indexes.len());
+        (near_ranks.map(|rank| self.near_indexes[rank])).chain(rank_indexes(
+            self.aperture,
+            channel,
+            self.nodes.len(),
+        ))
+    }
+
+    fn update_distances(&mut self, margin: Duration) {
+        let distances = self.nodes.iter().map(|node| node.round_trip.get_distance());
+        self.network_delay = distances.max().unwrap_or_default() * ROUND_TRIPS_PER_REQUEST;
+        let get_distance = |node: &Node| node.round_trip.get_settled_distance();
+        let Some(least_distance) = self.nodes.iter().filter_map(get_distance).min() else {
+            return;
+        };
+        self.near_indexes.clear();
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            // A node without a link keeps its class, so that the others keep their channels.
+            if let Some(distance) = get_distance(node) {
+                node.is_distant = distance - least_distance > margin;
+            }
+            self.near_indexes
+                .extend((!node.is_distant).then_some(index));
+        }
+        // Fewer coordinators would each see more of one blob's copies arrive together, or be overloaded.
+        let min_count = (self.aperture.width.get() as usize).max(self.nodes.len() / MAX_ZONE_COUNT);
+        if !(min_count..self.nodes.len()).contains(&self.near_indexes.len()) {
+            self.near_indexes.clear();
+        }
     }
 
     fn avoid_slow_nodes(&mut self, now: Instant, margin: Duration) {
@@ -367,9 +424,13 @@ impl Node {
             (0, 0) if is_worker_idle => LinkUsage::Idle,
             (0, 0) => LinkUsage::Unused,
         };
-        let is_probe_due = node_count >= MIN_COMPARED_NODE_COUNT
-            && !matches!(usage, LinkUsage::Unused | LinkUsage::Idle)
-            && self.round_trip.is_probe_due(now);
+        let is_compared =
+            node_count >= MIN_COMPARED_NODE_COUNT && !matches!(usage, LinkUsage::Unused);
+        let is_probe_due = match usage {
+            LinkUsage::Idle => self.round_trip.is_unmeasured(),
+            _ => self.round_trip.is_probe_due(is_compared, now),
+        };
+        detector.distance = self.round_trip.get_distance();
         // If a ping does not fit, the answers to the frames that fill the queue serve as well.
         if (detector.handle_tick(elapsed, usage, timeouts) || is_probe_due)
             && sender.try_send_frame(&GatewayLinkFrame::Ping).is_ok()

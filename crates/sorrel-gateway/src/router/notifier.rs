@@ -130,7 +130,7 @@ impl Router {
             .remove(&id)
             .and_then(|device| device.will);
         // The devices of a gateway that stops reconnect to another.
-        if let Some(will) = will.filter(|_| !self.connections.is_draining()) {
+        if let Some(will) = will.filter(|_| !self.connections.get_mut(id).is_leaving) {
             self.metrics.wills.inc();
             self.delay_notifier_request(None, will, self.ticked_at);
         }

@@ -136,7 +136,7 @@ impl Router {
     pub fn probe_reachability(&mut self, now: Instant) {
         let is_due = now - self.probes.round_started_at >= self.timeouts.probe;
         if is_due || self.probes.open_probes.is_empty() {
-            self.finish_probe_round();
+            self.finish_probe_round(now);
         }
         let is_suspected = self.probes.has_failure
             || !self.probes.served_counts.is_empty()
@@ -242,7 +242,7 @@ impl Router {
         }
     }
 
-    fn finish_probe_round(&mut self) {
+    fn finish_probe_round(&mut self, now: Instant) {
         for tag in Vec::from_iter(self.probes.open_probes.keys().copied()) {
             self.finish_probe(tag);
         }
@@ -257,9 +257,7 @@ impl Router {
         if self.probes.sum_served_counts(EVICTION_ROUND_COUNT) == Some(0)
             && self.get_reachability() == Reachability::Isolated
         {
-            for id in self.connections.list_ids() {
-                self.connections.close(id, CloseReason::Rebalance);
-            }
+            self.evict_connections(now);
         }
     }
 }

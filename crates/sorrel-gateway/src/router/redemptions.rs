@@ -16,7 +16,6 @@ use sorrel_wire::mailbox::{WriteRequest, WriteResponse};
 use super::Router;
 use super::connections::{ConnectionId, Origin};
 use crate::credit_ledger::Claim;
-use crate::credit_policy::CreditPolicy;
 
 /// The device tag of a ledger write. A device must not use it.
 pub(super) const LEDGER_TAG: Tag = Tag(1 << 63);
@@ -30,18 +29,6 @@ pub(super) struct OpenRedemption {
 }
 
 impl Router {
-    /// Tells every connection the terms, if they have changed.
-    pub(super) fn set_credit_policy(&mut self, policy: Option<Arc<CreditPolicy>>, now: Instant) {
-        let previous_frame = self.build_terms_frame();
-        self.credit_policy = policy;
-        let frame = self.build_terms_frame();
-        if frame != previous_frame {
-            for id in self.connections.list_ids() {
-                self.connections.send_frame(id, &frame, now);
-            }
-        }
-    }
-
     pub(super) fn build_terms_frame(&self) -> GatewayFrame {
         let policy = self.credit_policy.as_ref();
         GatewayFrame::CreditTerms(policy.map(|policy| policy.terms.clone().into()))

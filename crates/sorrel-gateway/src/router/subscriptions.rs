@@ -15,7 +15,7 @@ use sorrel_wire::frame::{
 
 use super::connections::Origin;
 use super::rebalancing::Displacement;
-use super::{OVERLOADED, Router, is_congested};
+use super::{OVERLOADED, Router};
 use crate::failure_detector::Liveness;
 
 /// Most nodes that one subscription is sent to, which also ends redirect loops.
@@ -111,18 +111,19 @@ impl Router {
         }
         let origin = subscription.origin;
         subscription.active_at = now;
-        if let Some(request) = subscription.request.take() {
-            let is_congested = is_congested(&body, now - request.started_at);
-            self.metrics.subscribes.record_answer(is_congested);
-            if matches!(body, DownstreamBody::Failure(_)) {
-                self.metrics.failed_subscribes.inc();
-            }
-        }
+        let request = subscription.request.take();
         if let DownstreamBody::Push(sealed) = &body {
             subscription.unacked_bytes += sealed.ciphertext.len();
             self.metrics.pushes.inc();
         } else {
             self.remove_subscription(tag);
+        }
+        if let Some(request) = request {
+            let is_congested = self.is_congested(&body, now - request.started_at);
+            self.metrics.subscribes.record_answer(is_congested);
+            if matches!(body, DownstreamBody::Failure(_)) {
+                self.metrics.failed_subscribes.inc();
+            }
         }
         self.send_downstream(origin, body, now);
     }

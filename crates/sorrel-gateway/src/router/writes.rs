@@ -12,9 +12,9 @@ use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayFrame, NodeId, Tag, UpstreamBody,
 };
 
+use super::Router;
 use super::connections::Origin;
 use super::redemptions::LEDGER_TAG;
-use super::{Router, is_congested};
 use crate::config::Timeouts;
 use crate::failure_detector::Liveness;
 use crate::fair_queue::VirtualTime;
@@ -158,6 +158,7 @@ impl Router {
             hedge: hedge_delay,
             ..
         } = self.timeouts;
+        let hedge_delay = hedge_delay + self.nodes.get_network_delay();
         self.shed_queued_writes(|write| now - write.started_at >= queue_timeout, now);
         let is_expired = |write: &Write| now - write.dispatched_at >= write_timeout;
         let is_slow = |write: &Write| now - write.attempted_at >= hedge_delay;
@@ -271,7 +272,7 @@ impl Router {
             self.metrics.failed_writes.inc();
         }
         if write.is_low_volume {
-            (self.metrics.low_volume_writes).record_answer(is_congested(&body, duration));
+            (self.metrics.low_volume_writes).record_answer(self.is_congested(&body, duration));
         }
         if is_deferred {
             let Origin {

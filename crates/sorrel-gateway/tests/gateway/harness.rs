@@ -83,6 +83,7 @@ impl Harness {
             aperture: Default::default(),
             limits: Default::default(),
             timeouts: Timeouts {
+                distant: DISABLED_TIMEOUT,
                 suspect: DISABLED_TIMEOUT,
                 unresponsive: DISABLED_TIMEOUT,
                 link: DISABLED_TIMEOUT,

@@ -2,6 +2,7 @@
 
 mod admission;
 mod bad_input;
+mod distances;
 mod harness;
 mod lifecycle;
 mod notifier;
@@ -10,4 +11,6 @@ mod reachability;
 mod router;
 mod slow_devices;
 mod subscriptions;
+mod sweeps;
+mod virtual_router;
 mod writes;

@@ -90,6 +90,8 @@ impl RouterHarness {
 #[tokio::test]
 async fn defers_the_ack_of_a_few_cells_until_another_frame_or_its_deadline() {
     let mut harness = RouterHarness::start().await;
+    // The first tick measures the link with a ping.
+    harness.run_ticks(1);
     harness.send(1, create_subscribe(0));
     let tag = harness.take_requests()[0].tag;
 

@@ -1,0 +1,132 @@
+//! A router in virtual time, with nodes that answer everything after a delay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use sorrel_gateway::{
+    ConnectionId, Directive, GatewayConfig, LINK_QUEUE_BYTES, Metrics, Router, TICK_INTERVAL,
+    Timeouts,
+};
+use sorrel_net::link::{LinkOutput, LinkSender};
+use sorrel_net::metrics::Page;
+use sorrel_wire::codec;
+use sorrel_wire::frame::*;
+
+use crate::harness::*;
+
+pub struct VirtualRouter {
+    pub router: Router,
+    pub config: GatewayConfig,
+    pub now: Instant,
+    /// The writes and subscriptions that each node has received.
+    pub request_counts: Vec<usize>,
+    /// The time that a request takes besides the round trip to its node.
+    pub service_time: Duration,
+    metrics: Arc<Metrics>,
+    /// Each with its round trip.
+    links: Vec<(LinkOutput, Duration)>,
+    answers: BTreeMap<Instant, Vec<(NodeId, NodeLinkFrame)>>,
+}
+
+impl VirtualRouter {
+    /// Starts one with the default timeouts, and a node for each round trip.
+    pub async fn start(round_trips_ms: &[u64]) -> Self {
+        let (mut config, now) = (Harness::start(|_| {}).await.config, Instant::now());
+        config.timeouts = Timeouts::default();
+        let (metrics, rng) = (Arc::<Metrics>::default(), StdRng::seed_from_u64(1));
+        let mut router = Router::new(&config, Arc::clone(&metrics), rng, now);
+        let mut links = Vec::new();
+        for (node_id, round_trip_ms) in (0..).map(NodeId).zip(round_trips_ms) {
+            let (sender, link) = LinkSender::create_detached(LINK_QUEUE_BYTES);
+            router.add_node(node_id);
+            router.handle_link_opened(node_id, sender);
+            links.push((link, Duration::from_millis(*round_trip_ms)));
+        }
+        Self {
+            router,
+            config,
+            now,
+            request_counts: vec![0; links.len()],
+            service_time: Duration::ZERO,
+            metrics,
+            links,
+            answers: BTreeMap::new(),
+        }
+    }
+
+    /// Adds a connection, and discards the relay key.
+    pub fn connect(&mut self) -> ConnectionId {
+        let access_token = self.config.access_tokens[0].clone();
+        let id = (self.router).add_connection(access_token, Default::default(), None, self.now);
+        self.take_frames(id);
+        id
+    }
+
+    pub fn send(&mut self, id: ConnectionId, tag: u64, body: UpstreamBody) {
+        (self.router).handle_device_message(id, &encode_request(tag, body), self.now);
+    }
+
+    pub fn take_frames(&mut self, id: ConnectionId) -> Vec<GatewayFrame> {
+        let mut frames = Vec::new();
+        while let Some(message) = self.router.pop_message(id, self.now) {
+            frames.extend(decode_frames(&message).map(Result::<GatewayFrame, _>::unwrap));
+        }
+        frames
+    }
+
+    pub fn get_directive(&mut self, id: ConnectionId) -> Directive {
+        self.router.poll_directive(id, Waker::noop(), self.now)
+    }
+
+    pub fn get_metric(&self, name: &str) -> usize {
+        let mut body = String::new();
+        prometheus_client::encoding::text::encode(&mut body, &self.metrics.build_registry())
+            .unwrap();
+        let page = Page {
+            status_code: 200,
+            body,
+        };
+        (page.get_sample(&format!("sorrel_gateway_{name}"))).unwrap_or(0.0) as usize
+    }
+
+    pub fn run_ticks(&mut self, tick_count: usize) {
+        for _ in 0..tick_count {
+            self.schedule_answers();
+            self.now += TICK_INTERVAL;
+            for (_, answers) in self.answers.extract_if(..=self.now, |_, _| true) {
+                for (node_id, frame) in answers {
+                    let message = codec::encode(&frame).into();
+                    (self.router.handle_node_message(node_id, message, self.now)).unwrap();
+                }
+            }
+            self.router.handle_tick(self.now);
+        }
+    }
+
+    fn schedule_answers(&mut self) {
+        for (index, (link, round_trip)) in self.links.iter().enumerate() {
+            let messages = link.take_messages().unwrap();
+            for frame in messages.iter().flat_map(|message| decode_frames(message)) {
+                let (delay, answer) = match frame.unwrap() {
+                    GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
+                    GatewayLinkFrame::Forward(UpstreamFrame { tag, body }) => {
+                        let body = match body {
+                            UpstreamBody::Write(..) => create_response(1),
+                            UpstreamBody::Subscribe(..) => create_push(1),
+                            _ => continue,
+                        };
+                        self.request_counts[index] += 1;
+                        let answer = NodeLinkFrame::Forward(DownstreamFrame { tag, body });
+                        (*round_trip + self.service_time, answer)
+                    }
+                };
+                let answers = self.answers.entry(self.now + delay).or_default();
+                answers.push((NodeId(index as u32), answer));
+            }
+        }
+    }
+}
