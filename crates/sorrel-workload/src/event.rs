@@ -2,6 +2,9 @@
 
 use serde::Deserialize;
 
+/// The zones of a `zone_pause`.
+pub const ZONE_COUNT: usize = 3;
+
 /// A fault or lifecycle change at a fixed time.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(try_from = "EventTable")]
@@ -22,6 +25,9 @@ pub enum EventKind {
     NodeRestart { node: usize },
     /// SIGSTOP, then SIGCONT.
     NodePause { node: usize, duration_s: f64 },
+    /// Pauses every node and gateway whose index modulo [`ZONE_COUNT`] is `zone`. Create the cluster
+    /// with its nodes in those zones.
+    ZonePause { zone: usize, duration_s: f64 },
     /// Kills the node, empties its data directory and starts it.
     NodeWipe { node: usize },
     /// Kills and restarts all nodes.
@@ -86,6 +92,7 @@ impl EventKind {
             Self::NodeKill { .. }
                 | Self::NodeRestart { .. }
                 | Self::NodePause { .. }
+                | Self::ZonePause { .. }
                 | Self::NodeWipe { .. }
                 | Self::RelayOutage(_)
         )
@@ -111,6 +118,7 @@ struct EventTable {
     at_s: f64,
     kind: KindName,
     node: Option<usize>,
+    zone: Option<usize>,
     duration_s: Option<f64>,
     window_s: Option<f64>,
     days: Option<f64>,
@@ -129,6 +137,7 @@ enum KindName {
     NodeKill,
     NodeRestart,
     NodePause,
+    ZonePause,
     NodeWipe,
     RelayOutage,
     DeviceCrash,
@@ -146,6 +155,7 @@ impl TryFrom<EventTable> for Event {
         let kind = table.take_kind()?;
         let unused_keys = [
             ("node", table.node.is_some()),
+            ("zone", table.zone.is_some()),
             ("duration_s", table.duration_s.is_some()),
             ("window_s", table.window_s.is_some()),
             ("days", table.days.is_some()),
@@ -179,6 +189,10 @@ impl EventTable {
             KindName::NodeRestart => EventKind::NodeRestart { node: take!(node) },
             KindName::NodePause => EventKind::NodePause {
                 node: take!(node),
+                duration_s: take!(duration_s),
+            },
+            KindName::ZonePause => EventKind::ZonePause {
+                zone: take!(zone),
                 duration_s: take!(duration_s),
             },
             KindName::NodeWipe => EventKind::NodeWipe { node: take!(node) },

@@ -16,7 +16,7 @@ use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::Deserialize;
 
 pub use blob::{BlobSizes, generate_payload};
-pub use event::{Event, EventKind, Outage, Selector};
+pub use event::{Event, EventKind, Outage, Selector, ZONE_COUNT};
 pub use partition::Partition;
 pub use population::{DeviceProfile, Group, Population};
 pub use schedule::{

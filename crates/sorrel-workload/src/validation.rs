@@ -3,6 +3,7 @@
 use std::{fmt::Display, ops::RangeInclusive};
 
 use super::{EventKind, Selector, Workload};
+use crate::ZONE_COUNT;
 
 /// The product's limit on the devices of one group.
 pub(super) const MAX_GROUP_SIZE: u32 = 50;
@@ -163,6 +164,11 @@ impl Workload {
                 EventKind::NodePause { node, duration_s } => {
                     check_node(node).and(check_seconds("duration_s", duration_s))
                 }
+                EventKind::ZonePause { zone, duration_s } => {
+                    let cause = format!("zone={zone} is not below {ZONE_COUNT}");
+                    check(*zone < ZONE_COUNT, key("zone"), cause)?;
+                    check_seconds("duration_s", duration_s)
+                }
                 EventKind::RelayOutage(outage) => {
                     check_seconds("duration_s", &outage.duration_s)?;
                     check_seconds("window_s", &outage.window_s)?;
@@ -204,11 +210,16 @@ impl Workload {
         let mut is_killed = vec![false; self.relay_nodes];
         let mut busy_until_s = vec![0.0; self.relay_nodes];
         for (index, event) in events {
+            let mut stride = 1;
             let (nodes, required_killed, ends_killed, duration_s) = match event.kind {
                 EventKind::NodeKill { node } => (node..node + 1, Some(false), true, 0.0),
                 EventKind::NodeRestart { node } => (node..node + 1, Some(true), false, 0.0),
                 EventKind::NodePause { node, duration_s } => {
                     (node..node + 1, Some(false), false, duration_s)
+                }
+                EventKind::ZonePause { zone, duration_s } => {
+                    stride = ZONE_COUNT;
+                    (zone..self.relay_nodes, Some(false), false, duration_s)
                 }
                 EventKind::NodeWipe { node } => (node..node + 1, None, false, 0.0),
                 EventKind::RelayOutage(outage) => {
@@ -217,7 +228,7 @@ impl Workload {
                 _ => continue,
             };
             let (key, at_s) = (format!("event[{index}].at_s"), event.at_s);
-            for node in nodes {
+            for node in nodes.step_by(stride) {
                 let cause = format!(
                     "at {at_s} s node {node} is in a pause or outage that lasts until {} s",
                     busy_until_s[node]

@@ -132,6 +132,16 @@ fn errors_name_file_key_and_cause() {
             "node = 2",
             ["event[1].at_s", "node 0 is running"],
         ),
+        (
+            "\"node_kill\"\nnode = 0",
+            "\"zone_pause\"\nzone = 3\nduration_s = 1",
+            ["event[0].zone", "zone=3 is not below 3"],
+        ),
+        (
+            "\"node_kill\"\nnode = 0",
+            "\"zone_pause\"\nzone = 0\nduration_s = 9",
+            ["event[1].at_s", "node 0 is in a pause"],
+        ),
         ("node = 0", "", ["event[0]", "requires key `node`"]),
         (
             "node = 0",

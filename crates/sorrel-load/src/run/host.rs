@@ -79,6 +79,10 @@ pub struct HostOptions {
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     pub rate_scale: f64,
 
+    /// As for `run`
+    #[arg(long)]
+    pub foreground_devices: bool,
+
     /// When to start; one of the two options is required.
     #[command(flatten)]
     pub start: StartOptions,
@@ -268,6 +272,7 @@ impl<'a> Generators<'a> {
                 "--suspend-offline-devices",
                 "--external-node-events",
             ])
+            .args(options.foreground_devices.then_some("--foreground-devices"))
             .args((options.start.start_at).map(|start| format!("--start-at={start}")))
             .stdout(Stdio::null())
             .stderr(Stdio::piped())

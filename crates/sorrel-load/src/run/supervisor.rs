@@ -14,7 +14,9 @@ use sorrel::cluster::{ClusterOptions, LocalCluster, ProcessId};
 use sorrel::issuer::CREDITS_FILE_NAME;
 use sorrel::output::print_note;
 use sorrel_net::{config::write_file_atomically, metrics::fetch_page};
-use sorrel_workload::{ServerAction, ServerOrder, ServerTarget, Workload, list_server_orders};
+use sorrel_workload::{
+    ServerAction, ServerOrder, ServerTarget, Workload, ZONE_COUNT, list_server_orders,
+};
 use tokio::time::{sleep_until, timeout};
 
 use super::{
@@ -159,6 +161,9 @@ impl Supervisor {
             let is_target = match target {
                 ServerTarget::Node(index) => id == ProcessId::Node(index),
                 ServerTarget::Gateways => matches!(id, ProcessId::Gateway(_)),
+                ServerTarget::Zone(zone) => {
+                    matches!(id, ProcessId::Node(index) | ProcessId::Gateway(index) if index % ZONE_COUNT == zone)
+                }
             };
             if is_target {
                 let result = self.apply_action(id, action).await;

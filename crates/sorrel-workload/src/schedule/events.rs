@@ -30,6 +30,7 @@ impl Schedule<'_> {
             EventKind::NodeKill { .. }
             | EventKind::NodeRestart { .. }
             | EventKind::NodePause { .. }
+            | EventKind::ZonePause { .. }
             | EventKind::NodeWipe { .. } => {}
             EventKind::RelayOutage(_) => self.start_outage(now_s, event_index),
             EventKind::DeviceCrash {

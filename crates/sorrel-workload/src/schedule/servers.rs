@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use crate::{EventKind, Workload};
 
-/// A relay node or a set of gateways.
+/// A relay node or a set of servers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ServerTarget {
     /// The relay node with this index.
     Node(usize),
     /// Every gateway.
     Gateways,
+    /// Every node and gateway whose index modulo [`ZONE_COUNT`](crate::ZONE_COUNT) is this.
+    Zone(usize),
 }
 
 /// An action on a server process.
@@ -45,6 +47,10 @@ pub fn list_server_orders(workload: &Workload) -> Vec<ServerOrder> {
             EventKind::NodePause { node, duration_s } => {
                 (select_node(node), vec![(0.0, Pause), (duration_s, Resume)])
             }
+            EventKind::ZonePause { zone, duration_s } => (
+                vec![ServerTarget::Zone(zone)],
+                vec![(0.0, Pause), (duration_s, Resume)],
+            ),
             EventKind::NodeWipe { node } => (
                 select_node(node),
                 vec![(0.0, Kill), (0.0, Erase), (0.0, Restart)],
