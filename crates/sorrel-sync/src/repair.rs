@@ -224,7 +224,7 @@ impl Repair {
         if inputs.history.count_missing_records() == 0 {
             let has_finished = self.episode.is_some();
             self.resolve_deferrals(&mut inputs, context)?;
-            self.finish_episode(&mut inputs, context);
+            self.finish_episode(&mut inputs, context)?;
             if std::mem::take(&mut self.has_new_answer) || has_finished || is_new_drain {
                 self.request_lost_records(inputs, is_new_drain, context)?;
             }
@@ -263,7 +263,7 @@ impl Repair {
         if std::mem::take(&mut episode.should_plan) {
             self.plan_request(inputs, context)?;
         } else if let Some(peer_id) = supplier_id.filter(|&id| self.awaits_answer(id)) {
-            self.withdraw_other_requests(peer_id, context);
+            self.withdraw_other_requests(peer_id, inputs.history, context)?;
         }
         Ok(())
     }
@@ -342,19 +342,25 @@ impl Repair {
         (inputs.history).skip_gap(last, common_seq, outcome, inputs.roster, context)
     }
 
-    fn finish_episode(&mut self, inputs: &mut RepairInputs, context: &mut Context) {
+    fn finish_episode(
+        &mut self,
+        inputs: &mut RepairInputs,
+        context: &mut Context,
+    ) -> StorageResult {
         self.episode = None;
         context.timers.stop(Timer::Repair);
         if self.stored.has_requested {
             self.stored.has_requested = false;
-            for peer in self.stored.peers.values_mut() {
-                peer.request = None;
+            let kept_ids = self.list_backfill_suppliers(inputs.history, &mut context.database)?;
+            for (peer_id, peer) in &mut self.stored.peers {
+                peer.request.take_if(|_| !kept_ids.contains(peer_id));
                 peer.lacked.retain(|lacked| {
                     (inputs.history.iterate_deferred_ends()).any(|(end, _)| end == lacked.id)
                 });
             }
             announce_to_all(inputs, context);
         }
+        Ok(())
     }
 
     fn plan_request(&mut self, inputs: RepairInputs, context: &mut Context) -> StorageResult {
@@ -369,8 +375,10 @@ impl Repair {
                 .is_some_and(|request| request.ranges == ranges)
         };
         let mut candidates = Vec::new();
+        let kept_ids = self.list_backfill_suppliers(inputs.history, &mut context.database)?;
         for peer_id in inputs.group.iterate_peer_ids() {
             if self.may_hold(peer_id, &ranges)
+                && !kept_ids.contains(&peer_id)
                 && !self.should_keep_request(peer_id, &ranges, &mut context.database)?
             {
                 candidates.push(peer_id);
@@ -408,7 +416,7 @@ impl Repair {
                 episode.backoff = Backoff::default();
                 self.send_request(peer_id, ranges, inputs.exchange, context);
                 if answer.is_some() {
-                    self.withdraw_other_requests(peer_id, context);
+                    self.withdraw_other_requests(peer_id, inputs.history, context)?;
                 }
             } else if episode.backoff.is_ready(&context.timers) {
                 context.record_failure(&mut episode.backoff, REPAIR_BACKOFF);
@@ -474,13 +482,20 @@ impl Repair {
     }
 
     /// `peer_id` is supplying records, which the others would only duplicate. A request for a record that
-    /// `peer_id` lacks stays.
-    fn withdraw_other_requests(&mut self, peer_id: DeviceId, context: &mut Context) {
+    /// `peer_id` lacks stays, and so does one for a backfill that is arriving.
+    fn withdraw_other_requests(
+        &mut self,
+        peer_id: DeviceId,
+        history: &History,
+        context: &mut Context,
+    ) -> StorageResult {
+        let kept_ids = self.list_backfill_suppliers(history, &mut context.database)?;
         for other_id in Vec::from_iter(self.stored.peers.keys().copied()) {
             let mut ranges =
                 (self.get_request(other_id).into_iter()).flat_map(|request| &request.ranges);
             if other_id != peer_id
                 && self.awaits_answer(other_id)
+                && !kept_ids.contains(&other_id)
                 && !ranges.any(|range| self.has_answered_lacked(peer_id, range.get_last_id()))
             {
                 self.stored.peers.entry(other_id).or_default().request = None;
@@ -489,6 +504,7 @@ impl Repair {
                     .start(Timer::Status(other_id), Duration::ZERO);
             }
         }
+        Ok(())
     }
 
     pub fn is_without_heads(&self, peer_id: DeviceId) -> bool {

@@ -387,7 +387,6 @@ fn recovers_a_large_skipped_blob_across_syncs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 20.253")]
 fn recovers_a_large_skipped_blob_while_each_sync_finds_a_new_gap() {
-    assert!(try_recover_large_blob(1), "known issue: 20.253");
+    assert!(try_recover_large_blob(1));
 }

@@ -121,6 +121,13 @@ impl History {
         self.apply_orphans(sender, last_seq, last_seq, roster, context)
     }
 
+    /// Returns whether the record `id` is the last of a gap that the inbox has continued after.
+    pub fn is_skipped_end(&self, id: RecordId) -> bool {
+        let mut branches =
+            (self.get_stream(id.author).into_iter()).flat_map(|stream| &stream.branches);
+        branches.any(|branch| branch.parent_index.is_none() && branch.base == id.position)
+    }
+
     /// Returns whether the missing record `id` may have the number of another record.
     pub fn may_be_forked(&self, id: RecordId, roster: &Roster) -> bool {
         let has_number = |stream| list_applied_seqs(stream).contains(&id.position.seq);

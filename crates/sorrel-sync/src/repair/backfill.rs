@@ -1,10 +1,12 @@
-//! Fetches the records that the inbox has continued after, and ends their deferral. It runs only while no
-//! other record is missing, because a device has one request per member.
+//! Fetches the records that the inbox has continued after, and ends their deferral. A device has one request per
+//! member, so it asks for them only while no other record is missing.
 
 use super::{Repair, RepairInputs};
 use crate::context::Context;
+use crate::database::Database;
 use crate::history::{DeferralReason, History};
 use crate::identity::DeviceId;
+use crate::reassembly::has_partial_transfer;
 use crate::record::RecordId;
 use crate::storage::StorageResult;
 
@@ -30,6 +32,26 @@ impl Repair {
     pub(super) fn may_hold_owed_blobs(&self, peer_id: DeviceId, history: &History) -> bool {
         iterate_owed_ends(history).any(|end| !self.has_answered_lacked(peer_id, end))
             && history.count_missing_records() == 0
+    }
+
+    /// Lists the members of whose answer to a request for skipped records a part has arrived. Another request
+    /// would restart that upload, so a new gap waits for its end, or for another holder.
+    pub(super) fn list_backfill_suppliers(
+        &self,
+        history: &History,
+        database: &mut Database,
+    ) -> StorageResult<Vec<DeviceId>> {
+        let mut supplier_ids = Vec::new();
+        for (&peer_id, peer) in &self.stored.peers {
+            let mut ranges = peer.request.iter().flat_map(|request| &request.ranges);
+            if !peer.is_answered
+                && ranges.any(|range| history.is_skipped_end(range.get_last_id()))
+                && has_partial_transfer(peer_id, database)?
+            {
+                supplier_ids.push(peer_id);
+            }
+        }
+        Ok(supplier_ids)
     }
 
     /// Asks every member for deferred records. A backup or a clone may also have what every other member had
