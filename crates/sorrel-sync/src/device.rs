@@ -40,7 +40,7 @@ pub use self::config::{DeviceConfig, RuntimeConfig};
 pub use self::events::Event;
 use self::events::Reported;
 pub use self::reading::{MemberStatus, Status};
-pub use self::sending::{MAX_KEY_BYTES, OwnBlob, SendReceipt, validate_send};
+pub use self::sending::{MAX_KEY_BYTES, OwnBlob, SendOptions, SendReceipt, validate_send};
 use crate::components::{AppRequests, Components, SyncState};
 use crate::context::Context;
 use crate::counters::Counters;

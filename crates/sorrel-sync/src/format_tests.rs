@@ -104,6 +104,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         RewindBackoffs,
         OrphanRedeposits,
         UnprovenRecords,
+        SilentBlobs,
     ]
 };
 
@@ -155,7 +156,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
         Singleton::PartialHeads => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
-        Singleton::ReportEpochs | Singleton::ClockOffsets => {
+        Singleton::ReportEpochs | Singleton::ClockOffsets | Singleton::SilentBlobs => {
             Fixtures::assert_samples::<ByDevice<u64>>
         }
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,

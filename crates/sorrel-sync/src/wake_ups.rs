@@ -28,6 +28,7 @@ use crate::database::{Cached, Database, Direction, Singleton};
 use crate::group::Group;
 use crate::identity::DeviceId;
 use crate::message::Status;
+use crate::record::BlobId;
 use crate::storage::StorageResult;
 use crate::time::{Backoff, Instant};
 use crate::timers::{Timer, Timers};
@@ -39,6 +40,8 @@ pub(crate) struct WakeUps {
     tickets: Cached<BTreeMap<DeviceId, WakeTicket>>,
     /// Has only the peers that have a ticket, or have had this device's listening status.
     peers: Cached<BTreeMap<DeviceId, PeerWakeUps>>,
+    /// For each own ID whose last blob is silent: its last blob that is not, or 0.
+    wake_seqs: Cached<BTreeMap<DeviceId, u64>>,
     attempts: BTreeMap<DeviceId, Attempt>,
     /// The ticket of the connection's will.
     will: Option<WakeTicket>,
@@ -88,6 +91,8 @@ impl WakeUps {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
         self.tickets
             .transfer(database, Singleton::WakeTickets, direction)?;
+        self.wake_seqs
+            .transfer(database, Singleton::SilentBlobs, direction)?;
         self.peers.transfer(database, Singleton::WakeUps, direction)
     }
 
@@ -101,6 +106,20 @@ impl WakeUps {
         for peer in self.peers.values_mut() {
             (peer.status_counter, peer.expects_listening) = (0, false);
         }
+    }
+
+    /// Records the new own blob `id`.
+    pub fn record_send(&mut self, id: BlobId, is_silent: bool) {
+        match (is_silent, self.wake_seqs.contains_key(&id.sender)) {
+            (true, false) => drop(self.wake_seqs.insert(id.sender, id.seq - 1)),
+            (false, true) => drop(self.wake_seqs.remove(&id.sender)),
+            _ => {}
+        }
+    }
+
+    /// Returns the last blob of the own ID `sender` that may wake a peer.
+    pub fn get_wake_seq(&self, sender: DeviceId) -> u64 {
+        self.wake_seqs.get(&sender).copied().unwrap_or(u64::MAX)
     }
 
     /// Lists the peers that can be woken.

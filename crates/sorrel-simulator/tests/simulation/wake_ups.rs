@@ -71,6 +71,27 @@ fn wakes_for_each_blob_however_soon_it_follows_the_end_of_a_sync() {
 }
 
 #[test]
+fn wakes_nobody_for_silent_blobs_and_delivers_them_with_the_next_one() {
+    let mut simulation = Simulation::from_seed(1);
+    let [sender, phone] = simulation.create_group();
+    register_and_suspend(&mut simulation, &[phone]);
+    for round in 1..=2 {
+        simulation.take_wake_up_count(phone);
+        for index in 0..40 {
+            simulation.try_send_silent_blob(sender, &[index]).unwrap();
+            simulation.run_for(SECOND);
+        }
+        simulation.restart(sender);
+        simulation.run_for(HOUR);
+        assert_eq!(simulation.take_wake_up_count(phone), 0);
+
+        assert_delivers_within(&mut simulation, [sender, phone], SECOND);
+        assert_eq!(simulation.list_inbox(phone).len(), round * 41);
+        simulation.run_for(MINUTE);
+    }
+}
+
+#[test]
 fn coalesces_a_burst_at_the_sender() {
     let mut simulation = Simulation::from_seed(2);
     let [sender, phone] = simulation.create_group();

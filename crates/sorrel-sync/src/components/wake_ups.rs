@@ -116,7 +116,8 @@ impl Components {
         let (mut uploaded_count, mut has_unacknowledged) = (0, false);
         for stream in self.outbox.get_streams() {
             let watermarks = self.history.get_watermarks(stream.get_branch_id(), peer_id);
-            let uploaded_seq = stream.get_uploaded_seq(peer_id, &self.history);
+            let uploaded_seq = (stream.get_uploaded_seq(peer_id, &self.history))
+                .min(self.wake_ups.get_wake_seq(stream.sender));
             uploaded_count += uploaded_seq;
             has_unacknowledged |= watermarks.acknowledged < uploaded_seq;
         }

@@ -14,12 +14,13 @@ use crate::engine::time::{MINUTE, SECOND};
 impl Schedule {
     pub(super) fn change_push_state(&mut self, device: DeviceHandle) {
         let (simulation, rng) = (&mut self.simulation, &mut self.rng);
-        match rng.random_range(0..12) {
+        match rng.random_range(0..14) {
             0..5 => simulation.register_push_endpoint(device),
             5 => simulation.set_push_endpoint(device, None),
             6..10 => simulation.set_listening(device, rng.random_ratio(2, 3)),
             10 => simulation.set_notifier_down(rng.random()),
-            _ => simulation.discard_wills(),
+            11 => simulation.discard_wills(),
+            _ => drop(simulation.try_send_silent_blob(device, b"typing")),
         }
     }
 
@@ -56,6 +57,12 @@ impl Schedule {
             simulation.set_presence(phone, Presence::Asleep);
             simulation.run_for(20 * SECOND);
             let blob = simulation.send_blobs(sender, 1, 100)[0];
+            // A silent blob that follows must not cancel the wake-up.
+            if self.rng.random() {
+                simulation
+                    .try_send_silent_blob(sender, b"typing")
+                    .expect("the faults have stopped");
+            }
             // It covers the silence of a listening device in a group of 14, whose will is lost.
             simulation.run_for(70 * SECOND);
             if !simulation.list_inbox(phone).contains(&blob) {
