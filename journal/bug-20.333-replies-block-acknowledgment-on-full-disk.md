@@ -1,13 +1,17 @@
-# 20.333 A sender with a full disk cannot prune if replies precede the acknowledgment
-
-Open.
+# 20.333 A sender with a full disk could not prune if replies preceded the acknowledgment
 
 **Found by** a model that tested the changes to the device's storage.
 
-**Symptom.** The phone's own blobs had filled its disk. Its peer sent 100 notes, and then acknowledged them. Every `recv` failed and `prune` freed nothing, until the disk got space from elsewhere.
+**Symptom.** The phone's own blobs had filled its disk. Its peer sent 100 notes, and then acknowledged them. Every `recv` failed and `prune` freed nothing.
 
-**Cause.** The remainder of 20.330. The notes do not fit, and the acknowledgment follows them in the mailbox.
+**Cause.** The notes did not fit, and the acknowledgment followed them in the mailbox.
 
-**Attempt.** None was built. The margin of 21.84 leaves room for the acknowledgment, but the notes still precede it. A sync that uses the reserve would spend it on any backlog above 20 MiB. The device would have to apply the statuses of a mailbox without storing its other cells.
+**Options.** A sync that uses the reserve would spend it on any backlog above 20 MiB. A check of the free space before each subscription misses a large blob, which needs its room only when it is complete.
 
-**Test.** `test_sender_that_has_filled_its_disk_can_prune_after_a_reply`, an expected failure.
+**Fix.** After a commit has failed for lack of space, the next subscription applies only statuses and reports, and acks nothing (`status_pass.rs`). Statuses fit the margin of 21.84.
+
+**Cost.** One more download of the mailbox for each sync that the app requests, and otherwise at most every 5 minutes.
+
+**Limit.** The pass reads the oldest undrained mailbox. An acknowledgment in a later epoch stays behind it.
+
+**Test.** `prunes_after_an_acknowledgment_that_follows_blobs_without_room`, and `test_sender_that_has_filled_its_disk_can_prune_after_a_reply`. The random schedules have such disks.

@@ -197,7 +197,6 @@ def test_sender_that_has_filled_its_disk_can_prune_delivered_blobs(
     assert result.returncode == 0, (result.stderr, pruning.returncode, pruning.stderr, file_mib)
 
 
-@pytest.mark.known_issue("20.333")
 def test_sender_that_has_filled_its_disk_can_prune_after_a_reply(root, has_trigger):
     """Without the trigger, the laptop sends nothing."""
     mount_volume(root / "phone", "70m")

@@ -8,6 +8,7 @@ use sorrel_wire::mailbox::WriteOperation;
 use crate::counters::Counters;
 use crate::database::Database;
 use crate::holders::HandoverSlot;
+use crate::reader::StatusPass;
 use crate::session::{Address, Session};
 use crate::storage::Storage;
 use crate::time::{Backoff, BackoffLimits};
@@ -27,6 +28,7 @@ pub(crate) struct Context<S: ?Sized = dyn Storage> {
     /// This process means to stay connected.
     pub is_listening: bool,
     pub handover: HandoverSlot,
+    pub status_pass: StatusPass,
     #[cfg(feature = "simulation")]
     pub hooks: crate::device::simulation::Hooks,
     pub database: Database<S>,

@@ -51,7 +51,7 @@ use crate::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
 use crate::import::convert_database;
 use crate::migration::{self, MIN_READABLE_VERSION};
 use crate::session::Session;
-use crate::storage::{Storage, StorageResult};
+use crate::storage::{Storage, StorageError, StorageResult};
 use crate::syncs::Syncs;
 use crate::time::{Backoff, Timestamp};
 use crate::timers::Timers;
@@ -266,7 +266,8 @@ impl<S: Storage> Device<S> {
         let (mut requests, mut reported) = (self.requests, self.committed.reported.clone());
         let mut syncs = self.syncs.clone();
         let was_migrated = self.is_migrated;
-        let (sync_state, events, is_migrated) = self.transact(|components, context| {
+        let is_connected = self.context.session.is_connected();
+        let result = self.transact(|components, context| {
             context.timers.advance(now);
             let outdated_version = match was_migrated {
                 true => None,
@@ -291,7 +292,12 @@ impl<S: Storage> Device<S> {
             }
             context.database.commit()?;
             Ok((sync_state, events, is_migrated))
-        })?;
+        });
+        if is_connected && matches!(result, Err(DeviceError::Storage(StorageError::Full))) {
+            let context = &mut self.context;
+            (context.status_pass).handle_full_storage(context.timers.get_now());
+        }
+        let (sync_state, events, is_migrated) = result?;
         self.is_migrated = is_migrated;
         let is_drained = sync_state != SyncState::Draining;
         if is_drained {
@@ -389,6 +395,7 @@ impl<S: Storage> Device<S> {
             max_blob_bytes: runtime.max_assembled_blob_bytes.max(2 * MAX_PACKED_BYTES),
             is_listening: false,
             handover: Default::default(),
+            status_pass: Default::default(),
             #[cfg(feature = "simulation")]
             hooks: simulation::Hooks::default(),
             database: Database::new(storage),

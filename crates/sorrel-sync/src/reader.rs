@@ -5,6 +5,7 @@
 mod credit_window;
 mod markers;
 mod position;
+mod status_pass;
 mod subscription;
 mod tokens;
 
@@ -17,6 +18,7 @@ use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
 
 use self::markers::Markers;
 use self::position::StoredPosition;
+pub(crate) use self::status_pass::StatusPass;
 pub(crate) use self::subscription::{Delivery, Subscription};
 pub(crate) use self::tokens::TokenSession;
 use crate::context::Context;
@@ -147,6 +149,18 @@ impl Reader {
         !self.is_sync_requested && self.get_current().is_some_and(Subscription::is_caught_up)
     }
 
+    /// Ends the [`StatusPass`] if it has read the mailbox. The next subscription takes the records again.
+    pub fn finish_status_pass(&mut self, is_uploading: bool, context: &mut Context) {
+        let now = context.timers.get_now();
+        if (self.open.as_ref()).is_some_and(|(_, subscription)| subscription.has_read_statuses())
+            && !(is_uploading && context.status_pass.may_await_uploads(now))
+        {
+            context.status_pass.finish(now);
+            self.open = None;
+            context.session.unsubscribe();
+        }
+    }
+
     /// Returns the number of cells of a backlog that is still arriving.
     pub fn count_backlog_cells(&self) -> usize {
         let subscriptions = self.open.iter().map(|(_, subscription)| subscription);
@@ -246,6 +260,7 @@ impl Reader {
         }
         if let Delivery::Cells(cells) = &delivery
             && let Some(write_key) = subscription.get_ordering_key()
+            && !context.status_pass.is_running()
         {
             self.position.advance(source, write_key, cells);
         }
@@ -316,8 +331,9 @@ impl Reader {
                 false => ReadAuthorization::OrderedProof(proof, self.position.find_start(source)),
             };
             let epoch = Some(source.epoch);
-            let subscription =
+            let mut subscription =
                 Subscription::open(owner, authorization, epoch, source.is_final, context);
+            subscription.is_status_pass = context.status_pass.is_running();
             self.open = Some((source, subscription));
             let is_sync_requested = std::mem::take(&mut self.is_sync_requested);
             let checkpoint = self.get_checkpoint();

@@ -51,6 +51,12 @@ pub(crate) const UPLOAD_TOKEN_DELAY: Duration = Duration::from_secs(30);
 /// Time for another process on the same storage to finish uploading a status that it built.
 pub(crate) const STATUS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Longest time for which own uploads prolong a status pass.
+pub(crate) const STATUS_PASS_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Least time between two [status passes](crate::reader::StatusPass), unless the app requests a sync.
+pub(crate) const STATUS_PASS_INTERVAL: Duration = Duration::from_secs(300);
+
 /// Time for another process on the same storage to have further cells of a copy confirmed.
 pub(crate) const UPLOAD_LEASE_DURATION: Duration = Duration::from_secs(5);
 

@@ -6,6 +6,21 @@ use std::rc::Rc;
 use bytes::Bytes;
 use sorrel_sync::{MemoryStorage, Storage, StorageError};
 
+/// What a disk has room for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum DiskSpace {
+    /// Everything.
+    #[default]
+    Available,
+    /// Transactions that add up to 16 KiB, as in the margin of the real storage.
+    Low,
+    /// No value.
+    Full,
+}
+
+/// The most that a transaction adds with [`DiskSpace::Low`].
+const LOW_SPACE_BYTES: usize = 16 << 10;
+
 /// Clones refer to the same disk.
 #[derive(Clone, Default)]
 pub(super) struct Disk(Rc<RefCell<DiskState>>);
@@ -17,7 +32,7 @@ struct DiskState {
     version: u64,
     /// Differs from that of the disk from which this one was restored.
     instance_id: u128,
-    is_full: bool,
+    space: DiskSpace,
     /// Storage calls that succeed before one fails.
     calls_until_error: Option<u32>,
 }
@@ -43,9 +58,8 @@ impl Disk {
         self.0.borrow().version
     }
 
-    /// A full disk fails every `put`.
-    pub fn set_full(&self, is_full: bool) {
-        self.0.borrow_mut().is_full = is_full;
+    pub fn set_space(&self, space: DiskSpace) {
+        self.0.borrow_mut().space = space;
     }
 
     pub fn set_calls_until_error(&self, call_count: Option<u32>) {
@@ -57,6 +71,7 @@ impl Disk {
             disk: self.clone(),
             seen_version: self.get_version(),
             has_written: false,
+            added_bytes: 0,
         }
     }
 
@@ -97,6 +112,8 @@ pub(super) struct ProcessStorage {
     disk: Disk,
     seen_version: u64,
     has_written: bool,
+    /// Counted only with [`DiskSpace::Low`].
+    added_bytes: usize,
 }
 
 impl Storage for ProcessStorage {
@@ -106,7 +123,7 @@ impl Storage for ProcessStorage {
 
     fn begin(&mut self) -> Result<bool, StorageError> {
         self.disk.call_with_faults(MemoryStorage::begin)?;
-        self.has_written = false;
+        (self.has_written, self.added_bytes) = (false, 0);
         let version = self.disk.get_version();
         Ok(std::mem::replace(&mut self.seen_version, version) != version)
     }
@@ -129,7 +146,13 @@ impl Storage for ProcessStorage {
     }
 
     fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
-        if self.disk.0.borrow().is_full {
+        let space = self.disk.0.borrow().space;
+        if space == DiskSpace::Low {
+            let previous = self.disk.0.borrow_mut().storage.get(key)?;
+            self.added_bytes +=
+                (value.len()).saturating_sub(previous.map_or(0, |previous| previous.len()));
+        }
+        if space == DiskSpace::Full || self.added_bytes > LOW_SPACE_BYTES {
             return Err(StorageError::Full);
         }
         self.has_written = true;

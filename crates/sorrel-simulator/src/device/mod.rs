@@ -37,6 +37,7 @@ mod schedule;
 mod script;
 mod simulation;
 
+pub use self::disk::DiskSpace;
 pub use crate::engine::sweep::map_in_parallel;
 pub use crate::engine::time::{DAY, HOUR, MINUTE, SECOND};
 pub use command::{SimulateArguments, run_simulate_command};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use sorrel_simulator::device::{
-    DAY, DeviceHandle, FaultRates, HOUR, LinkProperties, LossReason, MINUTE, Presence, RelayLimits,
-    SECOND, Simulation,
+    DAY, DeviceHandle, DiskSpace, FaultRates, HOUR, LinkProperties, LossReason, MINUTE, Presence,
+    RelayLimits, SECOND, Simulation,
 };
 use sorrel_sync::{BlobState, Event, SyncState};
 
@@ -54,9 +54,9 @@ fn recovers_after_a_restore_although_its_first_commits_fail() {
 
         let restored = restore_copy(&mut simulation, &backup);
         simulation.run_for(SECOND / 50 * seed as u32);
-        simulation.set_disk_full(restored, true);
+        simulation.set_disk_space(restored, DiskSpace::Full);
         simulation.run_for(5 * SECOND);
-        simulation.set_disk_full(restored, false);
+        simulation.set_disk_space(restored, DiskSpace::Available);
         simulation.run_for(HOUR);
         assert_eq!(simulation.list_inbox(restored), blobs, "seed={seed}");
         assert!(is_told_of_copy(&simulation, restored), "seed={seed}");

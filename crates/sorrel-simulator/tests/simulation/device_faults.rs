@@ -1,6 +1,8 @@
 //! Full disks, wrong clocks, shared storage and poison cells.
 
-use sorrel_simulator::device::{DAY, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation};
+use sorrel_simulator::device::{
+    DAY, DiskSpace, FaultRates, HOUR, MINUTE, Presence, SECOND, Simulation,
+};
 use sorrel_sync::{BlobState, DeviceError, Forgery, StorageError};
 
 use crate::{
@@ -16,7 +18,7 @@ fn a_device_with_a_full_disk_acknowledges_nothing_and_counts_as_no_holder() {
     let [author, full_device, dormant_device] = simulation.create_group();
     simulation.run_for(MINUTE);
     simulation.set_presence(dormant_device, Presence::Asleep);
-    simulation.set_disk_full(full_device, true);
+    simulation.set_disk_space(full_device, DiskSpace::Full);
     let result = simulation.try_send_blob(full_device, b"note");
     assert!(
         matches!(result, Err(DeviceError::Storage(StorageError::Full))),
@@ -38,6 +40,31 @@ fn a_device_with_a_full_disk_acknowledges_nothing_and_counts_as_no_holder() {
     simulation.run_until_converged();
     assert_eq!(simulation.get_seq(own_blob), 1);
     assert_eq!(simulation.list_inbox(full_device), blobs);
+}
+
+#[test]
+fn prunes_after_an_acknowledgment_that_follows_blobs_without_room() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::from_seed(seed);
+        let [phone, laptop] = simulation.create_group();
+        simulation.run_until_converged();
+        simulation.set_presence(laptop, Presence::Asleep);
+        send_until_sent(&mut simulation, phone, 5);
+        simulation.set_presence(phone, Presence::Asleep);
+        simulation.set_presence(laptop, Presence::Online);
+        let replies = simulation.send_blobs(laptop, 40, 20_000);
+        simulation.run_for(MINUTE);
+        simulation.set_disk_space(phone, DiskSpace::Low);
+
+        simulation.set_presence(phone, Presence::Online);
+        simulation.run_for(MINUTE);
+
+        assert_eq!(simulation.list_inbox(phone), []);
+        assert_eq!(simulation.prune(phone), 5);
+        simulation.set_disk_space(phone, DiskSpace::Available);
+        simulation.run_until_converged();
+        assert_eq!(simulation.list_inbox(phone), replies);
+    }
 }
 
 #[test]

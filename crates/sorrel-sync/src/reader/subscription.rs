@@ -27,6 +27,8 @@ pub(crate) struct Subscription {
     is_checked: bool,
     loss_notice: Option<LossNotice>,
     is_caught_up: bool,
+    /// It is a [`StatusPass`](super::StatusPass).
+    pub is_status_pass: bool,
     cell_count: usize,
     unacked_ids: Vec<CellId>,
     credit: CreditWindow,
@@ -68,6 +70,7 @@ impl Subscription {
             is_checked: false,
             loss_notice: None,
             is_caught_up: false,
+            is_status_pass: false,
             cell_count: 0,
             unacked_ids: Vec::new(),
             credit,
@@ -96,7 +99,11 @@ impl Subscription {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.is_caught_up
+        self.is_caught_up && !self.is_status_pass
+    }
+
+    pub fn has_read_statuses(&self) -> bool {
+        self.is_caught_up && self.is_status_pass
     }
 
     pub fn count_cells(&self) -> usize {
@@ -134,7 +141,7 @@ impl Subscription {
         if self.credit.finish_slow_start() {
             context.session.slow_link.is_download_slow = false;
         }
-        if let Some(tokens) = tokens {
+        if let Some(tokens) = tokens.filter(|_| !self.is_status_pass) {
             self.token_set.advance_session(tokens, context)?;
             // The ack's token follows every upload so far.
             context.timers.stop(Timer::UploadToken);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sorrel_sync::{DeviceConfig, DeviceError, MemoryStorage, RuntimeConfig, Timestamp};
 
-use crate::device::disk::{Disk, ProcessStorage};
+use crate::device::disk::{Disk, DiskSpace, ProcessStorage};
 use crate::device::driver::SimulatedDevice;
 use crate::device::network::LinkProperties;
 use crate::device::oracle::{AppState, DeviceHandle};
@@ -205,10 +205,10 @@ impl Simulation {
         self.hosts[device.0].clock_offset_ms = offset_ms;
     }
 
-    /// While the disk of `device` is full, every transaction that stores a value fails.
-    pub fn set_disk_full(&mut self, device: DeviceHandle, is_full: bool) {
-        self.log("op", format_args!("{device:?} has disk is_full={is_full}"));
-        self.hosts[device.0].disk.set_full(is_full);
+    /// Sets what the disk of `device` has room for. Other transactions fail.
+    pub fn set_disk_space(&mut self, device: DeviceHandle, space: DiskSpace) {
+        self.log("op", format_args!("{device:?} has disk space={space:?}"));
+        self.hosts[device.0].disk.set_space(space);
     }
 
     pub(super) fn install_device(
