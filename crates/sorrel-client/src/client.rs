@@ -17,7 +17,7 @@ use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_sync::{
     BlobId, BlobState, Cursor, Device, DeviceError, DeviceId, InboxEntry, LinkCode, MAX_BLOB_BYTES,
-    OwnBlob, SendReceipt, Status, validate_send,
+    OwnBlob, SendOptions, SendReceipt, Status, validate_send,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -93,7 +93,25 @@ impl Client {
         key: Option<&str>,
         data: impl Into<Bytes>,
     ) -> Result<PendingSend, ClientError> {
-        self.submit_send(key, data.into(), None).await
+        (self.start_send_with_options(data, SendOptions::from_key(key))).await
+    }
+
+    /// Like [`Self::send`], with further `options`.
+    pub async fn send_with_options(
+        &self,
+        data: impl Into<Bytes>,
+        options: SendOptions,
+    ) -> Result<SendReceipt, ClientError> {
+        self.start_send_with_options(data, options).await?.await
+    }
+
+    /// Like [`Self::start_send`], with further `options`.
+    pub async fn start_send_with_options(
+        &self,
+        data: impl Into<Bytes>,
+        options: SendOptions,
+    ) -> Result<PendingSend, ClientError> {
+        self.submit_send(options, data.into(), None).await
     }
 
     /// Sends `blobs`, each with its key, in order and with shared commits. It is not atomic, but no
@@ -102,14 +120,24 @@ impl Client {
         &self,
         blobs: Vec<(Option<String>, Bytes)>,
     ) -> Result<Vec<SendReceipt>, ClientError> {
+        let add_options =
+            |(key, data): (Option<String>, _)| (SendOptions::from_key(key.as_deref()), data);
+        (self.send_batch_with_options(blobs.into_iter().map(add_options).collect())).await
+    }
+
+    /// Like [`Self::send_batch`], with options for each blob.
+    pub async fn send_batch_with_options(
+        &self,
+        blobs: Vec<(SendOptions, Bytes)>,
+    ) -> Result<Vec<SendReceipt>, ClientError> {
         // No repetition can send an invalid blob, so it must not leave half of the batch sent.
-        for (key, data) in &blobs {
-            validate_send(key.as_deref(), data)?;
+        for (options, data) in &blobs {
+            validate_send(options.key.as_deref(), data)?;
         }
         let (batch_error, mut pending_sends) = (BatchError::default(), Vec::new());
-        for (key, data) in blobs {
+        for (options, data) in blobs {
             let batch_error = Some(Arc::clone(&batch_error));
-            pending_sends.push(self.submit_send(key.as_deref(), data, batch_error).await?);
+            pending_sends.push(self.submit_send(options, data, batch_error).await?);
         }
         let mut receipts = Vec::with_capacity(pending_sends.len());
         for pending_send in pending_sends {
@@ -120,7 +148,7 @@ impl Client {
 
     async fn submit_send(
         &self,
-        key: Option<&str>,
+        options: SendOptions,
         data: Bytes,
         batch_error: Option<BatchError>,
     ) -> Result<PendingSend, ClientError> {
@@ -133,7 +161,7 @@ impl Client {
             batch_error,
         };
         self.submit_call(Call::Write(Write::Send {
-            key: key.map(str::to_owned),
+            options,
             data,
             reply,
             queued_bytes: permits.await.map_err(|_| ClientError::Closed)?,

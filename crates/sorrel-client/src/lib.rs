@@ -31,7 +31,7 @@ pub use sorrel_sync::{
     BlobId, BlobState, ChangeId, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig,
     DeviceError, DeviceId, Event, InboxContent, InboxEntry, LinkCode, LossCause, MAX_BLOB_BYTES,
     MAX_GROUP_DEVICES, MemberStatus, OwnBlob, PushState, RecordId, RejectedChange, Rejection,
-    RequestedChange, SendReceipt, Status, StorageError, WaitCause,
+    RequestedChange, SendOptions, SendReceipt, Status, StorageError, WaitCause,
 };
 pub use sorrel_wire::mailbox::RefusalReason;
 pub use sorrel_wire::notifier::{PushEndpoint, PushRejection, WebPushKeys};

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use sorrel_net::RelayUrl;
 use sorrel_net::device::GatewayConnector;
 use sorrel_sync::{
-    BlobId, Device, DeviceError, Event, MAX_BLOB_BYTES, SendReceipt, StorageError, Timestamp,
+    BlobId, Device, DeviceError, Event, MAX_BLOB_BYTES, SendOptions, SendReceipt, StorageError,
+    Timestamp,
 };
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
@@ -207,11 +208,11 @@ impl Worker {
                     self.uncommitted_operations.push(completion);
                 }
                 Write::Send {
-                    key,
+                    options,
                     data,
                     reply,
                     queued_bytes,
-                } => self.send_blob(key, data, reply, queued_bytes),
+                } => self.send_blob(options, data, reply, queued_bytes),
             }
         }
         self.commit();
@@ -219,7 +220,7 @@ impl Worker {
 
     fn send_blob(
         &mut self,
-        key: Option<String>,
+        options: SendOptions,
         data: Bytes,
         reply: SendReply,
         queued_bytes: OwnedSemaphorePermit,
@@ -227,9 +228,9 @@ impl Worker {
         if let Some(error) = reply.get_batch_error() {
             return reply.send_result(Err(error));
         }
-        match self.run_on_device(|device| device.send(key.as_deref(), data)) {
+        match self.run_on_device(|device| device.send_with_options(data, &options)) {
             Ok(receipt) => self.uncommitted_sends.push(UncommittedSend {
-                key,
+                key: options.key,
                 receipt,
                 reply,
                 _queued_bytes: queued_bytes,

@@ -24,11 +24,11 @@ internal class SendQueue(private val client: Client) {
     private val entries = ArrayDeque<Entry<*>>()
     private var isClosed = false
 
-    suspend fun send(data: ByteArray, key: String?): SendReceipt {
+    suspend fun send(data: ByteArray, key: String?, isSilent: Boolean): SendReceipt {
         // A bad key fails here, and not with the other sends.
         key?.let(FfiConverterString::toUtf8)
         // The caller may reuse its array after a cancellation.
-        return runEntry(Send(OutgoingBlob(data.copyOf(), key)))
+        return runEntry(Send(OutgoingBlob(data.copyOf(), key, isSilent)))
     }
 
     suspend fun sendBatch(blobs: List<OutgoingBlob>): List<SendReceipt> =

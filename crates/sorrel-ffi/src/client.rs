@@ -100,10 +100,21 @@ impl Client {
     }
 
     /// Commits a blob to the outbox. If `key` was used before, nothing is sent and the receipt
-    /// describes the earlier blob.
-    #[uniffi::method(default(key = None))]
-    pub async fn send(&self, data: Bytes, key: Option<String>) -> Result<SendReceipt, SorrelError> {
-        Ok(run_call(self.0.send(key.as_deref(), data)).await?)
+    /// describes the earlier blob. With `is_silent`, the blob wakes no device.
+    #[uniffi::method(default(key = None, is_silent = false))]
+    pub async fn send(
+        &self,
+        data: Bytes,
+        key: Option<String>,
+        is_silent: bool,
+    ) -> Result<SendReceipt, SorrelError> {
+        let (options, data) = OutgoingBlob {
+            data,
+            key,
+            is_silent,
+        }
+        .into_parts();
+        Ok(run_call(self.0.send_with_options(data, options)).await?)
     }
 
     /// Sends `blobs` in order with shared commits, and returns their receipts. It is not atomic, but no
@@ -112,16 +123,16 @@ impl Client {
         &self,
         blobs: Vec<OutgoingBlob>,
     ) -> Result<Vec<SendReceipt>, SorrelError> {
-        let blobs = Vec::from_iter(blobs.into_iter().map(|blob| (blob.key, blob.data)));
-        Ok(run_call(self.0.send_batch(blobs)).await?)
+        let blobs = Vec::from_iter(blobs.into_iter().map(OutgoingBlob::into_parts));
+        Ok(run_call(self.0.send_batch_with_options(blobs)).await?)
     }
 
     /// Equals one concurrent `send` per blob. Kotlin and Python make their `send` calls share it.
     pub async fn send_each(&self, blobs: Vec<OutgoingBlob>) -> SendResults {
         run_call(async {
             let mut starts = Vec::with_capacity(blobs.len());
-            for blob in blobs {
-                starts.push(self.0.start_send(blob.key.as_deref(), blob.data).await);
+            for (options, data) in blobs.into_iter().map(OutgoingBlob::into_parts) {
+                starts.push(self.0.start_send_with_options(data, options).await);
             }
             let mut results = SendResults::default();
             for (start, index) in starts.into_iter().zip(0..) {

@@ -43,6 +43,20 @@ pub struct OutgoingBlob {
     /// The idempotency key.
     #[uniffi(default = None)]
     pub key: Option<String>,
+    /// The blob wakes no device. It is delivered like any other, at each member's next sync.
+    #[uniffi(default = false)]
+    pub is_silent: bool,
+}
+
+impl OutgoingBlob {
+    pub(crate) fn into_parts(self) -> (sorrel_client::SendOptions, Bytes) {
+        let Self {
+            data,
+            key,
+            is_silent,
+        } = self;
+        (sorrel_client::SendOptions { key, is_silent }, data)
+    }
 }
 
 /// The results of independent sends.

@@ -161,8 +161,8 @@ async def test_commits_paused_sends_at_shutdown_beside_cancelled_one(tmp_path):
 async def test_numbers_sends_and_batches_in_call_order(tmp_path):
     client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
     # The batch exceeds the client's queue, so its end is submitted after the next call has begun.
-    batch = [OutgoingBlob(data=b"note")] * 3000
-    calls = [client.send(b"first"), client.send_batch(batch), client.send(b"last")]
+    batch = [OutgoingBlob(data=b"note", is_silent=True)] * 3000
+    calls = [client.send(b"first"), client.send_batch(batch), client.send(b"last", None, True)]
     first, receipts, last = await asyncio.gather(*calls)
 
     assert [receipt.seq for receipt in [first, *receipts, last]] == list(range(1, 3003))

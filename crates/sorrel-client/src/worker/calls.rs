@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use sorrel_sync::SendReceipt;
+use sorrel_sync::{SendOptions, SendReceipt};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
@@ -33,7 +33,7 @@ pub(crate) enum Call {
 pub(crate) enum Write {
     Operation(Operation),
     Send {
-        key: Option<String>,
+        options: SendOptions,
         data: Bytes,
         reply: SendReply,
         queued_bytes: OwnedSemaphorePermit,

@@ -34,17 +34,19 @@ class Client(bindings.Client):  # type: ignore[misc]
         client._is_closed = False
         return client
 
-    async def send(self, data: bytes, key: str | None = None) -> Any:
+    async def send(self, data: bytes, key: str | None = None, is_silent: bool = False) -> Any:
         """Commits a blob to the outbox, and returns its `SendReceipt`.
 
         If `key` was used before, nothing is sent and the receipt describes the earlier blob.
+        With `is_silent`, the blob wakes no device.
         """
         # Bad arguments fail here, and not with the other sends. A mutable buffer is copied.
         if type(data) is not bytes:
             data = memoryview(data).tobytes()
         if key is not None:
             str.encode(key)
-        return await self._queue_send(bindings.OutgoingBlob(data=data, key=key))
+        blob = bindings.OutgoingBlob(data=data, key=key, is_silent=bool(is_silent))
+        return await self._queue_send(blob)
 
     async def send_batch(self, blobs: list[Any]) -> Any:
         """Sends `blobs` in order with shared commits, and returns their receipts.

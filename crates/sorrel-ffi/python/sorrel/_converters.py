@@ -38,6 +38,7 @@ def write_blobs(blobs: list[Any], builder: Any) -> None:
         else:
             key = blob.key.encode()
             parts += (b"\1", LENGTH.pack(len(key)), key)
+        parts.append(b"\1" if blob.is_silent else b"\0")
     builder.write(b"".join(parts))
 
 

@@ -169,6 +169,9 @@ pub struct SendArguments {
     /// An idempotency key: repeating the command with it sends nothing new.
     #[arg(long)]
     pub key: Option<String>,
+    /// Wake no device for this blob. Each gets it at its next sync.
+    #[arg(long)]
+    pub silent: bool,
     /// How long to wait for the relay without any progress.
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
     pub timeout: Duration,

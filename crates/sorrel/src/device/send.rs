@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES, SendReceipt};
+use sorrel_client::{Client, ConnectError, DeviceError, MAX_BLOB_BYTES, SendOptions, SendReceipt};
 
 use super::arguments::SendArguments;
 use super::syncing::{
@@ -31,7 +31,11 @@ pub async fn send_blob(arguments: SendArguments) -> anyhow::Result<()> {
                 anyhow!("{}, and syncing failed: {cause}", DeviceError::NotInGroup)
             })?;
         }
-        let receipt = client.send(arguments.key.as_deref(), data.clone()).await?;
+        let options = SendOptions {
+            key: arguments.key.clone(),
+            is_silent: arguments.silent,
+        };
+        let receipt = client.send_with_options(data.clone(), options).await?;
         let seq = receipt.seq;
         let recipient_count = client.get_status().await?.members.len().saturating_sub(1);
         let display = ProgressDisplay::start(client, Some((data.len() * recipient_count) as u64));

@@ -90,6 +90,32 @@ async fn wakes_a_closed_device_for_each_blob_and_at_most_three_times_for_a_burst
 }
 
 #[tokio::test]
+async fn requests_no_wake_up_for_silent_blobs() {
+    let (relay, mut receiver) = start_relay().await;
+    let [sender, phone] = create_pair(&relay, &receiver).await;
+    phone.close().await;
+    let options = sorrel_client::SendOptions {
+        is_silent: true,
+        ..Default::default()
+    };
+
+    for _ in 0..40 {
+        let receipt = sender
+            .send_with_options("typing", options.clone())
+            .await
+            .unwrap();
+        run_with_timeout(sender.wait_until_sent(&receipt))
+            .await
+            .unwrap();
+    }
+    run_with_timeout(sender.flush()).await.unwrap();
+
+    assert_eq!(sender.watch_progress().borrow().counters.wake_requests, 0);
+    sender.send(None, "note").await.unwrap();
+    sync_when_woken(&mut receiver, &relay.get_path("phone"), 41).await;
+}
+
+#[tokio::test]
 async fn requests_nothing_for_a_connected_device_until_it_goes_offline_or_is_suspended() {
     let (relay, mut receiver) = start_relay().await;
     let [sender, phone] = create_pair(&relay, &receiver).await;

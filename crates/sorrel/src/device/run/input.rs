@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
 use serde::Deserialize;
 use serde_json::Value;
-use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend};
+use sorrel_client::{Client, MAX_BLOB_BYTES, PendingSend, SendOptions};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -35,11 +35,16 @@ pub struct LineOutcome {
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 enum Request {
-    Send { key: Option<String>, data: String },
+    Send {
+        key: Option<String>,
+        data: String,
+        #[serde(default)]
+        silent: bool,
+    },
 }
 
 struct QueuedSend {
-    key: Option<String>,
+    options: SendOptions,
     data: Vec<u8>,
     _read_ahead_bytes: OwnedSemaphorePermit,
 }
@@ -92,12 +97,12 @@ async fn read_lines(
             }
         };
         match request {
-            Ok((key, data)) => {
-                let request_bytes = data.len() + key.as_ref().map_or(0, String::len);
+            Ok((options, data)) => {
+                let request_bytes = data.len() + options.key.as_ref().map_or(0, String::len);
                 let permits =
                     Arc::clone(&read_ahead_bytes).acquire_many_owned(request_bytes as u32);
                 let send = QueuedSend {
-                    key,
+                    options,
                     data,
                     _read_ahead_bytes: permits.await.expect("the semaphore is never closed"),
                 };
@@ -117,8 +122,9 @@ async fn submit_sends(
     outcomes: mpsc::Sender<LineOutcome>,
 ) {
     let report_outcome = async |key, result| drop(outcomes.send(LineOutcome { key, result }).await);
-    let submit_send = async |key: Option<String>, data: Vec<u8>| {
-        let result = client.start_send(key.as_deref(), data).await;
+    let submit_send = async |options: SendOptions, data: Vec<u8>| {
+        let key = options.key.clone();
+        let result = client.start_send_with_options(data, options).await;
         report_outcome(key, result.map_err(|error| error.to_string())).await;
     };
     let mut addition = pin!(client.wait_until_added());
@@ -134,14 +140,14 @@ async fn submit_sends(
             }
             break;
         };
-        if let Err(error) = spool.push_send(send.key.as_deref(), &send.data) {
+        if let Err(error) = spool.push_send(&send.options, &send.data) {
             let message = format!("cannot store the send until this device is added: {error}");
-            report_outcome(send.key, Err(message)).await;
+            report_outcome(send.options.key, Err(message)).await;
         }
     }
     loop {
         match spool.pop_send() {
-            Ok(Some((key, data))) => submit_send(key, data).await,
+            Ok(Some((options, data))) => submit_send(options, data).await,
             Ok(None) => break,
             Err(error) => {
                 let message = format!("the remaining stored sends are unreadable: {error}");
@@ -151,7 +157,7 @@ async fn submit_sends(
     }
     drop(spool);
     while let Some(send) = sends.recv().await {
-        submit_send(send.key, send.data).await;
+        submit_send(send.options, send.data).await;
     }
 }
 
@@ -176,8 +182,8 @@ fn read_line(input: &mut impl BufRead) -> io::Result<Line> {
 
 type Parsed<T> = (Option<String>, T);
 
-/// Returns the key with the blob, or with the error message.
-fn parse_request(line: &[u8]) -> Result<Parsed<Vec<u8>>, Parsed<String>> {
+/// Returns the options with the blob, or the key with the error message.
+fn parse_request(line: &[u8]) -> Result<(SendOptions, Vec<u8>), Parsed<String>> {
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
     let value: Value = serde_json::from_slice(line)
         .map_err(|error| (None, format!("the line is not JSON: {error}")))?;
@@ -185,10 +191,14 @@ fn parse_request(line: &[u8]) -> Result<Parsed<Vec<u8>>, Parsed<String>> {
         return Err((None, "the line is not a JSON object".into()));
     }
     let reported_key = value["key"].as_str().map(str::to_owned);
-    let Request::Send { key, data } = serde_json::from_value(value)
+    let Request::Send {
+        key,
+        data,
+        silent: is_silent,
+    } = serde_json::from_value(value)
         .map_err(|error| (reported_key, format!("invalid request: {error}")))?;
     match STANDARD_PAD_INDIFFERENT.decode(data.replace(['\r', '\n'], "")) {
-        Ok(data) => Ok((key, data)),
+        Ok(data) => Ok((SendOptions { key, is_silent }, data)),
         Err(error) => Err((key, format!("data is not base64: {error}"))),
     }
 }
@@ -219,7 +229,7 @@ mod tests {
             .block_on(read_lines(input, sends, outcomes));
         let sends = std::iter::from_fn(|| send_receiver.try_recv().ok());
         (
-            sends.map(|send| (send.key, send.data)).collect(),
+            sends.map(|send| (send.options.key, send.data)).collect(),
             outcome_receiver.len(),
         )
     }
@@ -246,6 +256,17 @@ mod tests {
             prop_assert_eq!(sends.len() + error_count, 3);
             let expected = (key, data);
             prop_assert_eq!([sends.first(), sends.last()], [Some(&expected); 2]);
+        }
+    }
+
+    #[test]
+    fn parses_the_silent_flag() {
+        for (field, is_silent) in [("", false), (r#","silent":true"#, true)] {
+            let line = format!(r#"{{"op":"send","data":""{field}}}"#);
+            assert_eq!(
+                parse_request(line.as_bytes()).unwrap().0.is_silent,
+                is_silent
+            );
         }
     }
 

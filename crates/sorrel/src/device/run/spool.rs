@@ -5,11 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use sorrel_client::SendOptions;
 use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES};
 use sorrel_wire::codec;
 
-/// An idempotency key and a blob.
-type Send = (Option<String>, Vec<u8>);
+/// A blob with its options.
+type Send = (SendOptions, Vec<u8>);
 
 /// A queue in a file without a name. Its key stays in memory, since the device may be encrypted.
 pub struct SendSpool {
@@ -37,12 +38,12 @@ impl SendSpool {
     }
 
     /// After an error, the queue is unchanged.
-    pub fn push_send(&mut self, key: Option<&str>, data: &[u8]) -> io::Result<()> {
+    pub fn push_send(&mut self, options: &SendOptions, data: &[u8]) -> io::Result<()> {
         let file = match &self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.directory)?),
         };
-        let (nonce, mut sealed): (Nonce, _) = (rand::random(), codec::encode(&(key, data)));
+        let (nonce, mut sealed): (Nonce, _) = (rand::random(), codec::encode(&(options, data)));
         sealed.extend([0; TAG_BYTES]);
         self.key.seal(nonce, &[], &mut sealed);
         let entry = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
