@@ -48,7 +48,8 @@ impl Oracle {
     }
 
     /// Returns a device whose welcome, or whose removal, the relay may have lost, and no running member can
-    /// repeat. `states` has the state of every running process.
+    /// repeat. So is one that has abandoned the members which had the later entries.
+    /// `states` has the state of every running process.
     pub fn find_stranded_device(
         &mut self,
         states: &[(DeviceHandle, SyncState)],
@@ -70,6 +71,10 @@ impl Oracle {
                     .is_some_and(|epoch| known_epochs.first() > Some(&epoch)),
                 SyncState::Waiting { .. } => (self.log.get_removal(device_id))
                     .is_some_and(|removal| removal.epoch.as_ref() > known_epochs.last()),
+                SyncState::Synced { .. } => {
+                    !self.get_app(*device).waived_ids.is_empty()
+                        && self.log.rosters.keys().next_back() > known_epochs.last()
+                }
                 _ => false,
             }
         })?;
