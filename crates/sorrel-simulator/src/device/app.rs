@@ -47,6 +47,7 @@ impl Simulation {
     fn handle_event(&mut self, process_id: ProcessId, event: Event) {
         let device = process_id.device;
         self.log("event", format_args!("{process_id} {event:?}"));
+        self.trace.add_observation((process_id.device, &event));
         match &event {
             Event::InboxAdvanced => return self.read_inbox(process_id),
             &Event::Sent { sender, seq, .. } => {
@@ -116,6 +117,7 @@ impl Simulation {
                 break;
             }
             for entry in entries {
+                self.trace.add_observation((device, &entry));
                 let result = self.oracle.check_inbox_entry(device, &entry);
                 match result {
                     Ok(Some(blob)) => self.log("inbox", format_args!("{device:?} reads {blob:?}")),

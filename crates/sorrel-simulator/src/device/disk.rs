@@ -21,6 +21,21 @@ pub enum DiskSpace {
 /// The most that a transaction adds with [`DiskSpace::Low`].
 const LOW_SPACE_BYTES: usize = 16 << 10;
 
+/// The call of a transaction that fails. None depends on how a device divides its state among keys, so a
+/// change of that layout leaves a run as it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StorageFault {
+    Begin,
+    FirstRead,
+    FirstWrite,
+    /// An access to an entry of a record or a message, after this many others.
+    BlobAccess(u32),
+    Commit,
+}
+
+/// The keys of a device's state are shorter: a table and at most one device ID.
+const MIN_BLOB_KEY_BYTES: usize = 18;
+
 /// Clones refer to the same disk.
 #[derive(Clone, Default)]
 pub(super) struct Disk(Rc<RefCell<DiskState>>);
@@ -33,8 +48,7 @@ struct DiskState {
     /// Differs from that of the disk from which this one was restored.
     instance_id: u128,
     space: DiskSpace,
-    /// Storage calls that succeed before one fails.
-    calls_until_error: Option<u32>,
+    fault: Option<StorageFault>,
 }
 
 impl Disk {
@@ -62,8 +76,8 @@ impl Disk {
         self.0.borrow_mut().space = space;
     }
 
-    pub fn set_calls_until_error(&self, call_count: Option<u32>) {
-        self.0.borrow_mut().calls_until_error = call_count;
+    pub fn set_fault(&self, fault: Option<StorageFault>) {
+        self.0.borrow_mut().fault = fault;
     }
 
     pub fn open_storage(&self) -> ProcessStorage {
@@ -79,16 +93,21 @@ impl Disk {
         ReadOnlyStorage(self.clone())
     }
 
+    /// Makes `call`, which accesses `key`, unless the fault is `kind` or is due at that key.
     fn call_with_faults<T>(
         &self,
+        (kind, key): (StorageFault, &[u8]),
         call: impl FnOnce(&mut MemoryStorage) -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {
         let mut state = self.0.borrow_mut();
-        let is_failing = state.calls_until_error == Some(0);
-        state.calls_until_error = state
-            .calls_until_error
-            .and_then(|count| count.checked_sub(1));
+        let is_failing = match &mut state.fault {
+            Some(StorageFault::BlobAccess(count)) if key.len() >= MIN_BLOB_KEY_BYTES => {
+                std::mem::replace(count, count.saturating_sub(1)) == 0
+            }
+            fault => *fault == Some(kind),
+        };
         if is_failing {
+            state.fault = None;
             return Err(StorageError::Backend("injected I/O error".into()));
         }
         call(&mut state.storage)
@@ -122,14 +141,16 @@ impl Storage for ProcessStorage {
     }
 
     fn begin(&mut self) -> Result<bool, StorageError> {
-        self.disk.call_with_faults(MemoryStorage::begin)?;
+        self.disk
+            .call_with_faults((StorageFault::Begin, &[]), MemoryStorage::begin)?;
         (self.has_written, self.added_bytes) = (false, 0);
         let version = self.disk.get_version();
         Ok(std::mem::replace(&mut self.seen_version, version) != version)
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {
-        self.disk.call_with_faults(MemoryStorage::commit)?;
+        self.disk
+            .call_with_faults((StorageFault::Commit, &[]), MemoryStorage::commit)?;
         if self.has_written {
             self.seen_version += 1;
             self.disk.0.borrow_mut().version = self.seen_version;
@@ -142,7 +163,8 @@ impl Storage for ProcessStorage {
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.disk.call_with_faults(|storage| storage.get(key))
+        self.disk
+            .call_with_faults((StorageFault::FirstRead, key), |storage| storage.get(key))
     }
 
     fn put(&mut self, key: &[u8], value: Bytes) -> Result<(), StorageError> {
@@ -157,12 +179,17 @@ impl Storage for ProcessStorage {
         }
         self.has_written = true;
         self.disk
-            .call_with_faults(|storage| storage.put(key, value))
+            .call_with_faults((StorageFault::FirstWrite, key), |storage| {
+                storage.put(key, value)
+            })
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), StorageError> {
         self.has_written = true;
-        self.disk.call_with_faults(|storage| storage.delete(key))
+        self.disk
+            .call_with_faults((StorageFault::FirstWrite, key), |storage| {
+                storage.delete(key)
+            })
     }
 
     fn scan(
@@ -172,7 +199,9 @@ impl Storage for ProcessStorage {
         limit: usize,
     ) -> Result<Vec<(Vec<u8>, Bytes)>, StorageError> {
         self.disk
-            .call_with_faults(|storage| storage.scan(start, end, limit))
+            .call_with_faults((StorageFault::FirstRead, start), |storage| {
+                storage.scan(start, end, limit)
+            })
     }
 }
 

@@ -7,14 +7,14 @@ use rand::RngExt;
 use sorrel_sync::{Device, DeviceError, RuntimeConfig, StorageError};
 
 use super::connections::Direction;
-use super::disk::{Disk, ProcessStorage};
+use super::disk::{Disk, ProcessStorage, StorageFault};
 use super::oracle::{DeviceHandle, EpochView};
 use super::script::{LOW_MEMORY_BLOB_BYTES, ProcessKind};
 use super::simulation::{Process, ProcessId, ScheduledEvent, Simulation};
 use crate::engine::time::SECOND;
 
-/// An injected storage error hits one of the first this many calls of a step.
-const MAX_CALLS_UNTIL_ERROR: u32 = 16;
+/// An injected storage error may hit one of the first this many accesses to records and messages.
+const MAX_BLOB_ACCESS_COUNT: u32 = 6;
 
 /// The least delay of a timer. It keeps virtual time advancing when a commit keeps failing.
 const MIN_TIMER_DELAY: Duration = Duration::from_millis(1);
@@ -33,10 +33,18 @@ impl Simulation {
         }
         let disk = self.hosts[process_id.device.0].disk.clone();
         if self.rng.random_bool(self.faults.storage_error) {
-            disk.set_calls_until_error(Some(self.rng.random_range(0..MAX_CALLS_UNTIL_ERROR)));
+            disk.set_fault(Some(
+                match self.rng.random_range(0..4 + MAX_BLOB_ACCESS_COUNT) {
+                    0 => StorageFault::Begin,
+                    1 => StorageFault::FirstRead,
+                    2 => StorageFault::FirstWrite,
+                    3 => StorageFault::Commit,
+                    index => StorageFault::BlobAccess(index - 4),
+                },
+            ));
         }
         let result = self.commit_process(process_id);
-        disk.set_calls_until_error(None);
+        disk.set_fault(None);
         match result {
             Ok(()) => self.handle_outputs(process_id, MIN_TIMER_DELAY),
             Err(DeviceError::Storage(error)) if !matches!(error, StorageError::Corrupt(_)) => {
@@ -169,6 +177,12 @@ impl Simulation {
         let timeout = process.device.poll_timeout();
         let previous_timer = process.timer_event.take();
         let traces = process.device.take_cell_traces();
+        let state = (
+            process.device.get_sync_state(),
+            process.device.is_idle(),
+            timeout,
+        );
+        self.trace.add_observation(state);
         let result = self.oracle.record_cell_traces(process_id.device, traces);
         self.enforce(result);
 

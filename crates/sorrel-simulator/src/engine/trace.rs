@@ -1,4 +1,4 @@
-//! A readable log of a run, and a digest of everything that devices transmit.
+//! A readable log of a run, and a digest of everything that devices transmit and tell their apps.
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -36,6 +36,11 @@ impl Trace {
 
     pub fn add_message(&mut self, now: Duration, message: &[u8]) {
         (now, message).hash(&mut self.hasher);
+    }
+
+    /// Adds what an app can see of a device.
+    pub fn add_observation(&mut self, observation: impl fmt::Debug) {
+        format!("{observation:?}").hash(&mut self.hasher);
     }
 
     pub fn get_digest(&self) -> u64 {
