@@ -9,6 +9,10 @@ use sorrel_wire::budget::BudgetClass;
 use sorrel_wire::channel::{Channel, Context};
 use sorrel_wire::frame::{GatewayLinkFrame, NodeLinkFrame, Tag, UpstreamBody, UpstreamFrame};
 use sorrel_wire::mailbox::{Ack, SubscribeRequest, TokenUpdate, WriteOperation, WriteRequest};
+use sorrel_wire::shared::{
+    MaskKey, SHARED_BODY_BYTES, SHARED_ENTRY_BYTES, SharedBodies, SharedWriteRequest,
+    compute_body_digest,
+};
 use sorrel_wire::slot::SLOT_BYTES;
 use sorrel_wire::{CELL_BYTES, Cell, ReadAuthorization, ReadKey, ReaderToken, ReleaseKey, codec};
 
@@ -91,6 +95,28 @@ pub fn run_input(input: &[u8]) {
             6 => WriteOperation::Seal,
             _ => WriteOperation::AddToken(token_update.clone()),
         };
+        let body_count = usize::from(round) + 1;
+        let shared = SharedBodies {
+            bodies: vec![round; body_count * SHARED_BODY_BYTES].into(),
+            mask_key: None,
+            is_last_use: true,
+        };
+        let request = SharedWriteRequest {
+            request: WriteRequest {
+                write_key: write_key.clone(),
+                operation: update.clone(),
+            },
+            node_key: MaskKey([round; 32]),
+            body_digest: compute_body_digest(&shared.bodies),
+            entries: (0..body_count * SHARED_ENTRY_BYTES)
+                .map(|index| index as u8)
+                .collect(),
+        };
+        let sealed = seal(Context::SharedWrite, codec::encode(&request));
+        send_body(
+            ROUND_COUNT,
+            UpstreamBody::SharedWrite(channel.get_header(), sealed, shared.into()),
+        );
         for operation in [update, probe, inspection, record_operation] {
             let class = match round {
                 3 => BudgetClass::Reserved,

@@ -12,6 +12,7 @@ use sorrel_wire::frame::{
     DeviceFrame, GatewayFrame, GatewayLinkFrame, NodeLinkFrame, decode_frames,
 };
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteRequest, WriteResponse};
+use sorrel_wire::shared::SharedWriteRequest;
 
 use crate::relay::build_map;
 
@@ -22,6 +23,7 @@ pub fn run_input(input: &[u8]) {
     check_round_trip::<GatewayLinkFrame>(input);
     check_round_trip::<NodeLinkFrame>(input);
     check_round_trip::<WriteRequest>(input);
+    check_round_trip::<SharedWriteRequest>(input);
     check_round_trip::<WriteResponse>(input);
     check_round_trip::<SubscribeRequest>(input);
     check_round_trip::<Push>(input);

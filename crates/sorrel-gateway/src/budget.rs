@@ -137,7 +137,9 @@ impl Budget {
         now: Instant,
     ) -> Result<Duration, Failure> {
         let (class, sealed, load_factor) = match body {
-            UpstreamBody::Write(_, sealed) => (BudgetClass::Data, sealed, 1),
+            UpstreamBody::Write(_, sealed) | UpstreamBody::SharedWrite(_, sealed, _) => {
+                (BudgetClass::Data, sealed, 1)
+            }
             UpstreamBody::ReservedWrite(_, sealed) | UpstreamBody::ReservedSubscribe(_, sealed) => {
                 (BudgetClass::Reserved, sealed, 1)
             }
@@ -155,13 +157,17 @@ impl Budget {
                 .saturating_sub(FREE_WRITE_HEADER_BYTES),
             _ => 0,
         };
-        let charge = Charge {
+        let mut charge = Charge {
             class,
             cell_id_count: id_bytes.div_ceil(size_of::<CellId>()),
             cost_bytes: compute_cost_bytes(sealed),
             load_bytes: REQUEST_LOAD_BYTES + sealed.ciphertext.len() * load_factor,
             is_credit_required,
         };
+        if let UpstreamBody::SharedWrite(_, _, shared) = body {
+            charge.cost_bytes = sorrel_wire::budget::compute_shared_cost_bytes(sealed, shared);
+            charge.load_bytes = REQUEST_LOAD_BYTES + charge.cost_bytes as usize;
+        }
         let result = lock_state(&self.0).charge(charge, now);
         match body {
             UpstreamBody::Ack(_) => result.or(Ok(MAX_PAUSE)),

@@ -3,12 +3,15 @@
 //! The nonce is random and the hint is a keyed hash of it, so to the relay every cell is uniformly
 //! random, and no two copies of a blob have anything in common.
 
+mod shared_run;
+
 use bytes::{Buf, BufMut, Bytes};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use sorrel_wire::aead::{AeadKey, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use sorrel_wire::{CELL_BYTES, Cell, CellId};
 
+pub(crate) use self::shared_run::{RunSeed, SharedRun, apply_content_cipher};
 use crate::identity::{DeviceId, Secret};
 
 const FORMAT_VERSION: u8 = 2;
@@ -154,6 +157,15 @@ impl Fragment {
     /// inconsistent header.
     pub fn parse(plaintext: Bytes) -> Option<Self> {
         Self::parse_version(plaintext, FORMAT_VERSION)
+    }
+
+    /// Parses a cell of either form. The data of a shared cell is its encrypted body and its seed.
+    pub fn parse_any(plaintext: Bytes) -> Option<Self> {
+        let mut fragment = Self::parse(plaintext.clone())?;
+        if plaintext.len() == HEADER_BYTES + FRAGMENT_BYTES + size_of::<RunSeed>() {
+            fragment.data = plaintext.slice(HEADER_BYTES..);
+        }
+        Some(fragment)
     }
 
     /// Version 1 has the same header. Its kinds are records, status and roster bootstrap.

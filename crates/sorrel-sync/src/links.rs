@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sorrel_wire::Cell;
+use sorrel_wire::{Cell, MailboxId};
 
 pub(crate) use self::link::{Link, LinkSummary};
 use crate::context::Context;
@@ -73,7 +73,7 @@ impl Links {
         &mut self,
         cell: &Cell,
         owner: &Identity,
-        epoch: u64,
+        (epoch, mailbox_id): (u64, &MailboxId),
         roster: &Roster,
     ) -> Option<(DeviceId, Bytes)> {
         let mailbox = (owner.device_id, epoch);
@@ -86,8 +86,12 @@ impl Links {
         }
         let (_, keys) = self.keyring.as_mut()?;
         let mut entries = keys.iter().enumerate();
-        let (index, plaintext) =
-            entries.find_map(|(index, (_, key))| Some((index, key.open(cell)?)))?;
+        let (index, plaintext) = entries.find_map(|(index, (_, key))| {
+            let plaintext = key
+                .open(cell)
+                .or_else(|| key.open_shared_cell(cell, mailbox_id));
+            Some((index, plaintext?))
+        })?;
         keys[..=index].rotate_right(1);
         Some((keys[0].0, plaintext))
     }

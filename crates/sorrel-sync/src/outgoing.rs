@@ -1,13 +1,16 @@
 //! One message for one recipient, as the cells that carry it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::keys::derive_bytes;
 use sorrel_wire::{Cell, CellId, ReleaseKey};
 
-use crate::envelope::{CellSealer, FRAGMENT_BYTES, FragmentHeader, MessageKind};
+use crate::envelope::{CellSealer, FRAGMENT_BYTES, FragmentHeader, MessageKind, SharedRun};
 use crate::identity::Secret;
+use crate::message::read_first_salt;
 use crate::session::Address;
 
 /// Most cells of a message that the relay pushes before those of larger ones: a blob of 24 KB.
@@ -55,16 +58,36 @@ impl OutgoingMessage {
         sealer: &CellSealer,
         rng: &mut impl CryptoRng,
     ) -> Cell {
-        let header = FragmentHeader {
-            kind: self.kind,
-            message_id: u64::from_be_bytes(derive_bytes("message id 2", &[&self.keys.secret.0])),
-            index: index as u16,
-            count: self.keys.cell_count as u16,
-        };
+        let header = self.build_header(index);
         let is_last = index + 1 == self.keys.cell_count;
         let report = if is_last { &self.report[..] } else { &[] };
         let id = self.keys.derive_cell_id(index, address);
         sealer.seal(id, header, &self.slice_fragment(index), report, rng)
+    }
+
+    /// Returns the fragments that are full, and equal for all recipients. The record batch has custody
+    /// shares, and the last fragment has the report. Only an original has several recipients.
+    pub fn get_shareable_indexes(&self) -> Range<usize> {
+        if self.kind != MessageKind::Original {
+            return 0..0;
+        }
+        self.segments[0].len().div_ceil(FRAGMENT_BYTES)..self.keys.cell_count.saturating_sub(1)
+    }
+
+    pub fn encrypt_run(&self, indexes: Range<usize>, rng: &mut impl CryptoRng) -> SharedRun {
+        let header = self.build_header(indexes.start);
+        let slices = Vec::from_iter(indexes.flat_map(|index| self.slice_fragment(index)));
+        let salt = read_first_salt(&self.segments[0]).unwrap_or_default();
+        SharedRun::encrypt_fragments(header, &salt, &slices.concat(), rng)
+    }
+
+    fn build_header(&self, index: usize) -> FragmentHeader {
+        FragmentHeader {
+            kind: self.kind,
+            message_id: u64::from_be_bytes(derive_bytes("message id 2", &[&self.keys.secret.0])),
+            index: index as u16,
+            count: self.keys.cell_count as u16,
+        }
     }
 
     fn slice_fragment(&self, index: usize) -> Vec<&[u8]> {

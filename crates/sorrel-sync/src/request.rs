@@ -91,7 +91,9 @@ impl Request {
             match context.session.take_reply(tag) {
                 Reply::Pending => return,
                 Reply::Lost => {}
-                Reply::Failed => context.record_failure(&mut self.backoff, FAILURE_BACKOFF),
+                Reply::Failed | Reply::Malformed => {
+                    context.record_failure(&mut self.backoff, FAILURE_BACKOFF)
+                }
                 Reply::Answered(WriteResponse::Refused(_))
                     if self.class == WriteClass::Control
                         && self.operation.is_allowed_in(BudgetClass::Reserved) =>

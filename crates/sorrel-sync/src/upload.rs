@@ -3,6 +3,8 @@
 //! After a failure or a refusal it goes back to the first unconfirmed cell. Cell IDs are
 //! deterministic, so the relay stores a repeated cell once.
 
+mod runs;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,7 @@ use sorrel_wire::mailbox::{
     CellState, MAX_BATCH_CELLS, RefusalReason, TokenUpdate, WriteOperation, WriteResponse,
 };
 
+pub(crate) use self::runs::RunRequests;
 use crate::context::{Context, WriteClass};
 use crate::envelope::{CellSealer, FRAGMENT_BYTES};
 use crate::outgoing::{MessageKeys, OutgoingMessage};
@@ -21,6 +24,10 @@ use crate::timing::FAILURE_BACKOFF;
 /// Most unconfirmed cells in flight. It leaves one batch of the connection's window to the other
 /// mailboxes while this one does not answer.
 const MAX_WINDOW_CELLS: usize = 15 * MAX_BATCH_CELLS;
+
+/// Most cells from the first unconfirmed one to the end of a run. Confirmed batches behind a slow
+/// request do not count toward the window, or its recipient would miss the runs of the others.
+const MAX_RUN_SPAN_CELLS: usize = 2 * MAX_WINDOW_CELLS;
 
 /// Least size of a batch for which a probe is cheaper than a duplicate upload.
 const MIN_PROBED_CELLS: usize = 4;
@@ -44,6 +51,8 @@ pub(crate) struct Upload<Label> {
     should_probe: bool,
     /// See [`UploadProgress::has_probed`].
     has_probed: bool,
+    /// The relay has answered `Malformed`, so the rest of the first message uses ordinary cells.
+    was_malformed: bool,
     /// Messages are due, and wait for memory or for another process.
     pub is_unloaded: bool,
     /// The progress has changed since [`Self::take_progress`].
@@ -74,7 +83,8 @@ struct Batch {
 enum BatchState {
     /// To be probed, or appended where the vector is true.
     Ready(Option<Vec<bool>>),
-    Open(Tag),
+    Probing(Tag),
+    Appending(Tag),
     Confirmed,
 }
 
@@ -91,6 +101,7 @@ impl<Label> Upload<Label> {
             should_limit_overshoot: false,
             should_probe: false,
             has_probed: false,
+            was_malformed: false,
             is_unloaded: false,
             has_new_progress: false,
             refusal: None,
@@ -177,6 +188,7 @@ impl<Label> Upload<Label> {
         let cell_count = self.messages.front()?.0.keys.cell_count;
         self.confirmed_cells = self.confirmed_cells.checked_sub(cell_count)?;
         self.queued_cells -= cell_count;
+        self.was_malformed = false;
         self.messages.pop_front().map(|(_, label)| label)
     }
 
@@ -203,7 +215,8 @@ impl<Label> Upload<Label> {
         let (previous_cells, had_probed) = (self.confirmed_cells, self.has_probed);
         let mut index = 0;
         while index < self.batches.len() {
-            if let BatchState::Open(tag) = self.batches[index].state {
+            if let BatchState::Probing(tag) | BatchState::Appending(tag) = self.batches[index].state
+            {
                 self.apply_reply(index, context.session.take_reply(tag), context);
             }
             index += 1;
@@ -223,24 +236,17 @@ impl<Label> Upload<Label> {
 
     /// Returns whether [`Self::send_request`] has a request to send.
     pub fn prepare_request(&mut self, context: &Context) -> bool {
-        if !context.session.can_send_data() {
-            return false;
-        }
+        context.session.can_send_data() && self.prepare_batch(context)
+    }
+
+    /// Like [`Self::prepare_request`], but ignores the connection's limits.
+    pub fn prepare_batch(&mut self, context: &Context) -> bool {
         if self.find_ready_batch().is_some() {
             return true;
         }
-        let mut window_cells = self.window_cells;
-        if self.should_limit_overshoot {
-            window_cells = window_cells.min(MAX_BATCH_CELLS.max(self.total_confirmed_cells / 6));
-        }
-        let room_cells = window_cells.saturating_sub(self.count_batched_cells());
-        let cell_count = self
-            .count_unsent_cells()
-            .min(room_cells)
-            .min(context.session.get_batch_limit());
-        if cell_count == 0 || !self.backoff.is_ready(&context.timers) {
+        let Some(cell_count) = self.plan_batch(context) else {
             return false;
-        }
+        };
         let is_probed = self.should_probe && cell_count >= MIN_PROBED_CELLS;
         let state = BatchState::Ready((!is_probed).then(|| vec![true; cell_count]));
         self.batches.push_back(Batch { cell_count, state });
@@ -255,42 +261,88 @@ impl<Label> Upload<Label> {
         matches!(state, Some(BatchState::Ready(Some(_))))
     }
 
+    /// Sends the prepared request. All that use `run_requests` must have the same [`Self::find_next_run`].
     pub fn send_request(
         &mut self,
         address: &Address,
         sealer: &CellSealer,
         marker: Option<TokenUpdate>,
+        run_requests: &mut RunRequests,
         context: &mut Context,
     ) {
         let (batch_index, offset) = self.find_ready_batch().expect("a request was prepared");
-        let batch = &mut self.batches[batch_index];
+        let batch = &self.batches[batch_index];
         let cells = iterate_cells(&self.messages, offset).take(batch.cell_count);
-        let operation = if let BatchState::Ready(Some(is_needed)) = &batch.state {
+        let (tag, state) = if let BatchState::Ready(Some(is_needed)) = &batch.state {
+            let run = self.find_batch_run(batch_index, offset);
+            let run_indexes = run.as_ref().map_or(0..0, |(_, indexes)| indexes.clone());
             let rng = &mut context.rng;
-            let needed_cells = cells.zip(is_needed).filter(|(_, is_needed)| **is_needed);
-            let append = needed_cells
+            let append = cells
+                .zip(is_needed)
+                .filter(|((_, index), is_needed)| **is_needed && !run_indexes.contains(index))
                 .map(|((message, index), _)| message.seal_cell(index, address, sealer, rng))
                 .collect();
-            match marker {
+            let operation = match marker {
                 Some(marker) => WriteOperation::MarkedAppend { append, marker },
                 None => WriteOperation::Update {
                     append,
                     release: Vec::new(),
                 },
-            }
+            };
+            let tag = match run {
+                Some(run) => run_requests.send_next(address, sealer, operation, run, context),
+                None => context.send_write(address, operation, WriteClass::Data),
+            };
+            (tag, BatchState::Appending(tag))
         } else {
             let cell_ids = cells
                 .map(|(message, index)| message.keys.derive_cell_id(index, address))
                 .collect();
-            WriteOperation::Probe { cell_ids }
+            let tag = context.send_write(
+                address,
+                WriteOperation::Probe { cell_ids },
+                WriteClass::Data,
+            );
+            (tag, BatchState::Probing(tag))
         };
-        let tag = context.send_write(address, operation, WriteClass::Data);
-        batch.state = BatchState::Open(tag);
+        self.batches[batch_index].state = state;
         if self.get_last_refusal().is_some()
             && let Some(credit) = context.session.get_credit_mut()
         {
             credit.mark_retry(tag);
         }
+    }
+
+    pub fn count_open_cells(&self) -> usize {
+        let open = (self.batches.iter()).filter(|batch| {
+            matches!(
+                batch.state,
+                BatchState::Probing(_) | BatchState::Appending(_)
+            )
+        });
+        open.map(|batch| batch.cell_count).sum()
+    }
+
+    /// Returns the size of the next new batch, if the window and the backoff admit one.
+    fn plan_batch(&self, context: &Context) -> Option<usize> {
+        let mut window_cells = self.window_cells;
+        if self.should_limit_overshoot {
+            window_cells = window_cells.min(MAX_BATCH_CELLS.max(self.total_confirmed_cells / 6));
+        }
+        let aligned_cells = self.align_batch(context.session.get_batch_limit());
+        let cell_count = if window_cells == MAX_WINDOW_CELLS
+            && self
+                .find_run(self.get_unsent_offset(), aligned_cells)
+                .is_some()
+        {
+            // A part of the run would match no other recipient's.
+            let has_room = self.count_open_cells() + aligned_cells <= window_cells
+                && self.count_batched_cells() + aligned_cells <= MAX_RUN_SPAN_CELLS;
+            has_room.then_some(aligned_cells)?
+        } else {
+            aligned_cells.min(window_cells.saturating_sub(self.count_batched_cells()))
+        };
+        (cell_count > 0 && self.backoff.is_ready(&context.timers)).then_some(cell_count)
     }
 
     fn apply_reply(&mut self, index: usize, reply: Reply, context: &mut Context) {
@@ -335,6 +387,7 @@ impl<Label> Upload<Label> {
                 }
             }
             reply => {
+                self.was_malformed |= matches!(reply, Reply::Malformed);
                 let is_lost = matches!(reply, Reply::Lost);
                 self.should_probe = !(std::mem::take(&mut self.has_probed) && is_lost);
                 self.batches.truncate(index);
@@ -362,7 +415,11 @@ impl<Label> Upload<Label> {
     }
 
     fn count_unsent_cells(&self) -> usize {
-        self.queued_cells - self.confirmed_cells - self.count_batched_cells()
+        self.queued_cells - self.get_unsent_offset()
+    }
+
+    fn get_unsent_offset(&self) -> usize {
+        self.confirmed_cells + self.count_batched_cells()
     }
 }
 

@@ -17,8 +17,9 @@ use zeroize::Zeroizing;
 
 use crate::aead::{AeadKey, AuthenticationError, NONCE_BYTES, Nonce, TAG_BYTES, derive_nonce};
 use crate::codec::{self, DecodeError};
-use crate::mailbox::Push;
+use crate::mailbox::{Push, WriteRequest};
 use crate::relay_key::{Kem, RelayPrivateKey, RelayPublicKey};
+use crate::shared::SharedWriteRequest;
 use crate::{CELL_BYTES, hpke_receiver};
 
 const HPKE_INFO: &[u8] = b"sorrel1 channel";
@@ -71,6 +72,8 @@ pub enum Context {
         /// The nonce of the subscribe request.
         request_nonce: Nonce,
     },
+    /// A [`SharedWriteRequest`].
+    SharedWrite,
 }
 
 /// Why a channel or a sealed payload could not be opened. Safe to log; retrying does not help.
@@ -153,6 +156,11 @@ impl Channel {
         seal_payload(&self.key, context, payload, rng)
     }
 
+    /// Opens a [`SharedWriteRequest`], and returns the equivalent append.
+    pub fn open_shared_write(&self, sealed: Sealed, masked_bodies: &[u8]) -> Option<WriteRequest> {
+        open_shared_write(&self.key, sealed, masked_bodies)
+    }
+
     /// Decrypts and decodes `sealed`. The cells of the result share one buffer.
     pub fn open<T: DeserializeOwned>(
         &self,
@@ -186,6 +194,11 @@ impl ChannelSecret {
         rng: &mut impl CryptoRng,
     ) -> Sealed {
         seal_payload(&AeadKey::new(&self.0), context, payload, rng)
+    }
+
+    /// Like [`Channel::open_shared_write`].
+    pub fn open_shared_write(&self, sealed: Sealed, masked_bodies: &[u8]) -> Option<WriteRequest> {
+        open_shared_write(&AeadKey::new(&self.0), sealed, masked_bodies)
     }
 
     /// Like [`Channel::open`].
@@ -246,6 +259,11 @@ fn seal_payload<T: Serialize>(
         nonce,
         ciphertext: buffer.into(),
     }
+}
+
+fn open_shared_write(key: &AeadKey, sealed: Sealed, masked_bodies: &[u8]) -> Option<WriteRequest> {
+    let request: SharedWriteRequest = open_payload(key, Context::SharedWrite, sealed).ok()?;
+    request.assemble_cells(masked_bodies)
 }
 
 fn open_payload<T: DeserializeOwned>(

@@ -14,6 +14,7 @@ use crate::codec::{self, DecodeError};
 use crate::credit::{CreditTerms, Redemption, RedemptionResult};
 use crate::notifier::{NotifierRequest, NotifierResponse};
 use crate::relay_key::SignedRelayKey;
+use crate::shared::SharedBodies;
 
 /// Largest message on a device connection. The largest valid frame is about 100 KiB.
 pub const MAX_MESSAGE_BYTES: usize = 128 * 1024;
@@ -61,6 +62,8 @@ pub enum UpstreamBody {
     FreeWrite(ChannelHeader, Sealed),
     /// Like `Subscribe`, but it may seal the mailbox, and so costs as much as a `ReservedWrite`.
     ReservedSubscribe(ChannelHeader, Sealed),
+    /// A [shared write](crate::shared). It is charged and answered like the equivalent `Write`.
+    SharedWrite(ChannelHeader, Sealed, Box<SharedBodies>),
 }
 
 impl UpstreamBody {

@@ -15,5 +15,7 @@ use native as backend;
 #[cfg(target_family = "wasm")]
 use portable as backend;
 
-pub(crate) use backend::{Aes256Gcm, Ed25519Key, compute_hmac_sha256, verify_ed25519};
-pub use backend::{X25519Key, decrypt_aes_block, encrypt_aes_block};
+pub(crate) use backend::{
+    Aes256Gcm, Ed25519Key, apply_aes_ctr, compute_hmac_sha256, verify_ed25519,
+};
+pub use backend::{Aes256GcmSiv, X25519Key, decrypt_aes_block, encrypt_aes_block};

@@ -13,6 +13,7 @@ use sorrel_wire::notifier::{
     TicketId,
 };
 use sorrel_wire::relay_key::RelayPrivateKey;
+use sorrel_wire::shared::SharedWriteRequest;
 use sorrel_wire::signature::SigningKey;
 use sorrel_wire::{CellId, PROTOCOL_VERSION, ReadKey, ReleaseKey, WriteSecret, codec};
 
@@ -35,6 +36,7 @@ fn decodes_stored_frames() {
 fn decodes_stored_channel_payloads() {
     let fixtures = open_fixtures();
     fixtures.assert_samples::<WriteRequest>("channel-write-request.txt");
+    fixtures.assert_samples::<SharedWriteRequest>("channel-shared-write-request.txt");
     fixtures.assert_samples::<WriteResponse>("channel-write-response.txt");
     fixtures.assert_samples::<SubscribeRequest>("channel-subscribe-request.txt");
     fixtures.assert_samples::<Push>("channel-push.txt");
@@ -77,7 +79,8 @@ fn opens_stored_ciphertext_of_each_context() {
         Context::Response { .. } => Some(Context::Subscribe),
         Context::Subscribe => Some(Context::Push { previous_nonce }),
         Context::Push { .. } => Some(Context::Ack { request_nonce }),
-        Context::Ack { .. } => None,
+        Context::Ack { .. } => Some(Context::SharedWrite),
+        Context::SharedWrite => None,
     });
     let contexts: Vec<_> = contexts.collect();
     let relay_key = RelayPrivateKey::from_seed(7, &[3; 32]);

@@ -17,13 +17,17 @@ impl Router {
         }
         match body {
             UpstreamBody::Write(channel, sealed) => {
-                self.start_write(origin, channel, sealed, BudgetClass::Data, now);
+                self.start_write(origin, channel, (sealed, None), BudgetClass::Data, now);
+            }
+            UpstreamBody::SharedWrite(channel, sealed, shared) => {
+                let payload = (sealed, Some(shared));
+                self.start_write(origin, channel, payload, BudgetClass::Data, now);
             }
             UpstreamBody::ReservedWrite(channel, sealed) => {
-                self.start_write(origin, channel, sealed, BudgetClass::Reserved, now);
+                self.start_write(origin, channel, (sealed, None), BudgetClass::Reserved, now);
             }
             UpstreamBody::FreeWrite(channel, sealed) => {
-                self.start_write(origin, channel, sealed, BudgetClass::Free, now);
+                self.start_write(origin, channel, (sealed, None), BudgetClass::Free, now);
             }
             UpstreamBody::Subscribe(channel, sealed) => {
                 self.start_subscription(origin, channel, sealed, false, now);

@@ -264,6 +264,7 @@ impl Router {
             return;
         }
         let (mut frame_count, mut has_ack) = (0, false);
+        let mut expanded_bytes = message.len();
         let result = decode_frames(message).try_for_each(|frame| {
             frame_count += 1;
             match frame.map_err(|_| CloseReason::Malformed)? {
@@ -279,7 +280,14 @@ impl Router {
                 DeviceFrame::Forward(frame) if frame.tag == LEDGER_TAG => {
                     return Err(CloseReason::Malformed);
                 }
-                DeviceFrame::Forward(frame) => {
+                DeviceFrame::Forward(mut frame) => {
+                    let shared_input = &mut self.connections.get_mut(id).shared_input;
+                    if !shared_input.resolve_bodies(&mut frame.body) {
+                        return Err(CloseReason::Malformed);
+                    }
+                    if let UpstreamBody::SharedWrite(_, _, shared) = &frame.body {
+                        expanded_bytes += shared.bodies.len();
+                    }
                     has_ack |= matches!(frame.body, UpstreamBody::Ack(_));
                     self.handle_upstream_frame(id, frame, now)?;
                 }
@@ -287,7 +295,7 @@ impl Router {
             Ok(())
         });
         let connection = self.connections.get_mut(id);
-        connection.record_input(frame_count, message.len(), now);
+        connection.record_input(frame_count, expanded_bytes, now);
         // An empty message is the heartbeat of a device that is receiving a long message.
         if message.is_empty() || has_ack {
             connection.record_output_progress(now);

@@ -350,6 +350,7 @@ impl Node {
             UpstreamBody::Write(..)
             | UpstreamBody::ReservedWrite(..)
             | UpstreamBody::FreeWrite(..)
+            | UpstreamBody::SharedWrite(..)
             | UpstreamBody::ReservedSubscribe(..)
             | UpstreamBody::Subscribe(..) => LINK_QUEUE_BYTES / 2,
             UpstreamBody::Ack(_) => LINK_QUEUE_BYTES / 4 * 3,

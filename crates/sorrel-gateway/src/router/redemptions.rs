@@ -127,7 +127,7 @@ impl Router {
             connection_id: id,
             device_tag: LEDGER_TAG,
         };
-        self.start_write(origin, header, sealed, BudgetClass::Reserved, now);
+        self.start_write(origin, header, (sealed, None), BudgetClass::Reserved, now);
     }
 
     /// All connections of the worker share it, so it tells a node nothing about any of them.

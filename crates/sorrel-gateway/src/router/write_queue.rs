@@ -8,6 +8,7 @@ use std::time::Instant;
 use sorrel_wire::budget::BudgetClass;
 use sorrel_wire::channel::{ChannelHeader, Sealed};
 use sorrel_wire::frame::{DownstreamBody, MAX_OPEN_REQUESTS};
+use sorrel_wire::shared::SharedBodies;
 
 use super::connections::Origin;
 use super::writes::Write;
@@ -23,7 +24,7 @@ impl Router {
         &mut self,
         origin: Origin,
         channel: ChannelHeader,
-        sealed: Sealed,
+        (sealed, shared): (Sealed, Option<Box<SharedBodies>>),
         class: BudgetClass,
         now: Instant,
     ) {
@@ -35,7 +36,7 @@ impl Router {
             return self.send_failure(origin, OVERLOADED, now);
         }
         let mut write = Write::new(origin, connection.message_index, channel, sealed, now);
-        write.class = class;
+        (write.class, write.shared) = (class, shared);
         let write_bytes = write.get_bytes();
         write.is_low_volume = connection.request_bytes + write_bytes <= LOW_VOLUME_CONNECTION_BYTES;
         let max_bytes = match write.is_low_volume {

@@ -11,6 +11,7 @@ use sorrel_wire::channel::{ChannelHeader, Sealed};
 use sorrel_wire::frame::{
     DownstreamBody, DownstreamFrame, Failure, GatewayFrame, NodeId, Tag, UpstreamBody,
 };
+use sorrel_wire::shared::SharedBodies;
 
 use super::Router;
 use super::connections::Origin;
@@ -43,6 +44,8 @@ pub(super) struct Write {
     message_index: u64,
     channel: ChannelHeader,
     sealed: Sealed,
+    /// Its bodies are masked for each attempt, so the requests of a run share one buffer.
+    pub shared: Option<Box<SharedBodies>>,
     pub class: BudgetClass,
     pub is_low_volume: bool,
     /// Set while the write waits in the fair queue.
@@ -230,7 +233,13 @@ impl Router {
             };
             write.attempted_nodes.push(node_id);
             let node = self.nodes.get_mut(node_id);
-            let body = UpstreamBody::from_write(write.class, write.channel, write.sealed.clone());
+            let (channel, sealed) = (write.channel, write.sealed.clone());
+            let body = match &write.shared {
+                Some(shared) => {
+                    UpstreamBody::SharedWrite(channel, sealed, shared.apply_mask().into())
+                }
+                None => UpstreamBody::from_write(write.class, channel, sealed),
+            };
             match node.send_frame(tag, body) {
                 Ok(()) => {
                     node.write_count += 1;
@@ -315,6 +324,7 @@ impl Write {
             message_index,
             channel,
             sealed,
+            shared: None,
             class: BudgetClass::Data,
             is_low_volume: false,
             queue_finish: None,
@@ -329,7 +339,8 @@ impl Write {
     }
 
     pub fn get_bytes(&self) -> usize {
-        self.sealed.ciphertext.len() + WRITE_OVERHEAD_BYTES
+        let shared_bytes = self.shared.as_ref().map_or(0, |shared| shared.bodies.len());
+        self.sealed.ciphertext.len() + shared_bytes + WRITE_OVERHEAD_BYTES
     }
 
     fn is_sent(&self) -> bool {

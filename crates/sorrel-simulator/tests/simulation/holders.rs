@@ -514,7 +514,7 @@ fn counts_the_progress_of_a_successor_that_also_receives_later_blobs() {
     };
     simulation.set_link(phone, link);
     simulation.run_for(MINUTE);
-    let blobs = simulation.send_blobs(phone, 40, 100_000);
+    let blobs = simulation.send_blobs(phone, 70, 100_000);
     simulation.start_handover(phone, Some(simulation.get_device_id(successor)));
 
     for minute in 0..4 {
@@ -523,7 +523,7 @@ fn counts_the_progress_of_a_successor_that_also_receives_later_blobs() {
             simulation.send_blobs(laptop, 1, crate::SMALL_BLOB_BYTES);
             simulation.run_for(2 * SECOND);
         }
-        assert!(!simulation.list_inbox(successor).contains(&blobs[39]));
+        assert!(!simulation.list_inbox(successor).contains(&blobs[69]));
         let has_advanced = simulation.get_counters(phone).repair_steps > step_count;
         assert!(has_advanced, "minute={minute}");
     }

@@ -28,6 +28,7 @@ mod repair;
 mod restores;
 mod rewinds;
 mod schedules;
+mod shared_writes;
 mod short_syncs;
 mod skips;
 mod snapshots;

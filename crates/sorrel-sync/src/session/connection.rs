@@ -8,11 +8,11 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use sorrel_wire::MailboxId;
 use sorrel_wire::aead::Nonce;
-use sorrel_wire::budget::BudgetClass;
-use sorrel_wire::channel::{Channel, Context, PushChain, Sealed};
+use sorrel_wire::channel::{Channel, ChannelHeader, Context, PushChain, Sealed};
 use sorrel_wire::credit::{CreditTerms, Redemption};
 use sorrel_wire::frame::{DeviceFrame, MessageQueue, Tag, UpstreamBody, UpstreamFrame};
 use sorrel_wire::mailbox::{Ack, Push, SubscribeRequest, WriteResponse};
+use sorrel_wire::shared::SharedOutput;
 
 use super::credit::Credit;
 use super::ping_schedule::PingSchedule;
@@ -47,6 +47,7 @@ pub(super) struct Connection {
     /// They precede `messages`, and take no further frame.
     closed_messages: VecDeque<Bytes>,
     messages: MessageQueue,
+    shared_output: SharedOutput,
     /// Since the last commit, the connection has opened or queued a frame.
     has_sent: bool,
     /// Since the last commit, the connection has opened or moved bytes.
@@ -105,6 +106,7 @@ impl Default for Connection {
             should_separate_frames: false,
             closed_messages: VecDeque::new(),
             messages: MessageQueue::default(),
+            shared_output: SharedOutput::default(),
             has_sent: true,
             has_progressed: true,
             has_received: false,
@@ -151,7 +153,7 @@ impl Connection {
         (channel, sealed): (Arc<Channel>, Sealed),
         address: &Address,
         cell_count: usize,
-        class: BudgetClass,
+        build_body: impl FnOnce(ChannelHeader, Sealed) -> UpstreamBody,
         now: Instant,
     ) {
         let header = channel.get_header();
@@ -165,11 +167,13 @@ impl Connection {
         };
         self.requests.insert(tag, request);
         self.open_cell_count += cell_count;
-        let body = UpstreamBody::from_write(class, header, sealed);
+        let body = build_body(header, sealed);
+        let is_data = matches!(
+            body,
+            UpstreamBody::Write(..) | UpstreamBody::SharedWrite(..)
+        );
         match &mut self.credit {
-            Some(credit) if class == BudgetClass::Data => {
-                credit.push_write(UpstreamFrame { tag, body })
-            }
+            Some(credit) if is_data => credit.push_write(UpstreamFrame { tag, body }),
             _ => self.queue_frame(tag, body),
         }
     }
@@ -388,7 +392,8 @@ impl Connection {
         Some(request)
     }
 
-    fn queue_frame(&mut self, tag: Tag, body: UpstreamBody) {
+    fn queue_frame(&mut self, tag: Tag, mut body: UpstreamBody) {
+        self.shared_output.omit_bodies(&mut body);
         self.send_frame(&DeviceFrame::Forward(UpstreamFrame { tag, body }));
     }
 

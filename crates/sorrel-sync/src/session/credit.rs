@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use sorrel_wire::budget::compute_cost_bytes;
+use sorrel_wire::budget::{compute_cost_bytes, compute_shared_cost_bytes};
 use sorrel_wire::credit::{CreditTerms, Redemption, RedemptionResult};
 use sorrel_wire::frame::{Tag, UpstreamBody, UpstreamFrame};
 
@@ -132,6 +132,7 @@ impl Credit {
 fn compute_cost(frame: &UpstreamFrame) -> u64 {
     match &frame.body {
         UpstreamBody::Write(_, sealed) => compute_cost_bytes(sealed),
+        UpstreamBody::SharedWrite(_, sealed, shared) => compute_shared_cost_bytes(sealed, shared),
         _ => 0,
     }
 }

@@ -1,9 +1,11 @@
 //! The primitives of AWS-LC.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey};
+use aws_lc_rs::aead::{
+    AES_256_GCM, AES_256_GCM_SIV, Aad, LessSafeKey, Nonce as LibraryNonce, UnboundKey,
+};
 use aws_lc_rs::agreement::{self, X25519};
 use aws_lc_rs::cipher::{
-    AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
+    AES_256, DecryptingKey, DecryptionContext, EncryptingKey, EncryptionContext, UnboundCipherKey,
 };
 use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{self, ED25519, Ed25519KeyPair, KeyPair};
@@ -12,6 +14,9 @@ use zeroize::Zeroizing;
 use crate::aead::{Nonce, TAG_BYTES};
 
 pub(crate) struct Aes256Gcm(LessSafeKey);
+
+/// An AES-256-GCM-SIV key. A repeated nonce reveals only whether two inputs are equal.
+pub struct Aes256GcmSiv(LessSafeKey);
 
 pub(crate) struct Ed25519Key(Ed25519KeyPair);
 
@@ -61,6 +66,38 @@ impl Aes256Gcm {
             .0
             .open_in_place(nonce, Aad::from(associated_data), buffer))
         .ok()
+    }
+}
+
+impl Aes256GcmSiv {
+    /// Expands `key`.
+    pub fn new(key: &[u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM_SIV, key).expect("AES-256 keys have 32 bytes");
+        Self(LessSafeKey::new(key))
+    }
+
+    /// Encrypts `buffer` in place, except its last [`TAG_BYTES`], which receive the tag.
+    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
+        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
+        let nonce = LibraryNonce::assume_unique_for_key(nonce);
+        let tag = (self.0)
+            .seal_in_place_separate_tag(nonce, Aad::from(associated_data), plaintext)
+            .expect("plaintext is below the AES-GCM-SIV length limit");
+        tag_output.copy_from_slice(tag.as_ref());
+    }
+
+    /// Decrypts the output of [`Self::seal`] in place and returns the plaintext.
+    pub fn open<'buffer>(
+        &self,
+        nonce: Nonce,
+        associated_data: &[u8],
+        buffer: &'buffer mut [u8],
+    ) -> Option<&'buffer mut [u8]> {
+        let (nonce, associated_data) = (
+            LibraryNonce::assume_unique_for_key(nonce),
+            Aad::from(associated_data),
+        );
+        self.0.open_in_place(nonce, associated_data, buffer).ok()
     }
 }
 
@@ -118,6 +155,14 @@ pub(crate) fn compute_hmac_sha256(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8;
     parts.iter().for_each(|part| context.update(part));
     let tag = context.sign();
     Zeroizing::new(tag.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+}
+
+pub(crate) fn apply_aes_ctr(key: &[u8; 32], first_counter: u128, data: &mut [u8]) {
+    let context = EncryptionContext::Iv128(first_counter.to_be_bytes().into());
+    UnboundCipherKey::new(&AES_256, key)
+        .and_then(EncryptingKey::ctr)
+        .and_then(|cipher| cipher.less_safe_encrypt(data, context))
+        .expect("the key has the size of AES-256");
 }
 
 /// Encrypts one block with AES-256.

@@ -1,7 +1,7 @@
 //! The primitives of the RustCrypto and dalek libraries.
 
 use aes_gcm::aes::Aes256;
-use aes_gcm::aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt};
+use aes_gcm::aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyIvInit, StreamCipher};
 use aes_gcm::{AeadInOut, KeyInit};
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 use hmac::{Hmac, Mac};
@@ -12,6 +12,9 @@ use zeroize::Zeroizing;
 use crate::aead::{Nonce, TAG_BYTES};
 
 pub(crate) struct Aes256Gcm(aes_gcm::Aes256Gcm);
+
+/// An AES-256-GCM-SIV key. A repeated nonce reveals only whether two inputs are equal.
+pub struct Aes256GcmSiv(aes_gcm_siv::Aes256GcmSiv);
 
 pub(crate) struct Ed25519Key(SigningKey);
 
@@ -43,6 +46,36 @@ impl Aes256Gcm {
         self.seal(nonce, associated_data, output);
     }
 
+    pub fn open<'buffer>(
+        &self,
+        nonce: Nonce,
+        associated_data: &[u8],
+        buffer: &'buffer mut [u8],
+    ) -> Option<&'buffer mut [u8]> {
+        let (body, &mut tag) = buffer.split_last_chunk_mut::<TAG_BYTES>()?;
+        (self.0)
+            .decrypt_inout_detached(&nonce.into(), associated_data, body.into(), &tag.into())
+            .ok()?;
+        Some(body)
+    }
+}
+
+impl Aes256GcmSiv {
+    /// Expands `key`.
+    pub fn new(key: &[u8; 32]) -> Self {
+        Self(aes_gcm_siv::Aes256GcmSiv::new(key.into()))
+    }
+
+    /// Encrypts `buffer` in place, except its last [`TAG_BYTES`], which receive the tag.
+    pub fn seal(&self, nonce: Nonce, associated_data: &[u8], buffer: &mut [u8]) {
+        let (plaintext, tag_output) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
+        let tag = (self.0)
+            .encrypt_inout_detached(&nonce.into(), associated_data, plaintext.into())
+            .expect("plaintext is below the AES-GCM-SIV length limit");
+        tag_output.copy_from_slice(&tag);
+    }
+
+    /// Decrypts the output of [`Self::seal`] in place and returns the plaintext.
     pub fn open<'buffer>(
         &self,
         nonce: Nonce,
@@ -104,6 +137,11 @@ pub(crate) fn compute_hmac_sha256(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8;
     let mut context = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts any key length");
     parts.iter().for_each(|part| context.update(part));
     Zeroizing::new(context.finalize().into_bytes().into())
+}
+
+pub(crate) fn apply_aes_ctr(key: &[u8; 32], first_counter: u128, data: &mut [u8]) {
+    let counter_block = first_counter.to_be_bytes().into();
+    ctr::Ctr128BE::<Aes256>::new(key.into(), &counter_block).apply_keystream(data);
 }
 
 /// Encrypts one block with AES-256.

@@ -85,6 +85,30 @@ fn aes_gcm_agrees_on_ciphertexts_and_on_damage() {
 }
 
 #[test]
+fn aes_gcm_siv_and_counter_mode_agree() {
+    let mut rng = StdRng::seed_from_u64(6);
+    for data_bytes in (0..100).chain([62_336]) {
+        let (key, nonce, counter): (_, _, u32) = rng.random();
+        let data = generate_bytes(data_bytes, &mut rng);
+        let [mut first, mut second] = [data.clone(), data.clone()];
+        native::apply_aes_ctr(&key, counter.into(), &mut first);
+        portable::apply_aes_ctr(&key, counter.into(), &mut second);
+        assert_eq!(first, second);
+
+        let native = native::Aes256GcmSiv::new(&key);
+        let portable = portable::Aes256GcmSiv::new(&key);
+        let [mut first, mut second] = [[7; 46]; 2];
+        native.seal(nonce, &data, &mut first);
+        portable.seal(nonce, &data, &mut second);
+        assert_eq!(first, second);
+        assert_eq!(native.open(nonce, &[0; 101], &mut first.clone()), None);
+        assert_eq!(portable.open(nonce, &[0; 101], &mut first.clone()), None);
+        assert_eq!(native.open(nonce, &data, &mut first).unwrap(), [7; 30]);
+        assert_eq!(portable.open(nonce, &data, &mut second).unwrap(), [7; 30]);
+    }
+}
+
+#[test]
 fn aes_blocks_and_hmac_agree() {
     let mut rng = StdRng::seed_from_u64(2);
     for key_bytes in 0..200 {

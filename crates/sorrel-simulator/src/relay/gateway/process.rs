@@ -18,6 +18,7 @@ use sorrel_wire::frame::{
     DeviceFrame, Failure, GatewayFrame, GatewayLinkFrame, NodeId, NodeLinkFrame, UpstreamFrame,
     decode_frames,
 };
+use sorrel_wire::shared::SharedInput;
 
 use super::{ClientEvent, ClientId, GatewayInput, GatewayOutput, Route};
 use crate::engine::time::SECOND;
@@ -39,6 +40,7 @@ pub(in crate::relay) struct GatewayProcess {
     pub(super) open_links: BTreeMap<NodeId, OpenLink>,
     pub(super) link_decoder: Decoder<NodeId>,
     pub(super) client_decoder: Decoder<ClientId>,
+    shared_inputs: BTreeMap<ClientId, SharedInput>,
     route: Route,
     router: Router,
     /// The router's time at the start of the run. Only differences from it matter.
@@ -81,6 +83,7 @@ impl GatewayProcess {
         let mut process = Self {
             links: Links::new(Address::Gateway(route)),
             node_ids: BTreeSet::new(),
+            shared_inputs: BTreeMap::new(),
             redirect_target: None,
             is_draining: false,
             open_links: BTreeMap::new(),
@@ -343,9 +346,11 @@ impl GatewayProcess {
             let Some(message) = message else {
                 return;
             };
+            let shared_input = self.shared_inputs.entry(client_id).or_default();
             for frame in decode_frames(&message) {
-                if let DeviceFrame::Forward(UpstreamFrame { tag, body }) =
+                if let DeviceFrame::Forward(UpstreamFrame { tag, mut body }) =
                     frame.expect("a client's frame decodes")
+                    && shared_input.resolve_bodies(&mut body)
                     && let Some(observation) = decoder.open_upstream(world, (client_id, tag), body)
                 {
                     emit_event(ClientEvent::Observed(tag, observation));
