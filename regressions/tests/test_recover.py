@@ -55,7 +55,7 @@ def test_shards_leave_a_stalled_node_that_is_declared_lost(root, has_trigger, ti
 
     def have_shards_moved():
         shard_counts = cluster.list_node_values("voting_shard_count")
-        return all(shard_counts.get(f"node-{node_id}") == 64 for node_id in (0, 1, 3))
+        return all(shard_counts.get(f"node-{node_id}") == 256 for node_id in (0, 1, 3))
 
     assert wait_until(have_shards_moved, timeout_s)
     tracer.terminate()
@@ -82,4 +82,4 @@ def test_stalled_node_with_unregistered_incarnation_stays_lost(root, has_trigger
     cluster.network.heal_partitions()
     assert not wait_until(lambda: not is_lost(), 20)
     tracer.terminate()
-    assert wait_until(lambda: cluster.get_metric("node-2", "voting_shards") == 64, timeout_s)
+    assert wait_until(lambda: cluster.get_metric("node-2", "voting_shards") == 256, timeout_s)

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use super::{ClusterStatus, GatewayStatus, MemberStatus};
 use sorrel_relay::map::NodeState;
 use sorrel_relay::message::SpaceLevel;
-use sorrel_relay::{MemberConfig, NodeStatus};
+use sorrel_relay::{MemberConfig, NodeStatus, RecentLatencies};
 
 /// The text of a larger cluster's status lists only voters and the nodes that need attention.
 const MAX_LISTED_COUNT: usize = 64;
@@ -109,10 +110,18 @@ impl fmt::Display for MemberStatus {
             status.cell_count,
             status.used_percent,
         )?;
+        match status
+            .shard_count
+            .saturating_sub(status.serving_shard_count)
+        {
+            0 => {}
+            count => write!(formatter, ", {count} shards without a majority")?,
+        }
         if self.is_lost {
             write!(formatter, ", declared lost")?;
         }
-        (self.control_role.iter()).try_for_each(|role| write!(formatter, ", control {role:?}"))
+        (self.control_role.iter()).try_for_each(|role| write!(formatter, ", control {role:?}"))?;
+        write_latencies(formatter, &status.latencies)
     }
 }
 
@@ -128,6 +137,38 @@ impl MemberStatus {
             && self.control_role.is_none()
             && self.status.as_ref().is_some_and(is_ready)
     }
+}
+
+/// Writes nothing for a node that has had no writes recently.
+fn write_latencies(formatter: &mut fmt::Formatter<'_>, latencies: &RecentLatencies) -> fmt::Result {
+    if latencies.fsync_p99_us.or(latencies.quorum_p99_us).is_none() {
+        return Ok(());
+    }
+    let slowest_vote = latencies.vote_p99_us.iter().max_by_key(|(_, us)| us);
+    let vote_name = slowest_vote.map(|(node_id, _)| format!("vote of node {}", node_id.0));
+    let mut separator = "; p99:";
+    for (name, bound_us) in [
+        ("fsync", latencies.fsync_p99_us),
+        ("read", latencies.read_p99_us),
+        ("round", latencies.round_p99_us),
+        ("quorum", latencies.quorum_p99_us),
+        (
+            &vote_name.unwrap_or_default(),
+            slowest_vote.map(|(_, us)| *us),
+        ),
+    ] {
+        match bound_us {
+            None => continue,
+            Some(u32::MAX) => write!(formatter, "{separator} {name} above 2s")?,
+            Some(us) => write!(
+                formatter,
+                "{separator} {name} {:?}",
+                Duration::from_micros(us.into())
+            )?,
+        }
+        separator = ",";
+    }
+    Ok(())
 }
 
 fn write_versions<'status>(

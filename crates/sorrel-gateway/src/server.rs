@@ -12,7 +12,7 @@ use std::time::{Instant, SystemTime};
 use sorrel_net::device::DeviceAcceptor;
 use sorrel_net::link::LinkConnector;
 use sorrel_net::listener::bind_listener;
-use sorrel_net::metrics::serve_metrics;
+use sorrel_net::metrics::{Health, serve_metrics};
 use sorrel_net::process::{raise_open_file_limit, spawn_thread};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -187,7 +187,9 @@ impl Gateway {
         let is_healthy = move || !metrics.is_isolated() && metrics.unusable_relay_key.get() == 0;
         gateway
             .services
-            .spawn(serve_metrics(metrics_socket, registry, is_healthy));
+            .spawn(serve_metrics(metrics_socket, registry, move || {
+                Health::from_readiness(is_healthy())
+            }));
         Ok(gateway)
     }
 

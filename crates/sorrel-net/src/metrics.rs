@@ -32,15 +32,37 @@ pub struct Page {
     pub body: String,
 }
 
-/// Serves `GET /metrics`, and `GET /health` with status 200 or 503, until it is dropped.
+/// Which health endpoints answer 200. The others answer 503.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Health {
+    /// `/live`: false only if a restart would help. It never depends on another process.
+    pub is_live: bool,
+    /// `/ready`: the process should get connections.
+    pub is_ready: bool,
+    /// `/health`: the process does all its work, so a rolling restart may go on.
+    pub is_healthy: bool,
+}
+
+impl Health {
+    /// Returns the state of a live process that is ready exactly if it is healthy.
+    pub fn from_readiness(is_ready: bool) -> Self {
+        Self {
+            is_live: true,
+            is_ready,
+            is_healthy: is_ready,
+        }
+    }
+}
+
+/// Serves `GET /metrics` and the endpoints of [`Health`], until it is dropped.
 pub async fn serve_metrics(
     listener: TcpListener,
     mut registry: Registry,
-    is_healthy: impl Fn() -> bool + Send + Sync + 'static,
+    get_health: impl Fn() -> Health + Send + Sync + 'static,
 ) {
     let info = Info::new([("version", crate::RELEASE_VERSION)]);
     registry.register("build", "The release that the process runs", info);
-    let state = Arc::new((registry, is_healthy));
+    let state = Arc::new((registry, get_health));
     let mut requests = JoinSet::new();
     loop {
         while requests.try_join_next().is_some() {}
@@ -89,7 +111,7 @@ impl Page {
 async fn answer_request(
     mut stream: TcpStream,
     registry: &Registry,
-    is_healthy: &impl Fn() -> bool,
+    get_health: &impl Fn() -> Health,
 ) -> io::Result<()> {
     // Some load balancers send it with their health checks too.
     skip_optional_header(&mut stream).await?;
@@ -98,17 +120,23 @@ async fn answer_request(
     let mut headers = [httparse::EMPTY_HEADER; http::MAX_HEADER_COUNT];
     let mut request = httparse::Request::new(&mut headers);
     request.parse(&head).map_err(io::Error::other)?;
-    match request.path.and_then(|target| target.split('?').next()) {
+    let is_ok = match request.path.and_then(|target| target.split('?').next()) {
         Some("/metrics") => {
             let mut body = String::new();
             prometheus_client::encoding::text::encode(&mut body, registry)
                 .map_err(io::Error::other)?;
-            http::write_response(stream, "200 OK", METRICS_HEADERS, &body).await
+            return http::write_response(stream, "200 OK", METRICS_HEADERS, &body).await;
         }
-        Some("/health") if is_healthy() => http::write_response(stream, "200 OK", "", "ok\n").await,
-        Some("/health") => {
-            http::write_response(stream, "503 Service Unavailable", "", "unhealthy\n").await
+        Some("/live") => get_health().is_live,
+        Some("/ready") => get_health().is_ready,
+        Some("/health") => get_health().is_healthy,
+        _ => {
+            let body = "try /metrics, /live, /ready or /health\n";
+            return http::write_response(stream, "404 Not Found", "", body).await;
         }
-        _ => http::write_response(stream, "404 Not Found", "", "try /metrics or /health\n").await,
+    };
+    match is_ok {
+        true => http::write_response(stream, "200 OK", "", "ok\n").await,
+        false => http::write_response(stream, "503 Service Unavailable", "", "unhealthy\n").await,
     }
 }

@@ -16,6 +16,7 @@ mod runtime_record;
 mod start_warning;
 mod startup;
 mod tick_schedule;
+mod timings;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,6 +42,7 @@ use self::driver::{Driver, Handle, Observers, StoreSignal};
 use self::link_threads::LinkThreads;
 use self::runtime_record::RuntimeRecord;
 use self::startup::open_node;
+use self::timings::SharedTimings;
 use sorrel_control::ControlPlane;
 use sorrel_relay::{ChannelCache, GatewayId, NodeConfig, ShardKey};
 
@@ -118,7 +120,15 @@ async fn serve_store(
     let runtime_record = RuntimeRecord::open(config, &credentials.secrets)?;
     startup::sync_local_files(config)?;
     let position_task = runtime_record.create_position_task();
-    let node = open_node(config, &credentials.secrets, &runtime_record, notifier)?;
+    let timings = SharedTimings::default();
+    let io_observer = timings.create_io_observer();
+    let node = open_node(
+        config,
+        &credentials.secrets,
+        &runtime_record,
+        notifier,
+        io_observer,
+    )?;
     let connector = LinkConnector::new(&credentials.tls)?;
     let (core, port) = sorrel_control::connect_core(node.get_map());
     let control = ControlPlane::open(config, &credentials.secrets, connector, core).await?;
@@ -136,6 +146,7 @@ async fn serve_store(
     let observers = Observers {
         disk_monitor: DiskMonitor::start(&config.data_directory)?,
         cache: Arc::clone(&cache),
+        timings,
     };
     let (driver, handle) = Driver::new(
         (node, runtime_record),

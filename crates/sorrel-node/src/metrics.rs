@@ -1,11 +1,12 @@
-//! Prometheus metrics and the health endpoint. Both expose only a [`NodeStatus`].
+//! Prometheus metrics and the health endpoints. They expose only aggregates.
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -13,13 +14,19 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use super::driver::Handle;
+use super::timings::{SharedTimings, Timings};
 use sorrel_control::{ControlPlane, ControlRole};
-use sorrel_relay::NodeStatus;
+use sorrel_net::metrics::Health;
+use sorrel_relay::{DurationHistogram, NodeStatus, WriteTimings};
+
+/// `/live` fails once the node's thread has not finished a round for this long.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 struct StatusCollector {
     status: watch::Receiver<Option<NodeStatus>>,
     control: Arc<ControlPlane>,
+    timings: SharedTimings,
     started_at: Instant,
 }
 
@@ -29,10 +36,20 @@ pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<Co
     registry.register_collector(Box::new(StatusCollector {
         status: handle.status.clone(),
         control,
+        timings: handle.timings.clone(),
         started_at: Instant::now(),
     }));
-    let is_healthy = move || (handle.status.borrow().as_ref()).is_some_and(NodeStatus::is_healthy);
-    sorrel_net::metrics::serve_metrics(listener, registry, is_healthy).await;
+    let get_health = move || {
+        let status = handle.status.borrow();
+        Health {
+            // A hung disk does not stop the rounds, and a restart would not cure it.
+            is_live: handle.published_at.borrow().elapsed() < LIVENESS_TIMEOUT,
+            // Other nodes and gateways must reach a node before it can catch up or form a majority.
+            is_ready: status.is_some(),
+            is_healthy: status.as_ref().is_some_and(NodeStatus::is_healthy),
+        }
+    };
+    sorrel_net::metrics::serve_metrics(listener, registry, get_health).await;
 }
 
 impl Collector for StatusCollector {
@@ -60,19 +77,54 @@ impl Collector for StatusCollector {
                 counter.metric_type(),
             )?)?;
         }
-        Ok(())
+        let timings = self.timings.lock_timings().clone();
+        encode_timings(&timings, &mut encoder)?;
+        encode_write_timings(&status.write_timings, &mut encoder)
     }
+}
+
+#[rustfmt::skip]
+fn encode_timings(timings: &Timings, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    for (name, help, histogram) in [
+        ("log_fsync_seconds", "Fsyncs of the log, which votes wait for", &timings.log_syncs),
+        ("other_fsync_seconds", "Fsyncs of runs and manifests", &timings.other_syncs),
+        ("read_seconds", "Reads that were allowed to wait for the disk", &timings.reads),
+        ("round_seconds", "Work of the node's thread between two polls of its sockets", &timings.rounds),
+    ] {
+        encode_histogram(histogram, encoder.encode_descriptor(name, help, None, MetricType::Histogram)?)?;
+    }
+    Ok(())
+}
+
+fn encode_write_timings(timings: &WriteTimings, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let help = "Time from the start of a write that it coordinates to the answer";
+    let quorums = encoder.encode_descriptor("quorum_seconds", help, None, MetricType::Histogram)?;
+    encode_histogram(&timings.quorums, quorums)?;
+    let help = "Time from the start of a sampled write to the vote of each replica";
+    let mut votes = encoder.encode_descriptor("vote_seconds", help, None, MetricType::Histogram)?;
+    for (node_id, histogram) in &timings.votes {
+        encode_histogram(histogram, votes.encode_family(&[("replica", node_id.0)])?)?;
+    }
+    Ok(())
+}
+
+fn encode_histogram(histogram: &DurationHistogram, mut encoder: MetricEncoder) -> fmt::Result {
+    let bounds = DurationHistogram::BOUNDS_US.map(|bound_us| f64::from(bound_us) / 1e6);
+    let buckets = Vec::from_iter(bounds.into_iter().chain([f64::MAX]).zip(histogram.counts));
+    let count = histogram.counts.iter().sum();
+    encoder.encode_histogram::<NoLabelSet>(histogram.sum.as_secs_f64(), count, &buckets, None)
 }
 
 type Sample = (&'static str, &'static str, u64);
 
 #[rustfmt::skip]
-fn list_gauges(status: &NodeStatus) -> [Sample; 24] {
+fn list_gauges(status: &NodeStatus) -> [Sample; 25] {
     [
         ("map_version", "Version of the cluster map", status.map_version.0),
         ("shards", "Shards of which this node is a replica", status.shard_count as u64),
         ("voting_shards", "Shards in which it votes", status.voting_shard_count as u64),
         ("serving_shards", "Shards in which it votes and hears a majority", status.serving_shard_count as u64),
+        ("shards_without_majority", "Shards in which it is a replica, but no part of a majority", (status.shard_count - status.serving_shard_count) as u64),
         ("disk_stalled", "1 while no fsync completes within 2 s, or a read has waited 12 s", status.is_disk_stalled.into()),
         ("synced_shards", "Shards that are caught up", status.synced_shard_count as u64),
         ("incoming_shards", "Shards being copied or joined", status.incoming_shard_count as u64),
@@ -105,7 +157,7 @@ fn list_control_gauges(role: Option<ControlRole>) -> [Sample; 2] {
 }
 
 #[rustfmt::skip]
-fn list_counters(status: &NodeStatus) -> [Sample; 29] {
+fn list_counters(status: &NodeStatus) -> [Sample; 31] {
     let counters = &status.counters;
     [
         ("confirmed_updates", "Updates confirmed as coordinator", counters.confirmed_updates),
@@ -128,6 +180,8 @@ fn list_counters(status: &NodeStatus) -> [Sample; 29] {
         ("repaired_cells", "Cells fetched by repair", counters.repaired_cells),
         ("transferred_cells", "Cells fetched for a move or join", counters.transferred_cells),
         ("merged_records", "Records changed by repair, a move or a join", counters.merged_records),
+        ("comparisons", "Requests and responses of pulls", status.counters.comparisons),
+        ("listed_cells", "Index entries that pulls have visited", status.counters.listed_cells),
         ("cold_reads", "Operations that waited for a disk read", counters.cold_reads),
         ("shed_cold_reads", "Operations dropped because too many waited for the disk", counters.shed_cold_reads),
         ("saturated_ticks", "Periods of 100 ms in which inputs mostly waited", counters.saturated_ticks),

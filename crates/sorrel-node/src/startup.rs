@@ -8,7 +8,8 @@ use sorrel_net::relay_url::HostPort;
 use sorrel_net::secrets::{NodeCredentials, NodeSecrets};
 use sorrel_store::fs::{DiskFileSystem, FileSystem};
 use sorrel_store::{
-    DigestKey, Notifier, StorageKey, Store, StoreConfig, StoreError, StoreOptions, TieredStore,
+    DigestKey, IoObserver, Notifier, StorageKey, Store, StoreConfig, StoreError, StoreOptions,
+    TieredStore,
 };
 use sorrel_wire::CELL_BYTES;
 use sorrel_wire::keys::derive_bytes;
@@ -51,6 +52,7 @@ pub fn open_node(
     secrets: &NodeSecrets,
     runtime_record: &RuntimeRecord,
     notifier: Notifier,
+    io_observer: IoObserver,
 ) -> Result<Node<TieredStore>, NodeError> {
     let map = Arc::new(ClusterMap::from_config(&config.cluster)?);
     let store_config = StoreConfig {
@@ -89,6 +91,7 @@ pub fn open_node(
         }
         result => result?,
     };
+    store.set_io_observer(io_observer);
     if store.get_usage().fault_count > 0 {
         tracing::error!(
             "the store had damaged or missing files; everything that is intact is kept"

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sorrel_net::config::load_toml;
 use sorrel_net::link::{Link, LinkAcceptor, LinkListener};
 use sorrel_net::listener::bind_listener;
-use sorrel_net::metrics::serve_metrics;
+use sorrel_net::metrics::{Health, serve_metrics};
 use sorrel_net::process::raise_open_file_limit;
 use sorrel_net::{Credentials, Role};
 use sorrel_wire::frame::{Tag, decode_frames};
@@ -90,7 +90,9 @@ impl Notifier {
         };
         let (acceptor, handler) = (LinkAcceptor::new(&setup.credentials)?, &notifier.handler);
         (notifier.listeners).spawn(accept_links(socket, acceptor, Arc::clone(handler)));
-        (notifier.listeners).spawn(serve_metrics(metrics_socket, registry, || true));
+        (notifier.listeners).spawn(serve_metrics(metrics_socket, registry, || {
+            Health::from_readiness(true)
+        }));
         Ok(notifier)
     }
 

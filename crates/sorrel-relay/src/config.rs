@@ -12,7 +12,7 @@ use sorrel_net::process::MAX_THREAD_COUNT;
 use sorrel_store::ShardLayout;
 use sorrel_wire::frame::NodeId;
 
-const DEFAULT_SHARD_COUNT: u32 = 64;
+const DEFAULT_SHARD_COUNT: u32 = 256;
 const MAX_REASSIGN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The file may be checked on another machine than it is used on, so the bound is one for all.
@@ -248,7 +248,7 @@ impl Default for ControlConfig {
 
 impl ClusterConfig {
     /// Returns a cluster of `nodes` with 3 replicas per shard, or 1 if there are fewer than 3
-    /// nodes, and at least 64 shards and 4 per node.
+    /// nodes, and at least 256 shards and 4 per node.
     pub fn new(nodes: Vec<MemberConfig>) -> Self {
         let shard_count = (nodes.len() as u32 * 4)
             .next_power_of_two()

@@ -19,8 +19,9 @@ pub use config::{
     ClusterConfig, ControlConfig, FounderList, InvalidValue, MemberConfig, NodeConfig,
 };
 pub use node::{
-    Action, ControlStamp, Counters, GatewayEvent, GatewayId, GatewayRequest, Input,
-    MailboxSubscription, Node, NodeOptions, NodeStatus, StartClause, StatusDetails,
+    Action, ControlStamp, Counters, DurationHistogram, GatewayEvent, GatewayId, GatewayRequest,
+    Input, MailboxSubscription, Node, NodeOptions, NodeStatus, RecentLatencies, StartClause,
+    StatusDetails, WriteTimings,
 };
 pub use prefetch::WINDOW_SIZE;
 pub use session::{GatewaySession, SessionOutput};

@@ -131,10 +131,51 @@ async fn serves_health_and_aggregate_metrics() {
     let page = tokio::time::timeout(TIMEOUT, wait_for_metrics)
         .await
         .unwrap();
-    let labelled_lines = Vec::from_iter(page.body.lines().filter(|line| line.contains('{')));
-    let version = sorrel_net::RELEASE_VERSION;
-    let expected_line = format!("sorrel_node_build_info{{version=\"{version}\"}} 1");
-    assert_eq!(labelled_lines, [expected_line]);
+    // A label may have only one of a few values that do not depend on the traffic.
+    let bounds = sorrel_relay::DurationHistogram::BOUNDS_US;
+    let bounds = bounds.map(|bound_us| format!("le=\"{:?}\"", f64::from(bound_us) / 1e6));
+    let replicas = [0, 1, 2].map(|node_id| format!("replica=\"{node_id}\""));
+    let version = format!("version=\"{}\"", sorrel_net::RELEASE_VERSION);
+    for line in page.body.lines().filter(|line| line.contains('{')) {
+        let (name, labels) = line.rsplit_once('}').unwrap().0.split_once('{').unwrap();
+        for label in labels.split(',').map(str::to_owned) {
+            let is_bound = bounds.contains(&label) || label == "le=\"+Inf\"";
+            assert!(
+                name == "sorrel_node_build_info" && label == version
+                    || name.ends_with("_seconds_bucket") && is_bound
+                    || name.starts_with("sorrel_node_vote_seconds_") && replicas.contains(&label),
+                "{line}"
+            );
+        }
+    }
+    let build_info = format!("sorrel_node_build_info{{{version}}}");
+    assert_eq!(page.get_sample(&build_info), Some(1.0));
+    for name in ["log_fsync", "round", "quorum"] {
+        let count = page.get_sample(&format!("sorrel_node_{name}_seconds_count"));
+        assert!(count >= Some(1.0), "{name}");
+    }
     let health = fetch_page(&format!("{base_url}/health")).await.unwrap();
     assert_eq!(health.status_code, 200);
+}
+
+#[tokio::test]
+async fn stays_live_and_ready_without_a_majority() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    let address = cluster.deployment.configs[0].metrics_address;
+    let fetch_code = async |path| {
+        let page = fetch_page(&format!("http://{address}/{path}")).await;
+        page.unwrap().status_code
+    };
+    let wait_for_failure = async {
+        while fetch_code("health").await != 503 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    (tokio::time::timeout(TIMEOUT, wait_for_failure).await).unwrap();
+    assert_eq!(
+        [fetch_code("live").await, fetch_code("ready").await],
+        [200; 2]
+    );
 }

@@ -10,6 +10,7 @@ use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::{Ack, Push, WriteResponse};
 use sorrel_wire::{MailboxId, ReadPosition, WriteKey};
 
+use super::timings::{RecentLatencies, WriteTimings};
 use crate::map::{ClusterMap, Incarnation, MapChange, MapVersion};
 use crate::message::{DiskHistory, MailboxWrite, PeerMessage, SpaceLevel};
 
@@ -246,6 +247,8 @@ pub struct NodeStatus {
     pub peer_link_count: usize,
     /// Totals since the process started.
     pub counters: Counters,
+    /// The driver sets them.
+    pub latencies: RecentLatencies,
     /// The nodes that its disk names as partners in any shard. For its metrics only.
     #[serde(skip)]
     pub partner_count: usize,
@@ -256,8 +259,10 @@ pub struct NodeStatus {
     /// For this node's metrics only.
     #[serde(skip)]
     pub merges: MergeStatus,
-    /// The shards in which it forms a majority with its live partners. For this process only.
+    /// For this node's metrics only.
     #[serde(skip)]
+    pub write_timings: WriteTimings,
+    /// The shards in which it forms a majority with its live partners.
     pub serving_shard_count: usize,
     /// Its map lists it, and has been compared with a peer's if it has no shard to vote in. For this
     /// process only.
@@ -365,4 +370,10 @@ pub struct Counters {
     /// Failed reads and checksums of any part of its store. For its metrics only.
     #[serde(skip)]
     pub storage_faults: u64,
+    /// Requests and responses of pulls that it has handled. For its metrics only.
+    #[serde(skip)]
+    pub comparisons: u64,
+    /// Index entries that it has visited for them. For its metrics only.
+    #[serde(skip)]
+    pub listed_cells: u64,
 }

@@ -158,3 +158,18 @@ fn replica_that_is_being_dialed_causes_no_overload() {
         }
     }
 }
+
+#[test]
+fn times_the_quorum_and_each_vote_of_a_sampled_write() {
+    let mut cluster = Cluster::start_three();
+    for index in 0..5 {
+        assert!(is_confirmed(&cluster.append(0, MAILBOX, index..index + 1)));
+        cluster.run_for(SECOND);
+    }
+    let timings = cluster.get_status(0).write_timings;
+    assert_eq!(timings.votes.len(), 3);
+    for histogram in timings.votes.values().chain([&timings.quorums]) {
+        assert_eq!(histogram.counts.iter().sum::<u64>(), 5);
+    }
+    assert!((5 * STEP..SECOND).contains(&timings.quorums.sum));
+}

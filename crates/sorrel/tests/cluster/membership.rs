@@ -92,7 +92,7 @@ async fn drained_node_takes_shards_again_when_the_drain_is_cancelled() {
     let (directory, cluster, mut client) = start_cluster(4).await;
     run_command("drain", directory.path(), &["0"]).await;
     let status = wait_for_replicas(&cluster, 1).await;
-    assert_eq!(list_shard_counts(&status), [0, 64, 64, 64]);
+    assert_eq!(list_shard_counts(&status), [0, 256, 256, 256]);
     assert_eq!(list_voters(&status), [1, 2, 3]);
     run_command("drain", directory.path(), &["0", "--cancel"]).await;
     run_command("status", directory.path(), &["--wait"]).await;
@@ -123,7 +123,7 @@ async fn replaces_a_voter_that_stays_dead() {
     kill_nodes(&mut cluster, &[dead_index]).await;
     cluster.wait_until_healthy().await.unwrap();
     let status = cluster.get_status().await.unwrap();
-    assert_eq!(list_shard_counts(&status), [64; 3]);
+    assert_eq!(list_shard_counts(&status), [256; 3]);
     let voters = list_voters(&status);
     assert!(voters.len() == 3 && !voters.contains(&dead_index));
 
@@ -215,7 +215,7 @@ async fn starts_without_a_founder_that_is_declared_lost() {
     wipe_nodes(&mut cluster, &[1, 2, 3]).await;
     run_command("recover", directory.path(), &["--lost", "0"]).await;
     let status = wait_for_replicas(&cluster, 0).await;
-    assert_eq!(list_shard_counts(&status), [64; 3]);
+    assert_eq!(list_shard_counts(&status), [256; 3]);
     Client::connect(&cluster).await.append_everywhere().await;
 }
 
