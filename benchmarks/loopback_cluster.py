@@ -53,9 +53,10 @@ class Cluster:
         ]
         return subprocess.check_output(command, text=True)
 
-    def start_process(self, kind: str, index: int, **variables: str) -> None:
+    def start_process(self, kind: str, index: int, *wrapper: str, **variables: str) -> None:
         directory = self.directory / f"{kind}-{index}"
         command: list[str | Path] = [
+            *wrapper,
             self.executable,
             kind,
             "--config",
