@@ -11,6 +11,8 @@ pub mod credentials;
 pub mod device;
 #[cfg(feature = "server")]
 pub mod duration;
+#[cfg(feature = "server")]
+pub mod event_loop;
 #[cfg(test)]
 mod format_tests;
 #[cfg(not(target_family = "wasm"))]
@@ -32,7 +34,7 @@ pub mod secrets;
 #[cfg(feature = "server")]
 pub mod tick;
 #[cfg(not(target_family = "wasm"))]
-mod tls;
+pub mod tls;
 
 #[cfg(feature = "server")]
 pub use credentials::{CertificateAuthority, Credentials, Role};

@@ -1,9 +1,14 @@
 //! Authentication, framing and backpressure of links.
 
+use std::time::{Duration, Instant};
+
+use sorrel_net::event_loop::EventLoop;
 use sorrel_net::link::{
-    Link, LinkAcceptor, LinkConnector, LinkError, LinkListener, MAX_LINK_MESSAGE_BYTES, SendError,
+    FrameBuffer, Link, LinkAcceptor, LinkConnector, LinkError, LinkListener, LinkSocket,
+    MAX_LINK_MESSAGE_BYTES, SendError,
 };
 use sorrel_net::listener::{accept_connection, bind_listener};
+use sorrel_net::tls::TlsBuffers;
 use sorrel_net::{CertificateAuthority, Credentials, Role};
 use sorrel_wire::frame::{NodeId, decode_frames};
 use tokio::io::AsyncReadExt;
@@ -176,4 +181,67 @@ async fn closes_the_oldest_idle_handshake_for_a_new_link() {
     assert!(oldest.read_u8().await.is_err());
     let delay = std::time::Duration::from_millis(100);
     assert!(tokio::time::timeout(delay, newer.read_u8()).await.is_err());
+}
+
+/// Both directions block and resume, and the last messages arrive with the end of the input.
+#[tokio::test]
+async fn event_loop_exchanges_more_than_the_kernel_buffers() {
+    const FRAME_COUNT: usize = 600;
+    let build_frame = |index: usize| vec![index as u8; index * 97 % 50_000 + 1];
+    let expected = Vec::from_iter((0..FRAME_COUNT).flat_map(build_frame));
+    let (mut event_loop, mut buffers) = (EventLoop::new().unwrap(), TlsBuffers::default());
+    let mut ends = open_link().await.map(|link| {
+        let mut frames = FrameBuffer::default();
+        (0..FRAME_COUNT).for_each(|index| frames.push_encoded(&[&build_frame(index)]).unwrap());
+        (link.into_socket().unwrap(), frames, Vec::new())
+    });
+    for (token, (socket, frames, _)) in ends.iter_mut().enumerate() {
+        event_loop.register(socket.get_tls(), token).unwrap();
+        socket.send(&mut buffers, frames).unwrap();
+        assert!(socket.get_tls().get_unsent_bytes() > 0);
+    }
+    let (deadline, mut ready) = (Instant::now() + Duration::from_secs(120), Vec::new());
+    let mut read_link = |socket: &mut LinkSocket, readiness, received: &mut Vec<u8>| {
+        socket.get_tls_mut().handle_readiness(readiness)?;
+        while socket.get_tls().is_readable() {
+            socket.receive(&mut buffers)?;
+            while let Some(message) = socket.next_message()? {
+                received.extend(message);
+            }
+        }
+        Ok::<_, LinkError>(())
+    };
+    while ends.iter().any(|end| end.2.len() < expected.len()) {
+        event_loop.poll(deadline, &mut ready).unwrap();
+        assert!(Instant::now() < deadline);
+        for readiness in &ready {
+            let (socket, _, received) = &mut ends[readiness.token];
+            read_link(socket, *readiness, received).unwrap();
+        }
+    }
+    assert!(ends.iter().all(|end| end.2 == expected));
+
+    let [(mut socket, ..), (mut peer, mut frames, _)] = ends;
+    frames.push_encoded(&[b"last"]).unwrap();
+    peer.send(&mut TlsBuffers::default(), &mut frames).unwrap();
+    drop(peer);
+    let mut received = Vec::new();
+    let error = loop {
+        event_loop.poll(deadline, &mut ready).unwrap();
+        if let Err(error) = read_link(&mut socket, ready[0], &mut received) {
+            break error;
+        }
+    };
+    assert!(matches!(error, LinkError::Closed), "{error}");
+    assert_eq!(received, b"last");
+}
+
+#[tokio::test]
+async fn corrupt_record_ends_the_link() {
+    let [client, server] = open_link().await;
+    let socket = client.into_socket().unwrap();
+    let record = [&[23, 3, 3, 0, 32][..], &[0; 32]].concat();
+    std::io::Write::write_all(&mut socket.get_tls().get_stream(), &record).unwrap();
+    let error = server.split(1).0.read_message().await.unwrap_err();
+    assert!(error.to_string().contains("decrypt"), "{error}");
 }

@@ -5,28 +5,31 @@
 //! which frame type it may send. ALPN carries the protocol version, and tells control links from
 //! data links.
 
+mod frame_buffer;
 mod listener;
 mod sender;
+mod socket;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
-use rustls::AlertDescription;
+use bytes::{Bytes, BytesMut};
+use rustls::{AlertDescription, ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use sorrel_wire::PROTOCOL_VERSION;
 use sorrel_wire::frame::NodeId;
-use tokio::io::{AsyncReadExt, BufReader, ReadHalf};
+use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+pub use frame_buffer::FrameBuffer;
 pub use listener::LinkListener;
 pub use sender::{LinkOutput, LinkSender, SendError};
+pub use socket::LinkSocket;
 
 use crate::credentials::{Credentials, CredentialsError, Role};
-use crate::tls;
+use crate::tls::{self, TlsStream};
 
 /// Largest message, and so the largest frame, on a link.
 pub const MAX_LINK_MESSAGE_BYTES: usize = 16 << 20;
@@ -36,11 +39,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the subscriptions and buffers of a peer whose machine has vanished.
 const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 
-const PREFIX_BYTES: usize = size_of::<u32>();
-const READ_BUFFER_BYTES: usize = 64 << 10;
-
-/// The TLS library reads 4 KiB at a time, so a buffer below it saves system calls.
-type LinkStream = TlsStream<BufReader<TcpStream>>;
+const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// Why a link could not be opened, or ended. Safe to log. Reconnecting may help.
 #[derive(Debug, thiserror::Error)]
@@ -80,26 +79,26 @@ pub enum LinkError {
 /// Opens links to relay nodes. Cloning shares the TLS configuration.
 #[derive(Clone)]
 pub struct LinkConnector {
-    data: TlsConnector,
-    control: TlsConnector,
+    data: Arc<ClientConfig>,
+    control: Arc<ClientConfig>,
     is_excluded: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
     trust_anchors: Arc<[crate::TrustAnchor]>,
 }
 
 /// Accepts links on a relay node. Cloning shares the TLS configuration.
 #[derive(Clone)]
-pub struct LinkAcceptor(TlsAcceptor);
+pub struct LinkAcceptor(Arc<ServerConfig>);
 
 /// An authenticated connection to another server.
 pub struct Link {
-    stream: LinkStream,
+    stream: TlsStream,
     peer_role: Role,
     certificate_digest: String,
 }
 
 /// The receiving half of a link. Dropping it closes the link at once.
 pub struct LinkReader {
-    stream: ReadHalf<LinkStream>,
+    stream: ReadHalf<TlsStream>,
     buffer: BytesMut,
     queue: Arc<sender::Queue>,
 }
@@ -112,8 +111,8 @@ impl LinkConnector {
         config.alpn_protocols = vec![get_alpn_protocol()];
         control_config.alpn_protocols = vec![get_control_alpn_protocol()];
         Ok(Self {
-            data: Arc::new(config).into(),
-            control: Arc::new(control_config).into(),
+            data: Arc::new(config),
+            control: Arc::new(control_config),
             is_excluded: Arc::new(|_| false),
             trust_anchors: credentials.list_trust_anchors().into(),
         })
@@ -168,7 +167,7 @@ impl LinkConnector {
 
     async fn open_link(
         &self,
-        connector: &TlsConnector,
+        config: &Arc<ClientConfig>,
         address: impl ToSocketAddrs,
         role: Role,
     ) -> Result<Link, LinkError> {
@@ -178,7 +177,7 @@ impl LinkConnector {
         Link::from_handshake(async {
             let stream = prepare_stream(TcpStream::connect(address).await?)?;
             let server_name = role.to_server_name();
-            Ok(connector.connect(server_name, stream).await?.into())
+            TlsStream::connect(Arc::clone(config), server_name, stream).await
         })
         .await
     }
@@ -189,13 +188,15 @@ impl LinkAcceptor {
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
         let mut config = tls::build_mutual_server_config(credentials)?;
         config.alpn_protocols = vec![get_alpn_protocol(), get_control_alpn_protocol()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self(Arc::new(config)))
     }
 
     /// Runs the handshake. The caller must authorize frames by [`Link::get_peer_role`].
     pub async fn accept(&self, stream: TcpStream) -> Result<Link, LinkError> {
-        Link::from_handshake(async { Ok(self.0.accept(prepare_stream(stream)?).await?.into()) })
-            .await
+        Link::from_handshake(async {
+            TlsStream::accept(Arc::clone(&self.0), prepare_stream(stream)?).await
+        })
+        .await
     }
 }
 
@@ -212,7 +213,12 @@ impl Link {
 
     /// Returns whether [`LinkConnector::connect_control`] opened the link.
     pub fn is_control(&self) -> bool {
-        self.stream.get_ref().1.alpn_protocol() == Some(&get_control_alpn_protocol())
+        self.stream.get_state().alpn_protocol() == Some(&get_control_alpn_protocol())
+    }
+
+    /// Takes the link from Tokio, for an event loop.
+    pub fn into_socket(self) -> Result<LinkSocket, LinkError> {
+        Ok(LinkSocket::new(self.stream.into_socket()?))
     }
 
     /// Spawns the task that writes to the link, with a send queue of `capacity_bytes`.
@@ -239,12 +245,12 @@ impl Link {
     }
 
     async fn from_handshake(
-        handshake: impl Future<Output = io::Result<LinkStream>>,
+        handshake: impl Future<Output = io::Result<TlsStream>>,
     ) -> Result<Self, LinkError> {
         let stream = timeout(HANDSHAKE_TIMEOUT, handshake)
             .await
             .map_err(|_| LinkError::HandshakeTimeout)??;
-        let session = stream.get_ref().1;
+        let session = stream.get_state();
         if session.alpn_protocol().is_none() {
             return Err(LinkError::UnsupportedVersion);
         }
@@ -264,42 +270,19 @@ impl LinkReader {
     /// The message shares the read buffer: copy a part that outlives the request.
     pub async fn read_message(&mut self) -> Result<Bytes, LinkError> {
         loop {
-            if let Some(message) = self.take_buffered_message()? {
-                return Ok(message);
+            if let Some(message) = frame_buffer::split_message(&mut self.buffer)? {
+                return Ok(message.freeze());
             }
-            self.buffer.reserve(READ_BUFFER_BYTES / 4);
+            self.buffer.reserve(READ_BUFFER_BYTES);
             let result = tokio::select! {
                 biased;
                 () = self.queue.wait_for_close() => return Err(LinkError::Closed),
                 result = self.stream.read_buf(&mut self.buffer) => result,
             };
-            match result {
-                Ok(0) => return Err(LinkError::Closed),
-                Ok(_) => {}
-                // Messages are length-prefixed, so a missing TLS close_notify hides no truncation.
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                    return Err(LinkError::Closed);
-                }
-                Err(error) => return Err(error.into()),
+            if result? == 0 {
+                return Err(LinkError::Closed);
             }
         }
-    }
-
-    fn take_buffered_message(&mut self) -> Result<Option<Bytes>, LinkError> {
-        let Some(prefix) = self.buffer.first_chunk() else {
-            return Ok(None);
-        };
-        let message_bytes = u32::from_le_bytes(*prefix) as usize;
-        if message_bytes > MAX_LINK_MESSAGE_BYTES {
-            return Err(LinkError::MessageTooLarge { message_bytes });
-        }
-        let missing_bytes = (PREFIX_BYTES + message_bytes).saturating_sub(self.buffer.len());
-        if missing_bytes > 0 {
-            self.buffer.reserve(missing_bytes);
-            return Ok(None);
-        }
-        self.buffer.advance(PREFIX_BYTES);
-        Ok(Some(self.buffer.split_to(message_bytes).freeze()))
     }
 }
 
@@ -316,15 +299,17 @@ impl From<io::Error> for LinkError {
                 rustls::Error::NoApplicationProtocol
                 | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
             ) => Self::UnsupportedVersion,
+            // Messages are length-prefixed, so a missing TLS close_notify hides no truncation.
+            _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
             _ => Self::Io(error),
         }
     }
 }
 
-fn prepare_stream(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare_stream(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     set_peer_timeout(&stream, PEER_TIMEOUT)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+    Ok(stream)
 }
 
 /// Makes the kernel end the connection once the peer has acknowledged nothing for `peer_timeout`:
@@ -359,7 +344,7 @@ mod tests {
         let listener = crate::listener::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await;
         let stream = prepare_stream(stream.unwrap()).unwrap();
-        let socket = SockRef::from(stream.get_ref());
+        let socket = SockRef::from(&stream);
         assert!(socket.keepalive().unwrap());
         assert!(socket.tcp_keepalive_time().unwrap() < PEER_TIMEOUT);
         assert_eq!(socket.tcp_user_timeout().unwrap(), Some(PEER_TIMEOUT));

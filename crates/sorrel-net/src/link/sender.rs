@@ -7,21 +7,14 @@ use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::Serialize;
-use sorrel_wire::codec;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::{LinkStream, MAX_LINK_MESSAGE_BYTES, PREFIX_BYTES};
-
-/// A message that has reached this length takes no further frame, so that the peer can start on it.
-const TARGET_MESSAGE_BYTES: usize = 64 << 10;
-
-/// After a burst a buffer shrinks to twice its last batch, within these bounds.
-const MIN_RETAINED_BYTES: usize = 256 << 10;
-const MAX_RETAINED_BYTES: usize = 1 << 20;
+use super::{FrameBuffer, MAX_LINK_MESSAGE_BYTES};
+use crate::tls::TlsStream;
 
 /// The sending half of a link. Clones share one queue.
 ///
@@ -59,12 +52,10 @@ pub(super) struct Queue {
     closed: CancellationToken,
 }
 
-/// Complete length-prefixed messages.
 #[derive(Default)]
 struct Batch {
-    bytes: Vec<u8>,
-    last_message_offset: usize,
-    /// The writer task has been woken for `bytes`.
+    frames: FrameBuffer,
+    /// The writer task has been woken for `frames`.
     is_flush_requested: bool,
     /// Repeats [`Queue::closed`], which has a lock of its own.
     is_closed: bool,
@@ -91,7 +82,7 @@ impl LinkSender {
     /// Wakes the writer task for the queued frames. Returns whether there are any.
     pub fn flush_frames(&self) -> bool {
         let batch = self.0.lock_batch();
-        let has_frames = !batch.bytes.is_empty();
+        let has_frames = batch.frames.get_queued_bytes() > 0;
         if has_frames {
             self.0.request_flush(batch);
         }
@@ -133,7 +124,7 @@ impl LinkSender {
 
     /// Returns the number of bytes that the writer task has not taken yet.
     pub fn get_queued_bytes(&self) -> usize {
-        self.0.lock_batch().bytes.len()
+        self.0.lock_batch().frames.get_queued_bytes()
     }
 
     /// Ends the link at once and discards queued frames. The reader then returns an error.
@@ -154,15 +145,10 @@ impl LinkOutput {
         if batch.is_closed {
             return None;
         }
-        let mut bytes = match std::mem::take(&mut batch.is_flush_requested) {
-            true => Bytes::from(std::mem::take(&mut batch.bytes)),
-            false => Bytes::new(),
-        };
-        let mut messages = Vec::new();
-        while let Ok(message_bytes) = bytes.try_get_u32_le() {
-            messages.push(bytes.split_to(message_bytes as usize));
-        }
-        Some(messages)
+        Some(match std::mem::take(&mut batch.is_flush_requested) {
+            true => batch.frames.take_messages(),
+            false => Vec::new(),
+        })
     }
 }
 
@@ -178,7 +164,7 @@ pub(super) fn create_queue(capacity_bytes: usize) -> (LinkSender, Arc<Queue>) {
 }
 
 impl Queue {
-    pub(super) async fn run_writer(self: Arc<Self>, stream: WriteHalf<LinkStream>) {
+    pub(super) async fn run_writer(self: Arc<Self>, stream: WriteHalf<TlsStream>) {
         // The reader reports the end of the link, so the write error adds nothing.
         self.closed
             .run_until_cancelled(self.write_batches(stream))
@@ -202,14 +188,10 @@ impl Queue {
         capacity_bytes: usize,
         should_flush: bool,
     ) -> Result<(), SendError> {
-        let frame_bytes = codec::get_encoded_size(frame);
-        if frame_bytes > MAX_LINK_MESSAGE_BYTES {
-            return Err(SendError::TooLarge { frame_bytes });
-        }
         let mut batch = self.lock_batch();
         batch.check_room(capacity_bytes)?;
-        batch.push_frame(frame, frame_bytes);
-        if should_flush || batch.bytes.len() >= TARGET_MESSAGE_BYTES {
+        batch.frames.push_frame(frame)?;
+        if should_flush || batch.frames.has_full_message() {
             self.request_flush(batch);
         }
         Ok(())
@@ -222,24 +204,20 @@ impl Queue {
         }
     }
 
-    async fn write_batches(&self, mut stream: WriteHalf<LinkStream>) -> io::Result<()> {
-        let mut bytes = Vec::new();
+    async fn write_batches(&self, mut stream: WriteHalf<TlsStream>) -> io::Result<()> {
+        let mut frames = FrameBuffer::default();
         loop {
             // The tasks that were runnable before this one have added their frames by then.
             self.not_empty.notified().await;
             {
                 let mut batch = self.lock_batch();
-                std::mem::swap(&mut batch.bytes, &mut bytes);
+                std::mem::swap(&mut batch.frames, &mut frames);
                 batch.is_flush_requested = false;
             }
             self.not_full.notify_waiters();
-            stream.write_all(&bytes).await?;
+            stream.write_all(frames.get_bytes()).await?;
             stream.flush().await?;
-            let retained_bytes = (2 * bytes.len()).clamp(MIN_RETAINED_BYTES, MAX_RETAINED_BYTES);
-            bytes.clear();
-            if bytes.capacity() > 2 * retained_bytes {
-                bytes = Vec::with_capacity(retained_bytes);
-            }
+            frames.clear();
         }
     }
 
@@ -252,22 +230,10 @@ impl Batch {
     fn check_room(&self, capacity_bytes: usize) -> Result<(), SendError> {
         if self.is_closed {
             Err(SendError::Closed)
-        } else if self.bytes.len() >= capacity_bytes.max(1) {
+        } else if self.frames.get_queued_bytes() >= capacity_bytes.max(1) {
             Err(SendError::Full)
         } else {
             Ok(())
         }
-    }
-
-    fn push_frame<T: Serialize>(&mut self, frame: &T, frame_bytes: usize) {
-        let offset = self.bytes.len();
-        if offset == 0 || offset - self.last_message_offset + frame_bytes > TARGET_MESSAGE_BYTES {
-            self.last_message_offset = offset;
-            self.bytes.extend([0; PREFIX_BYTES]);
-        }
-        self.bytes.reserve(frame_bytes);
-        codec::encode_into(frame, &mut self.bytes);
-        let (prefix, message) = self.bytes[self.last_message_offset..].split_at_mut(PREFIX_BYTES);
-        prefix.copy_from_slice(&(message.len() as u32).to_le_bytes());
     }
 }

@@ -1,10 +1,16 @@
-//! TLS 1.3 configurations.
+//! TLS 1.3 configurations, and the connections of servers.
 //!
-//! None allows session resumption: a ticket would let a gateway link a device's connections across
+//! No configuration allows session resumption: a ticket would let a gateway link a device's connections across
 //! addresses, and links between servers are long-lived.
 
 #[cfg(feature = "server")]
 mod server;
+#[cfg(feature = "server")]
+mod session;
+#[cfg(feature = "server")]
+mod socket;
+#[cfg(feature = "server")]
+mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +34,9 @@ pub(crate) use self::server::{
     build_mutual_client_config, build_mutual_server_config, build_public_server_config,
 };
 use crate::TrustAnchor;
+
+#[cfg(feature = "server")]
+pub use self::{session::TlsBuffers, socket::TlsSocket, stream::TlsStream};
 
 /// The DNS name in every gateway's certificate.
 pub(crate) const GATEWAY_NAME: &str = "gateway.sorrel.internal";
