@@ -96,8 +96,9 @@ impl Model {
     /// Runs the planner until it is done, and returns the number of moves.
     fn run_moves(&mut self) -> usize {
         let survey = self.build_survey();
-        let mut move_count = 0;
+        let (mut move_count, mut holder_count) = (0, usize::MAX);
         loop {
+            holder_count = holder_count.min(self.map.list_holders().len());
             move_count += self.apply_schedule(&survey).len();
             let mut steps = Vec::new();
             let mut incoming_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
@@ -118,7 +119,10 @@ impl Model {
             if steps.is_empty() {
                 return move_count;
             }
-            assert!(incoming_counts.values().all(|count| *count <= 2));
+            let shard_count = self.map.get_layout().get_shard_count();
+            let node_share = 3 * shard_count / holder_count;
+            let max_count = (shard_count / 32).min(node_share / 8).max(2);
+            assert!(incoming_counts.values().all(|count| *count <= max_count));
             assert!(steps.len() <= self.map.get_layout().get_shard_count() / 4);
             for step in steps.iter().filter(|_| self.rng.random_bool(0.6)) {
                 self.map.apply_change(step).unwrap();

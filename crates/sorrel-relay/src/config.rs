@@ -105,7 +105,8 @@ pub struct NodeConfig {
 pub struct ControlConfig {
     /// Seconds of silence after which a node's shards move to other nodes.
     pub replace_after_s: NonZeroU32,
-    /// Most shards that move to one node at a time.
+    /// Most shards that move to one node at a time. It is multiplied by a 64th of the cluster's shards,
+    /// or by a 16th of a node's if that is less.
     pub max_moves_per_node: NonZeroUsize,
 }
 

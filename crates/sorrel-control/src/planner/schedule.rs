@@ -112,7 +112,7 @@ impl Round<'_> {
             )
         });
         let max_move_count = (self.map.get_layout().get_shard_count()).div_ceil(SHARDS_PER_MOVE);
-        let max_incoming_count = self.config.max_moves_per_node.get();
+        let max_incoming_count = self.config.max_moves_per_node.get() * self.count_shards_per_slot();
         let mut transfers = self.list_transfers();
         let mut move_count = transfers.iter().filter(|other| other.is_move).count();
         let mut incoming_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
@@ -151,6 +151,15 @@ impl Round<'_> {
             changes.push(MapChange::StartMove { shard, from, to });
         }
         changes
+    }
+
+    /// A move takes about a second even if its shard is empty. So in a cluster with many shards, several
+    /// count as one toward `max_moves_per_node`, and the same share of a node's data moves at a time.
+    fn count_shards_per_slot(&self) -> usize {
+        let shard_count = self.map.get_layout().get_shard_count();
+        let replica_count = shard_count * self.map.get_replication_factor();
+        let shards_per_node = replica_count / self.map.list_holders().len().max(1);
+        (shard_count / 64).min(shards_per_node / 16).max(1)
     }
 
     fn list_transfers(&self) -> Vec<Transfer> {

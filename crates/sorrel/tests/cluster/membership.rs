@@ -50,7 +50,7 @@ async fn grows_and_then_shrinks_to_nodes_that_the_gateway_was_not_configured_wit
     cluster.add_nodes(4).await.unwrap();
     client.append_everywhere().await;
     let status = wait_for_replicas(&cluster, 2).await;
-    assert_eq!(list_shard_counts(&status), [27, 27, 27, 27, 28, 28, 28]);
+    assert_eq!(list_shard_counts(&status), [109, 109, 110, 110, 110, 110, 110]);
     assert_eq!(list_voters(&status).len(), 5);
 
     let (_, ()) = tokio::join!(
@@ -62,7 +62,7 @@ async fn grows_and_then_shrinks_to_nodes_that_the_gateway_was_not_configured_wit
     kill_nodes(&mut cluster, &[0, 1, 2]).await;
     client.append_everywhere().await;
     let status = wait_for_replicas(&cluster, 4).await;
-    assert_eq!(list_shard_counts(&status), [48; 4]);
+    assert_eq!(list_shard_counts(&status), [192; 4]);
     assert_eq!(list_voters(&status).len(), 3);
     client.assert_delivery(&cluster).await;
 
@@ -70,7 +70,7 @@ async fn grows_and_then_shrinks_to_nodes_that_the_gateway_was_not_configured_wit
     wipe_nodes(&mut cluster, &[3, 4, 5, 6]).await;
     run_command("recover", directory, &[]).await;
     let status = wait_for_replicas(&cluster, 0).await;
-    assert_eq!(list_shard_counts(&status), [48; 4]);
+    assert_eq!(list_shard_counts(&status), [192; 4]);
     Client::connect(&cluster).await.append_everywhere().await;
 }
 
@@ -82,7 +82,7 @@ async fn added_node_registers_again_after_every_disk_is_erased() {
     wipe_nodes(&mut cluster, &[0, 1, 2, 3]).await;
     wait_until(async || {
         let status = cluster.get_status().await.unwrap();
-        status.is_settled() && list_shard_counts(&status) == [48; 4]
+        status.is_settled() && list_shard_counts(&status) == [192; 4]
     })
     .await;
 }
@@ -98,7 +98,7 @@ async fn drained_node_takes_shards_again_when_the_drain_is_cancelled() {
     run_command("status", directory.path(), &["--wait"]).await;
     assert_eq!(
         list_shard_counts(&cluster.get_status().await.unwrap()),
-        [48; 4]
+        [192; 4]
     );
     client.assert_delivery(&cluster).await;
 }
@@ -136,7 +136,7 @@ async fn replaces_a_voter_that_stays_dead() {
     .await;
     assert_eq!(
         list_shard_counts(&wait_for_replicas(&cluster, 1).await),
-        [48; 4]
+        [192; 4]
     );
     client.assert_delivery(&cluster).await;
 }
