@@ -94,11 +94,27 @@ impl ServerCommand {
                 std::process::exit(1);
             })?;
         }
+        sync_config_file(&arguments.config);
         match &self {
             Self::Node(_) => run_node(&load_node_config(&arguments.config)?),
             Self::Gateway(_) => run_gateway(&arguments.config),
             Self::Notifier(_) => run_notifier(&arguments.config),
         }
+    }
+}
+
+/// Makes a file durable that may be an unsynced copy, so that the process also starts after a power loss.
+/// Errors are left to the loader: a read-only or virtual file system has nothing to sync.
+fn sync_config_file(path: &Path) {
+    let Ok(path) = path.canonicalize() else {
+        return;
+    };
+    for path in path
+        .ancestors()
+        .take(2)
+        .filter(|path| path.is_file() || path.is_dir())
+    {
+        let _ = std::fs::File::open(path).and_then(|file| file.sync_all());
     }
 }
 
@@ -154,6 +170,9 @@ fn load_node_config(config_file: &Path) -> Result<NodeConfig> {
         config.cluster.nodes.is_empty() || config.cluster.nodes_file.is_none(),
         "{config_file:?}: cluster.nodes_file would replace cluster.nodes; delete one of them"
     );
+    if let Some(path) = &config.cluster.nodes_file {
+        sync_config_file(&config_file.with_file_name(path));
+    }
     config.cluster.load_founders(config_file)?;
     Ok(config)
 }
