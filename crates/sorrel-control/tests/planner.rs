@@ -45,6 +45,11 @@ impl Model {
         let config = ClusterConfig {
             replication_factor,
             nodes: build_members(node_count),
+            shard_count: (max_node_count * 4)
+                .next_power_of_two()
+                .max(64)
+                .try_into()
+                .unwrap(),
             ..ClusterConfig::new(build_members(max_node_count))
         };
         Self {
@@ -427,6 +432,16 @@ fn moves_shards_off_a_small_disk_before_its_watermark_and_not_back() {
                 "zone_count={zone_count} mean_percent={mean_percent}"
             );
         }
+    }
+}
+
+#[test]
+fn moves_the_same_share_of_a_node_at_a_time_with_more_shards() {
+    for (shard_count, expected_count) in [(64, 2), (256, 8), (2048, 64)] {
+        let mut model = Model::with_capacity(3, shard_count / 4, 1, 3);
+        model.add_nodes(3..4);
+        let changes = model.apply_schedule(&model.build_survey());
+        assert_eq!(changes.len(), expected_count);
     }
 }
 

@@ -110,7 +110,12 @@ fn encode_write_timings(timings: &WriteTimings, encoder: &mut DescriptorEncoder)
 
 fn encode_histogram(histogram: &DurationHistogram, mut encoder: MetricEncoder) -> fmt::Result {
     let bounds = DurationHistogram::BOUNDS_US.map(|bound_us| f64::from(bound_us) / 1e6);
-    let buckets = Vec::from_iter(bounds.into_iter().chain([f64::MAX]).zip(histogram.counts));
+    let buckets = Vec::from_iter(
+        bounds
+            .into_iter()
+            .chain([f64::INFINITY])
+            .zip(histogram.counts),
+    );
     let count = histogram.counts.iter().sum();
     encoder.encode_histogram::<NoLabelSet>(histogram.sum.as_secs_f64(), count, &buckets, None)
 }

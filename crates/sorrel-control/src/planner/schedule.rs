@@ -112,7 +112,8 @@ impl Round<'_> {
             )
         });
         let max_move_count = (self.map.get_layout().get_shard_count()).div_ceil(SHARDS_PER_MOVE);
-        let max_incoming_count = self.config.max_moves_per_node.get() * self.count_shards_per_slot();
+        let max_incoming_count =
+            self.config.max_moves_per_node.get() * self.count_shards_per_slot();
         let mut transfers = self.list_transfers();
         let mut move_count = transfers.iter().filter(|other| other.is_move).count();
         let mut incoming_counts: BTreeMap<NodeId, usize> = BTreeMap::new();

@@ -50,7 +50,10 @@ async fn grows_and_then_shrinks_to_nodes_that_the_gateway_was_not_configured_wit
     cluster.add_nodes(4).await.unwrap();
     client.append_everywhere().await;
     let status = wait_for_replicas(&cluster, 2).await;
-    assert_eq!(list_shard_counts(&status), [109, 109, 110, 110, 110, 110, 110]);
+    assert_eq!(
+        list_shard_counts(&status),
+        [109, 109, 110, 110, 110, 110, 110]
+    );
     assert_eq!(list_voters(&status).len(), 5);
 
     let (_, ()) = tokio::join!(
