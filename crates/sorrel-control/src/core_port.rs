@@ -1,6 +1,7 @@
-//! The queues between the control plane and the task that drives the replication core.
+//! The queues between the control plane and the thread that drives the replication core.
 
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::SystemTime;
 
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -77,14 +78,19 @@ pub fn connect_core(map: &Arc<ClusterMap>) -> (CoreHandle, CorePort) {
 }
 
 impl CorePort {
-    /// Cancel safe.
-    pub async fn receive_request(&mut self) -> Option<CoreRequest> {
-        self.requests.recv().await
+    /// Returns a queued request without waiting. `context` is woken when another one is queued.
+    pub fn poll_request(&mut self, context: &mut Context<'_>) -> Option<CoreRequest> {
+        let Poll::Ready(Some(request)) = self.requests.poll_recv(context) else {
+            return None;
+        };
+        context.waker().wake_by_ref();
+        Some(request)
     }
 
-    /// Returns a queued request without waiting.
-    pub fn poll_request(&mut self) -> Option<CoreRequest> {
-        self.requests.try_recv().ok()
+    /// Makes waiting and later requests fail.
+    pub fn close(&mut self) {
+        self.requests.close();
+        while self.requests.try_recv().is_ok() {}
     }
 
     /// Drops `change` if the queue is full.

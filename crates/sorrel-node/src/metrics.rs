@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use super::driver::Handle;
+use super::reporter::Report;
 use super::timings::{SharedTimings, Timings};
 use sorrel_control::{ControlPlane, ControlRole};
 use sorrel_net::metrics::Health;
@@ -24,26 +24,34 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 struct StatusCollector {
-    status: watch::Receiver<Option<NodeStatus>>,
+    report: watch::Receiver<Report>,
     control: Arc<ControlPlane>,
     timings: SharedTimings,
     started_at: Instant,
 }
 
 /// While `/health` answers 200, a rolling restart may go on.
-pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<ControlPlane>) {
+pub async fn serve_status(
+    listener: TcpListener,
+    report: watch::Receiver<Report>,
+    timings: SharedTimings,
+    control: Arc<ControlPlane>,
+) {
     let mut registry = Registry::with_prefix("sorrel_node");
     registry.register_collector(Box::new(StatusCollector {
-        status: handle.status.clone(),
+        report: report.clone(),
         control,
-        timings: handle.timings.clone(),
+        timings,
         started_at: Instant::now(),
     }));
     let get_health = move || {
-        let status = handle.status.borrow();
+        let Report {
+            status,
+            published_at,
+        } = &*report.borrow();
         Health {
             // A hung disk does not stop the rounds, and a restart would not cure it.
-            is_live: handle.published_at.borrow().elapsed() < LIVENESS_TIMEOUT,
+            is_live: status.is_none() || published_at.elapsed() < LIVENESS_TIMEOUT,
             // Other nodes and gateways must reach a node before it can catch up or form a majority.
             is_ready: status.is_some(),
             is_healthy: status.as_ref().is_some_and(NodeStatus::is_healthy),
@@ -54,7 +62,7 @@ pub async fn serve_status(listener: TcpListener, handle: Handle, control: Arc<Co
 
 impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Some(status) = self.status.borrow().clone() else {
+        let Some(status) = self.report.borrow().status.clone() else {
             return Ok(());
         };
         let control_gauges = list_control_gauges(self.control.get_role());

@@ -1,16 +1,15 @@
 //! Links to other nodes. Either side may dial, and one link per peer carries both directions.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use sorrel_net::link::{Link, LinkConnector, LinkError, LinkReader, LinkSender};
+use sorrel_net::event_loop::QueueSender;
+use sorrel_net::link::{Link, LinkConnector, LinkError, LinkSocket};
 use sorrel_wire::frame::NodeId;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
 
-use super::driver::Handle;
-use super::inbox::{Event, InboxSender};
+use super::driver::Command;
+use super::links::{LinkIndex, Links, Remote};
 use sorrel_relay::Input;
 use sorrel_relay::message::PeerMessage;
 
@@ -23,144 +22,134 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Two links that open within this time of each other come from simultaneous dials.
 const SIMULTANEOUS_PERIOD: Duration = Duration::from_secs(1);
 
-/// Names links within the process, so that the end of a replaced link is not mistaken.
-static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(0);
-
+/// The result of a handshake.
 pub enum LinkEvent {
-    Opened(OpenLink),
-    Closed { link_id: u64 },
+    Opened { socket: LinkSocket, is_dialed: bool },
     DialFailed,
 }
 
-pub struct OpenLink {
-    link_id: u64,
-    sender: LinkSender,
+struct OpenLink {
+    index: LinkIndex,
     is_dialed: bool,
-    opened_at: Instant,
+    opened_at: Duration,
+    received_at: Duration,
 }
 
 pub struct PeerLinks {
     own_id: NodeId,
     connector: LinkConnector,
-    handle: Handle,
-    links: BTreeMap<NodeId, OpenLink>,
-    dialed_tasks: JoinSet<()>,
+    runtime: tokio::runtime::Handle,
+    commands: QueueSender<Command>,
+    open_links: BTreeMap<NodeId, OpenLink>,
+    dials: JoinSet<()>,
 }
 
 impl PeerLinks {
-    pub fn new(own_id: NodeId, connector: LinkConnector, handle: Handle) -> Self {
+    /// Handshakes run on the current runtime.
+    pub fn new(own_id: NodeId, connector: LinkConnector, commands: QueueSender<Command>) -> Self {
         Self {
             own_id,
             connector,
-            handle,
-            links: BTreeMap::new(),
-            dialed_tasks: JoinSet::new(),
+            runtime: tokio::runtime::Handle::current(),
+            commands,
+            open_links: BTreeMap::new(),
+            dials: JoinSet::new(),
         }
     }
 
     /// Returns what the node must know about `event`.
-    pub fn handle_event(&mut self, node_id: NodeId, event: LinkEvent) -> Option<Input> {
-        let current = self.links.get(&node_id);
-        match event {
-            LinkEvent::Opened(link) => {
-                // Of two simultaneous links, both ends keep the one that the lower ID dialed.
-                let is_preferred = |link: &OpenLink| link.is_dialed == (self.own_id < node_id);
-                let is_redundant = current.is_some_and(|current| {
-                    is_preferred(current)
-                        && !is_preferred(&link)
-                        && current.opened_at.elapsed() < SIMULTANEOUS_PERIOD
-                });
-                if is_redundant || node_id == self.own_id {
-                    link.sender.close();
-                    return None;
-                }
-                self.disconnect(node_id);
-                self.links.insert(node_id, link);
-                Some(Input::PeerConnected(node_id))
-            }
-            LinkEvent::Closed { link_id } if current?.link_id == link_id => {
-                self.links.remove(&node_id);
-                Some(Input::PeerDisconnected(node_id))
-            }
-            LinkEvent::DialFailed if current.is_none() => Some(Input::PeerDisconnected(node_id)),
-            LinkEvent::Closed { .. } | LinkEvent::DialFailed => None,
+    pub fn handle_event(
+        &mut self,
+        links: &mut Links,
+        now: Duration,
+        node_id: NodeId,
+        event: LinkEvent,
+    ) -> Option<Input> {
+        let current = self.open_links.get(&node_id);
+        let LinkEvent::Opened { socket, is_dialed } = event else {
+            return current
+                .is_none()
+                .then_some(Input::PeerDisconnected(node_id));
+        };
+        // Of two simultaneous links, both ends keep the one that the lower ID dialed.
+        let is_preferred = |is_dialed| is_dialed == (self.own_id < node_id);
+        let is_redundant = current.is_some_and(|current| {
+            is_preferred(current.is_dialed)
+                && !is_preferred(is_dialed)
+                && now < current.opened_at + SIMULTANEOUS_PERIOD
+        });
+        if is_redundant || node_id == self.own_id {
+            return None;
         }
+        self.disconnect(links, node_id);
+        let Ok(index) = links.add_link(socket, Remote::Peer(node_id)) else {
+            return Some(Input::PeerDisconnected(node_id));
+        };
+        let link = OpenLink {
+            index,
+            is_dialed,
+            opened_at: now,
+            received_at: now,
+        };
+        self.open_links.insert(node_id, link);
+        Some(Input::PeerConnected(node_id))
     }
 
-    /// Queues `message` for [`Self::flush_links`].
-    pub fn send_message(&self, node_id: NodeId, message: &PeerMessage) {
-        if let Some(link) = self.links.get(&node_id) {
-            // The protocol tolerates the loss.
-            let _ = link.sender.try_buffer_frame(message);
+    /// Returns false if the peer has no link any more.
+    pub fn record_input(&mut self, node_id: NodeId, now: Duration) -> bool {
+        let link = self.open_links.get_mut(&node_id);
+        link.map(|link| link.received_at = now).is_some()
+    }
+
+    pub fn find_idle_peer(&self, now: Duration) -> Option<NodeId> {
+        let mut links = self.open_links.iter();
+        let link = links.find(|(_, link)| now >= link.received_at + IDLE_TIMEOUT);
+        link.map(|(node_id, _)| *node_id)
+    }
+
+    /// Queues `message`. The protocol tolerates its loss.
+    pub fn send_message(
+        &self,
+        links: &mut Links,
+        now: Duration,
+        node_id: NodeId,
+        message: &PeerMessage,
+    ) {
+        if let Some(link) = self.open_links.get(&node_id)
+            && links.get_queued_bytes(link.index) < SEND_QUEUE_BYTES
+        {
+            let _ = links.get_frames(link.index, now).push_frame(message);
         }
     }
 
     pub fn connect(&mut self, node_id: NodeId, address: String) {
-        while self.dialed_tasks.try_join_next().is_some() {}
-        let (connector, handle) = (self.connector.clone(), self.handle.clone());
-        self.dialed_tasks.spawn(async move {
-            match connector.connect(address, node_id).await {
-                Ok(link) => serve_link(link, node_id, true, handle).await,
-                Err(error) => {
-                    if matches!(error, LinkError::UnsupportedVersion) {
-                        tracing::warn!(node_id = node_id.0, %error, "cannot link to a peer");
-                    } else {
-                        tracing::debug!(node_id = node_id.0, %error, "cannot reach a peer");
+        while self.dials.try_join_next().is_some() {}
+        let (connector, commands) = (self.connector.clone(), self.commands.clone());
+        let dial = async move {
+            let event =
+                match (connector.connect(address, node_id).await).and_then(Link::into_socket) {
+                    Ok(socket) => LinkEvent::Opened {
+                        socket,
+                        is_dialed: true,
+                    },
+                    Err(error) => {
+                        if matches!(error, LinkError::UnsupportedVersion) {
+                            tracing::warn!(node_id = node_id.0, %error, "cannot link to a peer");
+                        } else {
+                            tracing::debug!(node_id = node_id.0, %error, "cannot reach a peer");
+                        }
+                        LinkEvent::DialFailed
                     }
-                    report_event(&handle.inbox, node_id, LinkEvent::DialFailed).await;
-                }
-            }
-        });
+                };
+            // It fails only if the node has stopped.
+            let _ = commands.send(Command::PeerLink(node_id, event));
+        };
+        self.dials.spawn_on(dial, &self.runtime);
     }
 
-    pub fn disconnect(&mut self, node_id: NodeId) {
-        if let Some(link) = self.links.remove(&node_id) {
-            link.sender.close();
+    pub fn disconnect(&mut self, links: &mut Links, node_id: NodeId) {
+        if let Some(link) = self.open_links.remove(&node_id) {
+            links.close_link(link.index);
         }
     }
-
-    /// Sends the queued messages, and returns the number of links that had any.
-    pub fn flush_links(&self) -> usize {
-        let links = self.links.values();
-        links.filter(|link| link.sender.flush_frames()).count()
-    }
-}
-
-pub async fn serve_accepted_link(link: Link, node_id: NodeId, handle: Handle) {
-    serve_link(link, node_id, false, handle).await;
-}
-
-async fn serve_link(link: Link, node_id: NodeId, is_dialed: bool, handle: Handle) {
-    let Handle {
-        inbox, scheduler, ..
-    } = handle;
-    let (reader, sender) = scheduler.split_link(link, SEND_QUEUE_BYTES);
-    let link_id = NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed);
-    let link = OpenLink {
-        link_id,
-        sender,
-        is_dialed,
-        opened_at: Instant::now(),
-    };
-    report_event(&inbox, node_id, LinkEvent::Opened(link)).await;
-    let task = read_messages(reader, node_id, link_id, inbox);
-    scheduler.run_task(task).await;
-}
-
-async fn read_messages(mut reader: LinkReader, node_id: NodeId, link_id: u64, inbox: InboxSender) {
-    while let Ok(Ok(message)) = timeout(IDLE_TIMEOUT, reader.read_message()).await {
-        let event = Event::PeerMessages(node_id, message);
-        if inbox.peer_events.send(event).await.is_err() {
-            break;
-        }
-    }
-    report_event(&inbox, node_id, LinkEvent::Closed { link_id }).await;
-}
-
-async fn report_event(inbox: &InboxSender, node_id: NodeId, event: LinkEvent) {
-    // It fails only if the node has stopped.
-    let _ = inbox
-        .peer_events
-        .send(Event::PeerLink(node_id, event))
-        .await;
 }

@@ -71,8 +71,7 @@ pub struct NodeConfig {
     /// Least lifetime of a tombstone, in seconds.
     #[serde(default = "get_default_tombstone_retention_s")]
     pub tombstone_retention_s: u32,
-    /// Most threads for replication, TLS and sealed channels. All but one idle until that one is
-    /// saturated. The default is one per CPU, up to 8.
+    /// It has no effect since 0.4.0, where one thread serves all links. Earlier files have it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
     /// The shortest tick of the node's thread, in microseconds. Under load a tick lasts up to three

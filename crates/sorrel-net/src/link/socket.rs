@@ -39,6 +39,11 @@ impl LinkSocket {
         split_message(&mut self.input)
     }
 
+    /// Returns whether bytes of a further message have arrived.
+    pub fn has_buffered_input(&self) -> bool {
+        !self.input.is_empty()
+    }
+
     /// Empties `frames` into the socket, unless an earlier batch is unsent. Then call it again after
     /// the next edge.
     pub fn send(
