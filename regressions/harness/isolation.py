@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import shutil
 import socket
+import struct
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -14,6 +16,10 @@ from .processes import require, run_command
 
 # Every host reaches the test's own namespace at this address.
 ROUTER_ADDRESS = "10.77.255.1"
+
+# An ioctl of ext4 and XFS, after which a file system writes nothing more.
+SHUTDOWN_REQUEST = 0x8004587D
+SHUTDOWN_WITHOUT_LOG_FLUSH = 2
 
 
 def require_private_namespaces() -> None:
@@ -59,6 +65,18 @@ def mount_image(directory: Path, size_mib: int, *mkfs_command: str) -> Path:
     run_command(*mkfs_command, image_path)
     run_command("mount", "-o", "loop", image_path, directory)
     return image_path
+
+
+def cut_power(directory: Path) -> None:
+    """Mounts the image of `directory` again without its page cache. No process may be using it."""
+    require_private_namespaces()
+    require(directory.is_mount(), f"{directory} is no mount point")
+    image_path = directory.with_suffix(".img")
+    descriptor = os.open(directory, os.O_RDONLY)
+    fcntl.ioctl(descriptor, SHUTDOWN_REQUEST, struct.pack("I", SHUTDOWN_WITHOUT_LOG_FLUSH))
+    os.close(descriptor)
+    run_command("umount", directory)
+    run_command("mount", "-o", "loop", image_path, directory)
 
 
 def fill_volume(directory: Path, free_bytes: int = 0) -> None:
