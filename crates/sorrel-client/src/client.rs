@@ -146,6 +146,30 @@ impl Client {
         Ok(receipts)
     }
 
+    /// Commits all `items` or none, in blobs of up to 24,000 bytes, and returns the receipts of those. A
+    /// recipient reads each with [`unpack_blob`](crate::unpack_blob). The items may total 16 MiB.
+    ///
+    /// If an earlier `send_packed` has used the key, nothing is sent and the receipts describe its blobs.
+    pub async fn send_packed(
+        &self,
+        items: Vec<Bytes>,
+        options: SendOptions,
+    ) -> Result<Vec<SendReceipt>, ClientError> {
+        self.call_worker(move |worker| {
+            let (receipts, device_id) = worker.run_on_device(|device| {
+                Ok((
+                    device.send_packed(&items, &options)?,
+                    device.get_device_id(),
+                ))
+            })?;
+            for receipt in &receipts {
+                worker.receipt_senders.record_receipt(receipt, device_id);
+            }
+            Ok(receipts)
+        })
+        .await
+    }
+
     async fn submit_send(
         &self,
         options: SendOptions,

@@ -31,7 +31,8 @@ pub use sorrel_sync::{
     BlobId, BlobState, ChangeId, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig,
     DeviceError, DeviceId, Event, InboxContent, InboxEntry, LinkCode, LossCause, MAX_BLOB_BYTES,
     MAX_GROUP_DEVICES, MemberStatus, OwnBlob, PushState, RecordId, RejectedChange, Rejection,
-    RequestedChange, SendOptions, SendReceipt, Status, StorageError, WaitCause,
+    RequestedChange, SendOptions, SendReceipt, Status, StorageError, UnpackError, WaitCause,
+    unpack_blob,
 };
 pub use sorrel_wire::mailbox::RefusalReason;
 pub use sorrel_wire::notifier::{PushEndpoint, PushRejection, WebPushKeys};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sorrel_client::{
     BlobId, BlobSelector, BlobState, Cursor, DeviceId, InboxEntry, LinkCode, OwnBlob, RelayUrl,
-    SendReceipt,
+    SendOptions, SendReceipt,
 };
 
 use crate::credits::CreditSource;
@@ -27,6 +27,13 @@ pub struct Client(
     #[expect(dead_code, reason = "the device has only a weak reference")]
     Option<Arc<dyn CreditSource>>,
 );
+
+/// Returns the items of a blob from `send_packed`, in order. Any other blob is an invalid argument.
+#[uniffi::export]
+pub fn unpack_blob(data: Bytes) -> Result<Vec<Bytes>, SorrelError> {
+    sorrel_client::unpack_blob(data)
+        .map_err(|cause| SorrelError::from_invalid_argument("data", cause))
+}
 
 #[uniffi::export]
 impl Client {
@@ -125,6 +132,19 @@ impl Client {
     ) -> Result<Vec<SendReceipt>, SorrelError> {
         let blobs = Vec::from_iter(blobs.into_iter().map(OutgoingBlob::into_parts));
         Ok(run_call(self.0.send_batch_with_options(blobs)).await?)
+    }
+
+    /// Commits all `items` or none, in blobs of up to 24,000 bytes, and returns the receipts of those. A
+    /// recipient reads each with `unpack_blob`. If an earlier `send_packed` has used `key`, nothing is sent.
+    #[uniffi::method(default(key = None, is_silent = false))]
+    pub async fn send_packed(
+        &self,
+        items: Vec<Bytes>,
+        key: Option<String>,
+        is_silent: bool,
+    ) -> Result<Vec<SendReceipt>, SorrelError> {
+        let options = SendOptions { key, is_silent };
+        Ok(run_call(self.0.send_packed(items, options)).await?)
     }
 
     /// Equals one concurrent `send` per blob. Kotlin and Python make their `send` calls share it.

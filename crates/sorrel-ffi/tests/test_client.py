@@ -31,6 +31,7 @@ from sorrel import (
     SorrelError,
     SyncOutcome,
     WebPushKeys,
+    unpack_blob,
 )
 
 RELAY_URL = os.environ["SORREL_RELAY_URL"]
@@ -166,6 +167,20 @@ async def test_numbers_sends_and_batches_in_call_order(tmp_path):
     first, receipts, last = await asyncio.gather(*calls)
 
     assert [receipt.seq for receipt in [first, *receipts, last]] == list(range(1, 3003))
+    await client.shutdown()
+
+
+@run_async
+async def test_packs_small_items_into_few_blobs(tmp_path):
+    client = await Client.create(str(tmp_path), RELAY_URL, DeviceConfig(name=""), OFFLINE)
+    items = [b"%064d" % index for index in range(1000)]
+    assert [receipt.seq for receipt in await client.send_packed(items, "edits")] == [1, 2, 3]
+    assert all(receipt.is_repeat for receipt in await client.send_packed(items, "edits"))
+
+    blobs = await client.read_own_blobs()
+    assert [item for blob in blobs for item in unpack_blob(blob.data)] == items
+    with pytest.raises(SorrelError.Permanent, match="not a pack"):
+        unpack_blob(b"note")
     await client.shutdown()
 
 

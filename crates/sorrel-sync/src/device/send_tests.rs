@@ -6,7 +6,7 @@ use crate::database::Table;
 use crate::history::{Origin, StoredRecord};
 use crate::record::{Position, RecordHeader};
 use crate::test_support::{SharedStorage, TestDevice, TestRelay};
-use crate::{BlobId, BlobState, Event, InboxContent};
+use crate::{BlobId, BlobState, Event, InboxContent, SendOptions, SendReceipt, unpack_blob};
 
 fn create_pair(relay: &mut TestRelay) -> [TestDevice; 2] {
     let [mut sender, mut peer] = [true, false].map(|is_founder| relay.create_device(is_founder));
@@ -35,6 +35,37 @@ fn repeated_key_is_not_delivered_before_its_event_during_a_removal() {
         assert_eq!(receipt.state == BlobState::Delivered, has_event);
     }
     assert!(has_event);
+}
+
+#[test]
+fn packs_have_keys_of_their_own_and_are_no_duplicates_of_each_other() {
+    let mut relay = TestRelay::default();
+    let [mut sender, mut peer] = create_pair(&mut relay);
+    let (items, options) = (
+        vec![vec![7; 20_000].into(); 3],
+        SendOptions::from_key(Some("key")),
+    );
+    sender.device.send(Some("key"), "blob".into()).unwrap();
+
+    let receipts = sender.device.send_packed(&items, &options).unwrap();
+    let repeated = sender.device.send_packed(&items[..1], &options).unwrap();
+
+    let list_results = |receipts: &[SendReceipt]| {
+        Vec::from_iter(
+            receipts
+                .iter()
+                .map(|receipt| (receipt.seq, receipt.is_repeat)),
+        )
+    };
+    assert_eq!(list_results(&receipts), [2, 3, 4].map(|seq| (seq, false)));
+    assert_eq!(list_results(&repeated), [2, 3, 4].map(|seq| (seq, true)));
+    relay.run_devices(&mut [&mut sender, &mut peer]);
+    let entries = peer.device.read_inbox(None, usize::MAX).unwrap();
+    let unpacked = entries[1..].iter().flat_map(|entry| match &entry.content {
+        InboxContent::Blob { data, .. } => unpack_blob(data.clone()).unwrap(),
+        content => panic!("expected a blob, found content={content:?}"),
+    });
+    assert_eq!(Vec::from_iter(unpacked), items);
 }
 
 fn copy_storage(process: &TestDevice) -> SharedStorage {
