@@ -1,5 +1,5 @@
 # The steps of .ci/run and their dependencies. journal/ci-time.md has their durations.
-STEPS := check-format install-tools lint-scripts lint-workspace lint-peer-driver build-tests \
+STEPS := check-format install-tools lint-scripts lint-deployment lint-workspace lint-peer-driver build-tests \
     test-workspace check-promises test-operations test-unified-push build-bindings test-bindings \
     check-release-features check-phone-dependencies test-benchmarks build-releases test-regressions \
     test-controls
@@ -45,7 +45,7 @@ test-workspace: build-tests
 build-bindings: install-tools
 	time $(OWN_TARGET) .ci/$@
 
-install-tools lint-scripts check-promises test-operations test-unified-push test-bindings test-benchmarks \
+install-tools lint-scripts lint-deployment check-promises test-operations test-unified-push test-bindings test-benchmarks \
         build-releases test-regressions:
 	time .ci/$@
 
@@ -53,7 +53,7 @@ install-tools lint-scripts check-promises test-operations test-unified-push test
 test-controls:
 	time .ci/test-regressions --control -m known_issue
 
-lint-scripts test-benchmarks: install-tools
+lint-scripts lint-deployment test-benchmarks: install-tools
 check-promises test-operations test-unified-push test-bindings: install-tools build-tests
 test-bindings: build-bindings
 test-regressions test-controls: install-tools build-tests build-bindings build-releases

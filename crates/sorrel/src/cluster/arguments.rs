@@ -182,6 +182,10 @@ pub struct CreateArguments {
     #[arg(long = "data-dir", value_name = "PATH")]
     pub(super) data_directory: Option<PathBuf>,
 
+    /// Where each node stores what must outlast its data, if its credentials are read-only
+    #[arg(long = "state-dir", value_name = "PATH")]
+    pub(super) state_directory: Option<PathBuf>,
+
     /// Most that one mailbox holds [default: 64MiB]
     #[arg(long, value_name = "SIZE")]
     pub(super) mailbox_quota: Option<ByteSize>,

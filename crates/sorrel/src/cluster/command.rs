@@ -13,7 +13,7 @@ use sorrel_relay::ControlConfig;
 use sorrel_relay::map::NodeState;
 
 use super::arguments::*;
-use super::diagnosis::{check_directory, list_warnings, warn_of_missing_zones};
+use super::diagnosis::{check_directory, list_warnings, warn_of_placement};
 use super::endpoint::{self, Endpoint, Location};
 use super::layout::{CREDENTIALS_DIRECTORY_NAME, Layout};
 use super::progress::wait_for_status;
@@ -126,7 +126,7 @@ fn create_cluster(arguments: CreateArguments) -> Result<()> {
         layout.summary.replica_count,
         gateways.len()
     ));
-    warn_of_missing_zones(&layout);
+    warn_of_placement(&layout);
     print_note(format_args!(
         "{START_NODES}\n{START_GATEWAYS}\nthen run `sorrel cluster form`"
     ));
@@ -143,6 +143,9 @@ fn build_node_settings(arguments: &CreateArguments) -> Result<toml::Table> {
             "data_directory={path:?} must name a directory that holds nothing else"
         );
         settings.insert("data_directory".to_owned(), toml::Value::try_from(path)?);
+    }
+    if let Some(path) = &arguments.state_directory {
+        settings.insert("state_directory".to_owned(), toml::Value::try_from(path)?);
     }
     if let Some(timeout) = arguments.replace_after {
         let seconds = u32::try_from(timeout.as_secs())
@@ -217,7 +220,7 @@ async fn add_nodes(arguments: AddNodeArguments) -> Result<()> {
                 .display(),
         )?;
     }
-    warn_of_missing_zones(&layout);
+    warn_of_placement(&layout);
     print_note(format_args!(
         "{START_NODES}; `sorrel cluster status --wait` follows the shard moves"
     ));

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use sorrel_control::check_fixed_settings;
 use sorrel_net::AccessToken;
 use sorrel_net::config::load_toml;
+use sorrel_relay::NodeConfig;
 use sorrel_relay::map::ClusterMap;
 use sorrel_wire::frame::NodeId;
 
@@ -37,6 +38,7 @@ pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Ve
     let mut warnings = Vec::from_iter(staleness);
     warnings.extend(list_key_warnings(layout));
     warnings.extend(find_fixed_setting_warning(layout, map));
+    warnings.extend(find_shard_shortage(layout));
     warnings.extend(describe_absent_nodes(status));
     warnings.extend(find_zone_warning(map, &BTreeSet::new()));
     let summary = &layout.summary;
@@ -65,8 +67,31 @@ pub(super) async fn list_warnings(layout: &Layout, status: &ClusterStatus) -> Ve
     warnings
 }
 
-/// Prints a warning if only some nodes have a zone.
-pub(super) fn warn_of_missing_zones(layout: &Layout) {
+/// Returns a warning if the nodes have fewer than two replicas each, so that they cannot fill evenly.
+fn find_shard_shortage(layout: &Layout) -> Option<String> {
+    let config_file = layout.get_config_file(layout.list_stored_node_ids().ok()?[0]);
+    let NodeConfig { cluster, .. } = load_toml(&config_file).ok()?;
+    let (shard_count, node_count) = (u32::from(cluster.shard_count), layout.get_node_count());
+    let replica_count = shard_count as usize * cluster.replication_factor;
+    let effect = match node_count.saturating_sub(replica_count) {
+        0 => {
+            "each replica is a large part of a node, and further nodes add little space".to_owned()
+        }
+        empty_count => format!("{empty_count} nodes stay empty"),
+    };
+    (replica_count < 2 * node_count).then(|| {
+        format!(
+            "shard shortage: shards={shard_count} have {replica_count} replicas for nodes={node_count}, \
+             so {effect}; the shard count is fixed, so use larger disks"
+        )
+    })
+}
+
+/// Prints a warning if only some nodes have a zone, or the shards are too few for the nodes.
+pub(super) fn warn_of_placement(layout: &Layout) {
+    if let Some(warning) = find_shard_shortage(layout) {
+        print_note(format_args!("warning: {warning}"));
+    }
     let nodes = layout
         .summary
         .nodes

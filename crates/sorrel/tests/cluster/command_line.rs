@@ -49,6 +49,25 @@ pub async fn get_failure_message(mut command: Command) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
+#[tokio::test]
+async fn names_a_shortage_of_shards() {
+    for (shard_count, expected) in [
+        ("1", Some("3 nodes stay empty")),
+        ("2", Some("add little space")),
+        ("4", None),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = create_command("create", directory.path(), &["--shards", shard_count]);
+        command.args(["--gateway", "gateway:7500", "--node"]);
+        command.args((0..6).map(|index| format!("relay-{index}:7400")));
+        let output = with_timeout(command.output()).await.unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{message}");
+        assert_eq!(message.contains("shard shortage"), expected.is_some());
+        assert!(message.contains(expected.unwrap_or_default()), "{message}");
+    }
+}
+
 pub async fn assert_failure(
     subcommand: &str,
     directory: &Path,
