@@ -13,3 +13,7 @@ pub mod output;
 pub mod push_receiver;
 mod server;
 mod signals;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct ReadmeSamples;
