@@ -10,16 +10,14 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use crate::platform::{GatewayConnector, Instant, MessageSocket, read_wall_clock, sleep_until};
 use rand::seq::IteratorRandom;
-use sorrel_net::device::{
-    self, ConnectError, ConnectOptions, GatewayConnector, MessageSocket, SocketError,
-};
+use sorrel_net::device::{self, ConnectError, ConnectOptions, SocketError};
 use sorrel_sync::{
     CloseReason, Device, DeviceError, Event, Storage, SyncId, SyncReport, Timestamp,
 };
-use tokio::time::{Instant, sleep_until};
 
 use self::attempt::{Attempt, AttemptResult};
 use self::failover::{Action, Failover};
@@ -367,7 +365,7 @@ impl<S: Storage> Driver<S> {
     /// next [`Self::wait_for_input`] writes. After an error, everything since the previous commit
     /// is undone, and the driver stays usable.
     pub fn commit(&mut self) -> Result<(), DeviceError> {
-        self.commit_at(Timestamp::from_system_time(SystemTime::now()))
+        self.commit_at(Timestamp::from_system_time(read_wall_clock()))
     }
 
     /// [`Self::commit`] with `now` as the wall clock.

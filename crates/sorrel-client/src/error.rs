@@ -1,5 +1,7 @@
 //! The error type of [`Client`](crate::Client).
 
+mod kind;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use sorrel_sync::{DeviceError, DeviceId, Rejection, StorageError};
 use sorrel_wire::mailbox::RefusalReason;
 use sorrel_wire::notifier::PushRejection;
 
+pub use self::kind::ErrorKind;
 use crate::{ConnectionState, OpenError};
 
 /// Why a call failed. A failed call changed nothing, unless its variant says otherwise. After an I/O

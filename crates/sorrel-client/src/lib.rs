@@ -15,18 +15,22 @@
 //! ```
 //!
 //! [`Client`] combines two parts that are usable alone: [`SqliteStorage`], and [`Driver`], which
-//! connects a device with any storage to a gateway.
+//! connects a device with any storage to a gateway. The crate also compiles to WebAssembly, for
+//! `sorrel-web`.
 
 mod client;
 mod driver;
 mod error;
 mod events;
+mod platform;
 mod progress;
 mod storage;
 mod worker;
 
 pub use sorrel_net::RelayUrl;
-pub use sorrel_net::device::{ConnectError, Proxy, ProxyUrlError};
+pub use sorrel_net::device::ConnectError;
+#[cfg(not(target_family = "wasm"))]
+pub use sorrel_net::device::{Proxy, ProxyUrlError};
 pub use sorrel_sync::{
     BlobId, BlobState, ChangeId, Counters, Cursor, DEFAULT_RELEASE_AFTER, DeviceConfig,
     DeviceError, DeviceId, Event, InboxContent, InboxEntry, LinkCode, LossCause, MAX_BLOB_BYTES,
@@ -39,7 +43,7 @@ pub use sorrel_wire::notifier::{PushEndpoint, PushRejection, WebPushKeys};
 
 pub use client::{BlobSelector, Client, ClientOptions, PendingSend, SyncOutcome};
 pub use driver::{ConnectionError, ConnectionState, CreditError, CreditSource, Driver};
-pub use error::ClientError;
+pub use error::{ClientError, ErrorKind};
 pub use events::{ClientEvent, EventStream, EventStreamError};
 pub use progress::{Progress, SyncPhase};
 pub use storage::{LockTimeoutError, OpenError, SqliteStorage, StorageKey, StorageOptions};

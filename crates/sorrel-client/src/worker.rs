@@ -10,15 +10,14 @@ mod scheduling;
 
 use std::time::{Duration, SystemTime};
 
+use crate::platform::{GatewayConnector, Instant};
 use bytes::Bytes;
 use sorrel_net::RelayUrl;
-use sorrel_net::device::GatewayConnector;
 use sorrel_sync::{
     BlobId, Device, DeviceError, Event, MAX_BLOB_BYTES, SendOptions, SendReceipt, StorageError,
     Timestamp,
 };
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use tokio::time::Instant;
 
 use self::calls::Completion;
 pub(crate) use self::calls::{
@@ -85,7 +84,9 @@ impl Worker {
     ) -> Self {
         let progress = Progress::new(&device);
         let commit_watcher = (device.get_storage()).watch_commits(options.foreign_commit_interval);
-        let connector = GatewayConnector::new(relay_url).with_proxy(options.proxy.clone());
+        let connector = GatewayConnector::new(relay_url);
+        #[cfg(not(target_family = "wasm"))]
+        let connector = connector.with_proxy(options.proxy.clone());
         let mut driver = Driver::new(device, connector);
         driver.set_foreground(options.is_foreground);
         if let Some(source) = &options.credit_source {

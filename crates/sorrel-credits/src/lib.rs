@@ -4,15 +4,20 @@
 //! each token with a [`TokenVerifier`]. The issuer never sees a token, so it cannot recognize one.
 
 mod batch;
+#[cfg(not(target_family = "wasm"))]
 mod issuer;
+#[cfg(not(target_family = "wasm"))]
 mod verifier;
 
 use privacypass::TokenType;
 use privacypass::auth::authenticate::TokenChallenge;
 
 pub use batch::TokenBatch;
-pub use issuer::{Issuer, IssuerKey};
-pub use verifier::TokenVerifier;
+#[cfg(not(target_family = "wasm"))]
+pub use {
+    issuer::{Issuer, IssuerKey},
+    verifier::TokenVerifier,
+};
 
 /// Length of a `TokenRequest`. A request for several tokens is their concatenation.
 pub const REQUEST_BYTES: usize = 3 + RESPONSE_BYTES;

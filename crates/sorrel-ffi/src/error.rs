@@ -2,9 +2,8 @@
 
 use std::fmt::Display;
 
-use sorrel_client::{
-    ClientError, DeviceError, EventStreamError, OpenError, Rejection, StorageError,
-};
+pub use sorrel_client::ErrorKind;
+use sorrel_client::{ClientError, EventStreamError};
 
 /// Why a call failed. The variant says whether to retry, and `kind` names the cause.
 // The text is not called `message`, which would conflict with Kotlin's `Throwable.message`.
@@ -19,7 +18,7 @@ pub enum SorrelError {
 }
 
 /// The cause of an error.
-#[derive(Debug, Clone, Copy, uniffi::Enum)]
+#[uniffi::remote(Enum)]
 pub enum ErrorKind {
     /// A URL, link code, ID, cursor, name, key or duration is malformed or out of range.
     InvalidArgument,
@@ -96,7 +95,7 @@ impl SorrelError {
 
 impl From<ClientError> for SorrelError {
     fn from(error: ClientError) -> Self {
-        let (kind, detail) = (classify_client_error(&error), error.to_string());
+        let (kind, detail) = (error.get_kind(), error.to_string());
         if error.is_retryable() {
             Self::Retryable { kind, detail }
         } else {
@@ -113,83 +112,5 @@ impl From<EventStreamError> for SorrelError {
         };
         let detail = error.to_string();
         Self::Permanent { kind, detail }
-    }
-}
-
-pub fn classify_client_error(error: &ClientError) -> ErrorKind {
-    match error {
-        ClientError::Open(error) => classify_open_error(error),
-        ClientError::Device(error) => classify_device_error(error),
-        ClientError::Refused { .. } => ErrorKind::Refused,
-        ClientError::UnknownBlob { .. } => ErrorKind::UnknownBlob,
-        ClientError::RelayKeyMismatch => ErrorKind::RelayKeyMismatch,
-        ClientError::TimedOut { .. } => ErrorKind::TimedOut,
-        ClientError::Unauthorized => ErrorKind::Unauthorized,
-        ClientError::UpgradeRequired { .. } => ErrorKind::UpgradeRequired,
-        ClientError::Rejected(rejection) => classify_rejection(rejection),
-        ClientError::Forked => ErrorKind::Forked,
-        ClientError::PushRejected(_) => ErrorKind::PushRejected,
-        ClientError::LowMemory => ErrorKind::LowMemory,
-        ClientError::Closed => ErrorKind::Closed,
-        _ => ErrorKind::Other,
-    }
-}
-
-fn classify_rejection(rejection: &Rejection) -> ErrorKind {
-    match rejection {
-        Rejection::MissingBlobs { .. } => ErrorKind::MissingBlobs,
-        Rejection::ExclusiveBlobs { .. } => ErrorKind::ExclusiveBlobs,
-        Rejection::LinkCodeUsed => ErrorKind::LinkCodeUsed,
-        Rejection::Removed => ErrorKind::Removed,
-        Rejection::GroupFull
-        | Rejection::DeviceWasRemoved
-        | Rejection::LastMember
-        | Rejection::Restored => ErrorKind::MembershipRejected,
-    }
-}
-
-fn classify_open_error(error: &OpenError) -> ErrorKind {
-    match error {
-        OpenError::AlreadyExists { .. } => ErrorKind::DeviceExists,
-        OpenError::NotFound { .. } => ErrorKind::DeviceNotFound,
-        OpenError::UnsupportedSchema { .. } => ErrorKind::UnsupportedVersion,
-        OpenError::KeyMissing | OpenError::KeyMismatch | OpenError::KeyUnexpected => {
-            ErrorKind::WrongStorageKey
-        }
-        OpenError::Io { .. } => ErrorKind::StorageFailed,
-        OpenError::Storage(error) => classify_storage_error(error),
-    }
-}
-
-fn classify_device_error(error: &DeviceError) -> ErrorKind {
-    match error {
-        DeviceError::Storage(error) => classify_storage_error(error),
-        DeviceError::AlreadyInitialized => ErrorKind::DeviceExists,
-        DeviceError::NotInitialized => ErrorKind::DeviceNotFound,
-        DeviceError::UnsupportedVersion { .. } => ErrorKind::UnsupportedVersion,
-        DeviceError::NameTooLong { .. }
-        | DeviceError::InvalidReleaseAfter { .. }
-        | DeviceError::KeyTooLong { .. }
-        | DeviceError::PushEndpointTooLong => ErrorKind::InvalidArgument,
-        DeviceError::NotInGroup => ErrorKind::NotInGroup,
-        DeviceError::Removed => ErrorKind::Removed,
-        DeviceError::LeavePending => ErrorKind::LeavePending,
-        DeviceError::BlobTooLarge { .. } => ErrorKind::BlobTooLarge,
-        DeviceError::GroupFull
-        | DeviceError::CopyInFullGroup { .. }
-        | DeviceError::OtherRelay
-        | DeviceError::DeviceWasRemoved { .. }
-        | DeviceError::SelfRemoval => ErrorKind::MembershipRejected,
-        DeviceError::UnknownDevice { .. } => ErrorKind::UnknownDevice,
-        DeviceError::NotPermitted | DeviceError::NotRemoved { .. } => ErrorKind::NotPermitted,
-        DeviceError::UnknownCursor => ErrorKind::UnknownCursor,
-    }
-}
-
-fn classify_storage_error(error: &StorageError) -> ErrorKind {
-    match error {
-        StorageError::Full => ErrorKind::StorageFull,
-        StorageError::Corrupt(_) => ErrorKind::StorageCorrupt,
-        StorageError::Backend(_) => ErrorKind::StorageFailed,
     }
 }

@@ -2,7 +2,7 @@
 
 use sorrel_client::DeviceId;
 
-use crate::error::{ErrorKind, classify_client_error};
+use crate::error::ErrorKind;
 use crate::push::PushState;
 
 /// The connection to the relay.
@@ -143,7 +143,7 @@ pub struct Progress {
 impl From<sorrel_client::Progress> for Progress {
     fn from(progress: sorrel_client::Progress) -> Self {
         Self {
-            rejection: progress.get_rejection().as_ref().map(classify_client_error),
+            rejection: progress.get_rejection().map(|error| error.get_kind()),
             connection: progress.connection.into(),
             phase: progress.phase.into(),
             is_added: progress.is_added,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use sorrel_net::RelayUrl;
+#[cfg(not(target_family = "wasm"))]
 use sorrel_net::device::Proxy;
 use sorrel_sync::{
     Device, DeviceConfig, DeviceError, MAX_BLOB_BYTES, RuntimeConfig, StorageError, Timestamp,
@@ -12,6 +13,7 @@ use sorrel_sync::{
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::{Client, MAX_QUEUED_BYTES};
+use crate::platform::{read_wall_clock, spawn_worker};
 use crate::storage::ReadOnlyError;
 use crate::worker::{CALL_QUEUE_CAPACITY, Receivers, Worker, read_relay_url};
 use crate::{ClientError, CreditSource, OpenError, SqliteStorage, StorageOptions};
@@ -35,6 +37,7 @@ pub struct ClientOptions {
     /// costs one public-key operation per request. Default: the protocol's, one hour.
     pub channel_lifetime: Option<Duration>,
     /// The HTTP proxy. Default: [`Proxy::from_environment`].
+    #[cfg(not(target_family = "wasm"))]
     pub proxy: Proxy,
     /// A larger blob is downloaded and stored, but it and its sender's later blobs stay missing until
     /// a process with a higher limit opens the directory. Default: [`MAX_BLOB_BYTES`].
@@ -55,9 +58,10 @@ impl Default for ClientOptions {
             foreign_commit_interval: Duration::from_secs(10),
             channel_lifetime: None,
             max_assembled_blob_bytes: MAX_BLOB_BYTES,
+            #[cfg(not(target_family = "wasm"))]
             proxy: Proxy::from_environment(),
             credit_source: None,
-            read_clock: SystemTime::now,
+            read_clock: read_wall_clock,
         }
     }
 }
@@ -174,29 +178,14 @@ impl Client {
             let link_code = device.get_link_code();
             Ok((Worker::new(device, relay_url, &options), link_code))
         };
-        let run_thread = move || {
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()
-                .map_err(|error| ClientError::Startup(Arc::new(error)));
-            let startup = runtime.and_then(|runtime| {
-                let (worker, link_code) = runtime.block_on(async { build_worker() })?;
-                Ok((runtime, worker, link_code))
-            });
-            match startup {
-                Ok((runtime, worker, link_code)) => {
-                    let _ = startup_sender.send(Ok((link_code, worker.watch_progress())));
-                    runtime.block_on(worker.run(receivers));
-                    // Does not wait for a name lookup that is still running.
-                    runtime.shutdown_background();
-                }
-                Err(error) => drop(startup_sender.send(Err(error))),
+        let run_worker = async move || match build_worker() {
+            Ok((worker, link_code)) => {
+                let _ = startup_sender.send(Ok((link_code, worker.watch_progress())));
+                worker.run(receivers).await;
             }
-            drop(termination_sender);
+            Err(error) => drop(startup_sender.send(Err(error))),
         };
-        std::thread::Builder::new()
-            .name("sorrel-client".into())
-            .spawn(run_thread)
+        spawn_worker(run_worker, termination_sender)
             .map_err(|error| ClientError::Startup(Arc::new(error)))?;
 
         let (link_code, progress) = startup_receiver.await.unwrap_or(Err(ClientError::Closed))?;

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
+use crate::platform::timeout;
 use sorrel_sync::{DeviceId, SyncHandle, SyncState};
-use tokio::time::timeout;
 
 use super::Client;
 use super::waiting::ConnectionLease;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use crate::platform::{Instant, timeout};
 use sorrel_sync::{BlobId, BlobState};
 use sorrel_wire::mailbox::RefusalReason;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
 
 use super::{BlobSelector, Client};
 use crate::{ClientError, Progress};

@@ -1,18 +1,17 @@
 //! One attempt to connect.
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use sorrel_net::device::{ConnectError, ConnectOptions, GatewayConnector, MessageSocket};
-use tokio::time::Instant;
+use crate::platform::{BoxFuture, GatewayConnector, Instant, MessageSocket};
+use sorrel_net::device::{ConnectError, ConnectOptions};
 
 pub(super) type AttemptResult = Result<Established, ConnectError>;
 
 pub(super) struct Attempt {
-    result: Pin<Box<dyn Future<Output = AttemptResult> + Send>>,
+    result: BoxFuture<AttemptResult>,
     has_completed_step: Arc<AtomicBool>,
 }
 

@@ -7,8 +7,8 @@
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use crate::platform::Instant;
 use sorrel_net::device::ConnectError;
-use tokio::time::Instant;
 
 use super::attempt::{Attempt, Established};
 

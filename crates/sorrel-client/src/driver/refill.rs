@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use crate::platform::{Sleep, sleep, timeout};
 use sorrel_credits::{TokenBatch, TokenError};
 use sorrel_sync::{Device, DeviceError, Storage};
 use sorrel_wire::credit::{CreditTerms, CreditToken};
-use tokio::time::{Sleep, sleep, timeout};
 
 /// Tokens per request. An idle device holds them until their key expires, so it takes few.
 const BATCH_TOKEN_COUNT: usize = 4;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use sorrel_net::device::{MessageSocket, TransferSample};
-use tokio::time::Instant;
+use crate::platform::{Instant, MessageSocket};
+use sorrel_net::device::TransferSample;
 
 /// A fast link finishes its work within this time, and so causes no report.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

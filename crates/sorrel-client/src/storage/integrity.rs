@@ -1,9 +1,9 @@
 //! Detection of damaged entries. SQLite has no checksums of its own.
 
-use rusqlite::{Connection, ErrorCode, Row, ffi};
+use rusqlite::Row;
 use sorrel_sync::StorageError;
 
-use super::{SqliteStorage, convert_error, find_read_error};
+use super::{SqliteStorage, convert_error};
 
 /// Compares the keys on both sides of `?1` in the index with those in the table.
 const CHECK_ADJACENT_KEYS: &str = "
@@ -66,33 +66,6 @@ impl SqliteStorage {
     }
 }
 
-/// Runs SQLite's check of the file's structure. A page that cannot be read is an error, and no damage.
-pub(super) fn is_intact(connection: &Connection) -> rusqlite::Result<bool> {
-    const READ_FAILURES: [&str; 3] = [
-        "unable to get the page",
-        "failed to get page",
-        "Failed to read ptrmap",
-    ];
-    let result = connection.query_one("PRAGMA integrity_check(1)", [], |row| row.get(0));
-    if is_corrupt(&result) && find_read_error().is_none() {
-        return Ok(false);
-    }
-    let report: String = result?;
-    if report != "ok"
-        && (find_read_error().is_some() || READ_FAILURES.iter().any(|text| report.contains(text)))
-    {
-        return Err(rusqlite::Error::SqliteFailure(
-            ffi::Error::new(ffi::SQLITE_IOERR_READ),
-            None,
-        ));
-    }
-    Ok(report == "ok")
-}
-
-pub(super) fn is_corrupt<T>(result: &rusqlite::Result<T>) -> bool {
-    matches!(result, Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
-}
-
 pub(super) fn describe_damage(cause: &str) -> StorageError {
-    StorageError::Corrupt(format!("{cause} in {}", super::files::DATABASE_FILE_NAME))
+    StorageError::Corrupt(format!("{cause} in {}", super::DATABASE_FILE_NAME))
 }

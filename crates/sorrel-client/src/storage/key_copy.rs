@@ -3,7 +3,6 @@
 //! A checksum covers only a row that is found. So each answer that implies the absence of a key is compared with
 //! this tree, which shares no page with the index.
 
-use rusqlite::OptionalExtension;
 use sorrel_sync::StorageError;
 
 use super::integrity::describe_damage;
@@ -19,16 +18,6 @@ pub(super) const CREATE_KEY_COPY: &str = "
         DELETE FROM key_copy WHERE key = old.key;
     END;
 ";
-
-/// Compares all keys of both trees.
-pub(super) const CHECK_KEY_COPY: &str = "
-    SELECT (SELECT count(*) FROM entries) = (SELECT count(*) FROM key_copy) AND NOT EXISTS (
-        SELECT 1 FROM key_copy WHERE NOT EXISTS (SELECT 1 FROM entries WHERE key = key_copy.key)
-    )
-";
-
-/// The keys that one transaction of the migration copies.
-const STEP_KEY_COUNT: u32 = 16_384;
 
 impl SqliteStorage {
     /// Follows a search of the index that has not found `key`.
@@ -63,20 +52,6 @@ impl SqliteStorage {
             true => Ok(()),
             false => Err(describe_difference()),
         }
-    }
-
-    /// Copies keys from `first_key` on. Returns the key at which the next step begins, if any.
-    pub(super) fn copy_keys(&self, first_key: Vec<u8>) -> rusqlite::Result<Option<Vec<u8>>> {
-        const SELECT_KEYS: &str = "SELECT key FROM entries WHERE key >= ?1 ORDER BY key";
-        let parameters = (&first_key, STEP_KEY_COUNT);
-        self.connection.execute_batch(CREATE_KEY_COPY)?;
-        let insert = format!("INSERT OR IGNORE INTO key_copy {SELECT_KEYS} LIMIT ?2");
-        self.connection.execute(&insert, parameters)?;
-        let select_next = format!("{SELECT_KEYS} LIMIT 1 OFFSET ?2");
-        (self
-            .connection
-            .query_one(&select_next, parameters, |row| row.get(0)))
-        .optional()
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use crate::platform::{Instant, sleep_until, timeout, yield_now};
 use sorrel_sync::StorageError;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Worker;
 use super::calls::{CallBatch, Control, Receivers};
@@ -30,7 +30,7 @@ impl Worker {
         let mut batch = CallBatch::default();
         while !batch.is_closing || !batch.writes.is_empty() {
             // Lets the runtime poll the socket even if calls never stop arriving.
-            tokio::task::yield_now().await;
+            yield_now().await;
             let control = self.wait_for_work(&mut batch, &mut receivers).await;
             if let Some(Control::Suspend { reply }) = control {
                 self.suspend(reply, &mut receivers.controls).await;

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use itertools::Itertools;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::TlsConnector;
 
 use super::dialer::{Dialer, Resolver, resolve_host};
 use super::handshake::Handshake;
 use super::proxy::{Proxy, Route};
-use super::{ConnectError, ConnectOptions, MessageSocket};
+use super::{ConnectError, ConnectOptions, MessageSocket, list_gateway_indexes};
 use crate::relay_url::RelayUrl;
 use crate::tls;
 
@@ -99,14 +98,6 @@ impl GatewayConnector {
             .collect::<Result<_, _>>()
             .map_err(|error| ConnectError::Io(io::Error::other(error)))
     }
-}
-
-/// Returns each index below `count` once. The order alternates between two halves of the list, so
-/// that the first few are not in one zone, whether the URL groups the zones or interleaves them.
-fn list_gateway_indexes(first_index: usize, count: usize) -> impl Iterator<Item = usize> {
-    let half_count = count.div_ceil(2);
-    let offsets = (0..half_count).interleave(half_count..count);
-    offsets.map(move |offset| (first_index % count + offset) % count)
 }
 
 /// Runs one handshake at a time, since each costs a gateway a key exchange and the link 4 kB. The

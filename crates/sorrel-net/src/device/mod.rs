@@ -33,7 +33,7 @@ pub use acceptor::{AcceptError, DeviceAcceptor, reject_connection};
 pub use error::{CloseReason, ConnectError, SocketError};
 #[cfg(test)]
 pub(crate) use handshake::{check_upgrade_response, format_upgrade_request};
-pub use transport::{ConnectOptions, TransferSample};
+pub use transport::{ConnectOptions, TransferSample, list_gateway_indexes};
 #[cfg(not(target_family = "wasm"))]
 pub use {
     connector::GatewayConnector,

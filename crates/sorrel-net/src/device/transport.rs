@@ -3,6 +3,8 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use itertools::Itertools;
+
 /// Options of an attempt to connect.
 #[derive(Debug, Clone, Copy)]
 pub struct ConnectOptions {
@@ -36,4 +38,12 @@ impl Default for ConnectOptions {
             first_gateway_index: None,
         }
     }
+}
+
+/// Returns each index below `count` once. The order alternates between two halves of the list, so
+/// that the first few are not in one zone, whether the URL groups the zones or interleaves them.
+pub fn list_gateway_indexes(first_index: usize, count: usize) -> impl Iterator<Item = usize> {
+    let half_count = count.div_ceil(2);
+    let offsets = (0..half_count).interleave(half_count..count);
+    offsets.map(move |offset| (first_index % count + offset) % count)
 }

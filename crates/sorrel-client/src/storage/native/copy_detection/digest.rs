@@ -5,9 +5,8 @@
 
 use sorrel_sync::StorageError;
 
-use crate::storage::integrity::is_intact;
-use crate::storage::key_copy::CHECK_KEY_COPY;
-use crate::storage::{SqliteStorage, convert_error};
+use crate::storage::native::structure_check::is_intact;
+use crate::storage::native::{SqliteStorage, convert_error};
 
 pub(in crate::storage) const CREATE_DIGEST: &str = "
     CREATE TABLE IF NOT EXISTS digest AS
@@ -27,6 +26,13 @@ pub(in crate::storage) const CREATE_DIGEST: &str = "
 const CHECK_SUM: &str = "SELECT checksum_sum IS (SELECT coalesce(sum(checksum & 0xffffffff), 0) FROM entries) FROM digest";
 
 const HAS_DIGEST: &str = "SELECT count(*) FROM sqlite_schema WHERE name = 'digest'";
+
+/// Compares all keys of the index with their copy.
+const CHECK_KEY_COPY: &str = "
+    SELECT (SELECT count(*) FROM entries) = (SELECT count(*) FROM key_copy) AND NOT EXISTS (
+        SELECT 1 FROM key_copy WHERE NOT EXISTS (SELECT 1 FROM entries WHERE key = key_copy.key)
+    )
+";
 
 impl SqliteStorage {
     /// Reads the whole database, and fails unless it is the result of one commit. Without a digest, as before

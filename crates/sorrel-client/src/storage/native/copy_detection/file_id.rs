@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::storage::files::{FILE_MODE, get_allocated_bytes, is_lack_of_space};
+use crate::storage::native::files::{FILE_MODE, get_allocated_bytes, is_lack_of_space};
 
 /// Above the blocks that extended attributes, such as a security label, add to a file.
 const ALLOCATED_BYTES: u64 = 64 << 10;

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use sorrel_sync::StorageError;
 
 use super::file_id::get_change_time;
-use crate::storage::files;
+use crate::storage::native::files;
 
 const TIME_FILE_NAME: &str = "device.checkpoint";
 

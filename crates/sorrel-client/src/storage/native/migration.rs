@@ -9,8 +9,9 @@ use rusqlite::OptionalExtension;
 use sorrel_sync::StorageError;
 
 use super::copy_detection::CREATE_DIGEST;
-use super::integrity::compute_checksum;
 use super::{PAGE_BYTES, SCHEMA_VERSION, SqliteStorage, convert_error};
+use crate::storage::integrity::compute_checksum;
+use crate::storage::key_copy::CREATE_KEY_COPY;
 
 /// A larger value is a blob or its fragments, which a signed hash covers. Its checksum would need a rewrite
 /// of all its pages, and more memory than a notification extension has.
@@ -19,6 +20,9 @@ const MAX_CHECKSUMMED_BYTES: u32 = 256 << 10;
 /// The entries that one transaction rewrites.
 const STEP_BYTES: usize = 1 << 20;
 
+/// The keys that one transaction of the migration copies.
+const STEP_KEY_COUNT: u32 = 16_384;
+
 /// The migration adds up to about one in this many bytes of a database.
 const GROWTH_RATIO: u64 = 4;
 
@@ -26,7 +30,7 @@ const GROWTH_RATIO: u64 = 4;
 const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl SqliteStorage {
-    pub(super) fn is_migrated(&self) -> bool {
+    pub(in crate::storage) fn is_migrated(&self) -> bool {
         self.schema_version == SCHEMA_VERSION
     }
 
@@ -94,6 +98,20 @@ impl SqliteStorage {
             step_bytes += key.len() + value.len();
         }
         Ok(Some(next_rowid))
+    }
+
+    /// Copies keys from `first_key` on. Returns the key at which the next step begins, if any.
+    fn copy_keys(&self, first_key: Vec<u8>) -> rusqlite::Result<Option<Vec<u8>>> {
+        const SELECT_KEYS: &str = "SELECT key FROM entries WHERE key >= ?1 ORDER BY key";
+        let parameters = (&first_key, STEP_KEY_COUNT);
+        self.connection.execute_batch(CREATE_KEY_COPY)?;
+        let insert = format!("INSERT OR IGNORE INTO key_copy {SELECT_KEYS} LIMIT ?2");
+        self.connection.execute(&insert, parameters)?;
+        let select_next = format!("{SELECT_KEYS} LIMIT 1 OFFSET ?2");
+        (self
+            .connection
+            .query_one(&select_next, parameters, |row| row.get(0)))
+        .optional()
     }
 
     fn add_checksum(&self, rowid: i64, key: &[u8], value: &[u8]) -> rusqlite::Result<()> {

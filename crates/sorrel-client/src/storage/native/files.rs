@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-pub(super) const DATABASE_FILE_NAME: &str = "device.sqlite";
+pub(in crate::storage) const DATABASE_FILE_NAME: &str = "device.sqlite";
 pub(super) const WAL_FILE_NAME: &str = "device.sqlite-wal";
 /// On it, processes announce their commits and their waits for the write lock.
 pub(super) const LOCK_FILE_NAME: &str = "device.lock";

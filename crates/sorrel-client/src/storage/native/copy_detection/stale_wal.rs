@@ -16,10 +16,10 @@ use rusqlite::{Connection, OpenFlags};
 use sorrel_sync::StorageError;
 
 use super::commit_id::CommitId;
-use crate::storage::integrity::{is_corrupt, is_intact};
-use crate::storage::wal_file::read_wal_summary;
-use crate::storage::write_lock::is_lock_conflict;
-use crate::storage::{OpenError, convert_error, files, wrap_io_error};
+use crate::storage::native::structure_check::{is_corrupt, is_intact};
+use crate::storage::native::wal_file::read_wal_summary;
+use crate::storage::native::write_lock::is_lock_conflict;
+use crate::storage::native::{OpenError, convert_error, files, wrap_io_error};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(5);
 

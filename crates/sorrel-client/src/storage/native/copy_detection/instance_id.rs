@@ -11,7 +11,7 @@ use std::{fmt, io};
 use sorrel_sync::StorageError;
 
 use super::file_id::{Evidence, build_file_id, replace_file};
-use crate::storage::{SqliteStorage, files};
+use crate::storage::native::{SqliteStorage, files};
 
 const SELECT_RECORD: &str = "SELECT file_identity FROM settings";
 
