@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use sorrel_net::AccessToken;
+use sorrel_net::device::WebAcceptor;
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::relay_key::SignedRelayKey;
 use sorrel_wire::signature::VerifyingKey;
@@ -19,7 +20,7 @@ use crate::credit_policy::CreditPolicy;
 /// The time that a ping has to cross a slow network.
 const PING_MARGIN: Duration = Duration::from_secs(60);
 
-/// Everything a gateway needs. A reload applies `access_tokens`, `credits_file`, `relay_key`, `notifier_address` and `nodes`.
+/// Everything a gateway needs. A reload applies `access_tokens`, `credits_file`, `relay_key`, `notifier_address`, `nodes` and the certificate of `web`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
@@ -71,6 +72,12 @@ pub struct GatewayConfig {
         deserialize_with = "deserialize_networks"
     )]
     pub exempt_networks: Vec<IpNet>,
+    /// A second listener, for browsers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub web: Option<WebConfig>,
+    /// It has the certificate of `web`.
+    #[serde(skip)]
+    pub web_acceptor: WebAcceptor,
     /// Selects this gateway's nodes in a large cluster.
     #[serde(default)]
     pub aperture: Aperture,
@@ -82,6 +89,20 @@ pub struct GatewayConfig {
     pub timeouts: Timeouts,
     /// The relay nodes.
     pub nodes: Vec<NodeAddress>,
+}
+
+/// The listener for browsers. Without the two files it has no TLS, for `localhost` or a proxy that terminates TLS.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebConfig {
+    /// The address for browsers.
+    pub listen: SocketAddr,
+    /// A PEM certificate chain that browsers trust.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate_file: Option<PathBuf>,
+    /// Its PEM private key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_key_file: Option<PathBuf>,
 }
 
 /// A gateway's position among the others, which selects the nodes that coordinate its writes. The
@@ -208,7 +229,12 @@ pub struct Timeouts {
 impl GatewayConfig {
     /// Returns the keys that differ in `other`, and that a reload does not apply.
     pub(crate) fn list_restart_keys(&self, other: &Self) -> Vec<&'static str> {
+        let get_web_address = |config: &Self| config.web.as_ref().map(|web| web.listen);
         let keys = [
+            (
+                "web.listen",
+                get_web_address(self) != get_web_address(other),
+            ),
             ("gateway_id", self.gateway_id != other.gateway_id),
             (
                 "listen_address",

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use sorrel_net::config::{load_toml, resolve_config_paths};
+use sorrel_net::device::WebAcceptor;
 use sorrel_net::process::MAX_THREAD_COUNT;
 use sorrel_net::relay_url::HostPort;
 use sorrel_net::{Credentials, Role};
@@ -34,7 +35,7 @@ const MIN_QUEUE_SIZE: ByteSize = ByteSize::kib(256);
 const INVALID_SIGNATURE: &str = "has an invalid signature, so devices would reject it";
 
 /// Reads a configuration file, and rejects the values that do not work with real devices. A relative
-/// `credentials_file` or `credits_file` is relative to the file.
+/// path is relative to the file.
 pub fn load_gateway_config(config_file: &Path) -> Result<GatewayConfig, GatewayError> {
     let mut config: GatewayConfig = load_toml(config_file)?;
     let paths = [
@@ -44,6 +45,20 @@ pub fn load_gateway_config(config_file: &Path) -> Result<GatewayConfig, GatewayE
     resolve_config_paths(config_file, paths)?;
     if let Some(path) = &config.credits_file {
         config.credit_policy = Some(CreditPolicy::load(path)?.into());
+    }
+    if let Some(web) = &mut config.web {
+        let paths = [
+            ("web.certificate_file", web.certificate_file.as_mut()),
+            ("web.private_key_file", web.private_key_file.as_mut()),
+        ];
+        resolve_config_paths(config_file, paths)?;
+        if let Some((chain, key)) = web
+            .certificate_file
+            .as_ref()
+            .zip(web.private_key_file.as_ref())
+        {
+            config.web_acceptor = WebAcceptor::load(chain, key)?;
+        }
     }
     let result = validate_config(&config).and_then(|()| check_ranges(&config));
     result.map_err(|cause| GatewayError::File {
@@ -83,6 +98,13 @@ pub(crate) fn validate_config(config: &GatewayConfig) -> Result<(), GatewayError
         && config.metrics_address.port() != 0
     {
         ("metrics_address", "has the port of listen_address")
+    } else if (config.web.iter())
+        .any(|web| web.certificate_file.is_some() != web.private_key_file.is_some())
+    {
+        (
+            "web",
+            "needs both or neither of certificate_file and private_key_file",
+        )
     } else if let Some(key) = config.find_zero_key() {
         (key, "is zero, which does not turn the limit off")
     } else if let Some(key) = config.find_size_below_cell() {

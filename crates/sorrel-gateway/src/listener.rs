@@ -1,9 +1,9 @@
-//! Accepts TCP connections, applies admission control and hands the admitted ones to workers.
+//! Accepts TCP connections, applies admission control and hands the admitted ones to connectors.
 
 use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
 use std::time::{Duration, Instant};
 
 use sorrel_net::device::reject_connection;
@@ -16,9 +16,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::{Admission, Permit, Rejection};
 use crate::admission_rate::ADJUSTMENT_INTERVAL;
+use crate::config::GatewayConfig;
 use crate::metrics::{AnswerCounter, Metrics};
 use crate::router::Reachability;
-use crate::worker::Admitted;
+use crate::token_bucket::TokenBucket;
 
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ADDRESS_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -27,40 +28,68 @@ const ADDRESS_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 /// after which a command gives up.
 const MINORITY_DELAY: Duration = Duration::from_secs(10);
 
+/// A page learns its retry delay only after the handshakes. Above this rate it learns none, and backs off.
+const WEB_REJECTIONS_PER_S: f64 = 100.0;
+const WEB_REJECTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Which address a client has connected to.
+#[derive(Clone, Copy)]
+pub(crate) enum Protocol {
+    Device,
+    Web,
+}
+
+/// A connection holds them until its socket is closed.
+pub(crate) type Permits = (Permit, OwnedSemaphorePermit);
+
+/// An admitted connection on its way to its handshake.
+pub(crate) struct Admitted {
+    pub stream: std::net::TcpStream,
+    pub protocol: Protocol,
+    pub permits: Permits,
+}
+
 pub(crate) struct Listener {
+    pub config: watch::Receiver<Arc<GatewayConfig>>,
     pub reachability: watch::Receiver<Reachability>,
     pub admission: Admission,
     /// One permit per device socket, admitted or not. Without one, connections stay in the listen
     /// backlog, so that a storm cannot take the file descriptors that node links need.
     pub files: Arc<Semaphore>,
     /// Dropping these tells the workers to drain.
-    pub workers: Vec<mpsc::Sender<Admitted>>,
-    pub next_worker_index: AtomicUsize,
+    pub connectors: Vec<mpsc::Sender<Admitted>>,
+    pub next_connector_index: AtomicUsize,
     /// The timeout of the PROXY header, if connections have one.
     pub proxy_header_timeout: Option<Duration>,
     /// Limits the warning about a missing PROXY header to one, because any client can cause it.
     pub proxy_header_warning: Once,
+    pub web_rejections: Mutex<TokenBucket>,
     pub metrics: Arc<Metrics>,
 }
 
 impl Listener {
     /// Runs until it is dropped.
-    pub async fn run(self, socket: TcpListener) {
+    pub async fn run(self, socket: TcpListener, web_socket: Option<TcpListener>) {
         let listener = Arc::new(self);
         tokio::join!(
-            listener.accept_connections(socket),
+            listener.accept_connections(socket, Protocol::Device),
+            async {
+                if let Some(socket) = web_socket {
+                    listener.accept_connections(socket, Protocol::Web).await;
+                }
+            },
             listener.adjust_admission_rate(),
             listener.expire_addresses(),
         );
     }
 
-    async fn accept_connections(self: &Arc<Self>, socket: TcpListener) {
+    async fn accept_connections(self: &Arc<Self>, socket: TcpListener, protocol: Protocol) {
         let mut tasks = JoinSet::new();
         loop {
             let file = Arc::clone(&self.files).acquire_owned().await;
             let file = file.expect("the semaphore is never closed");
             let (stream, address) = accept_connection(&socket).await;
-            tasks.spawn(Arc::clone(self).admit_connection(stream, address.ip(), file));
+            tasks.spawn(Arc::clone(self).admit_connection(stream, address.ip(), protocol, file));
             while tasks.try_join_next().is_some() {}
         }
     }
@@ -69,6 +98,7 @@ impl Listener {
         self: Arc<Self>,
         mut stream: TcpStream,
         mut address: IpAddr,
+        protocol: Protocol,
         file: OwnedSemaphorePermit,
     ) {
         if let Some(header_timeout) = self.proxy_header_timeout {
@@ -87,13 +117,14 @@ impl Listener {
         }
         match self.wait_for_admission(address).await {
             Ok(permit) => {
-                let index = self.next_worker_index.fetch_add(1, Ordering::Relaxed);
+                let index = self.next_connector_index.fetch_add(1, Ordering::Relaxed);
                 if let Ok(stream) = stream.into_std() {
-                    // It fails only when the worker has stopped, which stops the gateway.
-                    let worker = &self.workers[index % self.workers.len()];
-                    let _ = worker
+                    // It fails only when the connector has stopped, which stops the gateway.
+                    let connector = &self.connectors[index % self.connectors.len()];
+                    let _ = connector
                         .send(Admitted {
                             stream,
+                            protocol,
                             permits: (permit, file),
                         })
                         .await;
@@ -103,10 +134,30 @@ impl Listener {
                 self.metrics
                     .rejected_connections
                     .increment(rejection.reason);
-                // A device that misses the answer backs off by itself.
-                let answer = reject_connection(stream, rejection.retry_after);
-                let _ = timeout(REJECTION_TIMEOUT, answer).await;
+                self.send_rejection(stream, protocol, rejection.retry_after)
+                    .await;
             }
+        }
+    }
+
+    /// A device that misses the answer backs off by itself.
+    async fn send_rejection(&self, stream: TcpStream, protocol: Protocol, retry_after: Duration) {
+        let has_budget = || {
+            let mut budget = self
+                .web_rejections
+                .lock()
+                .expect("a token bucket does not panic");
+            budget.try_take(1.0, Instant::now())
+        };
+        match protocol {
+            Protocol::Device => {
+                drop(timeout(REJECTION_TIMEOUT, reject_connection(stream, retry_after)).await)
+            }
+            Protocol::Web if has_budget() => {
+                let acceptor = self.config.borrow().web_acceptor.clone();
+                drop(timeout(WEB_REJECTION_TIMEOUT, acceptor.reject(stream, retry_after)).await);
+            }
+            Protocol::Web => {}
         }
     }
 
@@ -138,6 +189,10 @@ impl Listener {
             self.admission.expire_addresses(Instant::now());
         }
     }
+}
+
+pub(crate) fn create_web_rejection_budget() -> Mutex<TokenBucket> {
+    TokenBucket::new(WEB_REJECTIONS_PER_S, WEB_REJECTIONS_PER_S, Instant::now()).into()
 }
 
 fn warn_of_missing_proxy_header() {

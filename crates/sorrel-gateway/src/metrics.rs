@@ -37,6 +37,7 @@ pub struct Metrics {
     pub redemptions: ReasonCounter,
     pub granted_credit_bytes: Counter,
     pub write_duration: Histogram,
+    pub round_duration: Histogram,
     pub write_retries: ReasonCounter,
     pub failures: ReasonCounter,
     pub subscriptions: Gauge,
@@ -140,6 +141,7 @@ impl Metrics {
             ]),
             granted_credit_bytes: Counter::default(),
             write_duration: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
+            round_duration: Histogram::new(exponential_buckets(0.000_125, 2.0, 12)),
             write_retries: ReasonCounter::default(),
             failures: ReasonCounter::with_reasons(&["unavailable", "overloaded"]),
             subscriptions: Gauge::default(),
@@ -220,6 +222,11 @@ impl Metrics {
             "write_duration_seconds",
             "Time from a write's arrival to its answer",
             self.write_duration.clone(),
+        );
+        registry.register(
+            "round_duration_seconds",
+            "Time that a worker thread takes for the input of one poll",
+            self.round_duration.clone(),
         );
         registry
     }

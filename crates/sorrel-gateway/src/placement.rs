@@ -4,7 +4,7 @@
 //! connections fill the first worker, and reach the next only when that one is busy
 //! (`journal/one-tick.md`).
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// A worker takes connections while its load is below this, so that it has room for bursts.
@@ -33,6 +33,8 @@ struct WorkerLoad {
     /// The share of time in which it served established connections.
     load_percent: AtomicU32,
     connection_count: AtomicUsize,
+    /// An idle worker publishes a sample each second.
+    sample_count: AtomicU64,
 }
 
 /// One worker's samples of its own load.
@@ -59,6 +61,15 @@ impl WorkerLoads {
                 indexes.min_by_key(|index| (!has_room(index), get_count(index)))
             })
             .expect("a gateway has a worker")
+    }
+
+    /// Returns for each worker a counter that rises while it runs.
+    pub fn list_sample_counts(&self) -> Vec<u64> {
+        Vec::from_iter(
+            self.0
+                .iter()
+                .map(|worker| worker.sample_count.load(Relaxed)),
+        )
     }
 
     fn find_accepting_worker(&self) -> Option<usize> {
@@ -99,6 +110,7 @@ impl LoadSampler {
         let load_percent =
             (previous_percent * (SMOOTHING_DIVISOR - 1) + sample_percent) / SMOOTHING_DIVISOR;
         own.load_percent.store(load_percent, Relaxed);
+        own.sample_count.fetch_add(1, Relaxed);
         own.connection_count.store(connection_count, Relaxed);
         // The last sample counts too, or moves would go on after they have had their effect.
         let is_shedding = load_percent.min(sample_percent) > SHEDDING_LOAD_PERCENT;

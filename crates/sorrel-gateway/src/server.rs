@@ -6,13 +6,15 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Once};
 use std::time::{Instant, SystemTime};
 
 use sorrel_net::device::DeviceAcceptor;
+use sorrel_net::event_loop::{EventLoop, QueueSender};
 use sorrel_net::link::LinkConnector;
 use sorrel_net::listener::bind_listener;
-use sorrel_net::metrics::{Health, serve_metrics};
+use sorrel_net::metrics::serve_metrics;
 use sorrel_net::process::{raise_open_file_limit, spawn_thread};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -24,19 +26,21 @@ use crate::config::{GatewayConfig, NodeAddress};
 use crate::config_check::{
     check_gateway_config, load_gateway_config, validate_config, validate_key_change,
 };
+use crate::connector::Connector;
 use crate::discovery::Discovery;
 use crate::error::GatewayError;
+use crate::health::HealthState;
 use crate::key_probe::watch_relay_key;
-use crate::listener::Listener;
+use crate::listener::{Listener, create_web_rejection_budget};
 use crate::metrics::Metrics;
 use crate::placement::WorkerLoads;
 use crate::shedding::{ShedQuota, Shedder};
-use crate::worker::{Admitted, Established, WorkerContext, run_worker};
+use crate::worker::{Command, Worker, WorkerContext};
 
 const DEFAULT_MAX_WORKER_COUNT: usize = 4;
 
-/// Admitted connections that wait for one worker. When it is full, the listener waits.
-const WORKER_QUEUE_LENGTH: usize = 1024;
+/// Admitted connections that wait for one connector. When it is full, the listener waits.
+const CONNECTOR_QUEUE_LENGTH: usize = 1024;
 
 /// File descriptors kept for runtimes, metrics and reloads, besides one per node link.
 const RESERVED_FILE_COUNT: usize = 256;
@@ -47,16 +51,22 @@ const REJECTION_SOCKET_DIVISOR: usize = 32;
 /// A running gateway. Dropping it closes all connections at once.
 pub struct Gateway {
     listen_address: SocketAddr,
+    web_address: Option<SocketAddr>,
     metrics_address: SocketAddr,
     config: watch::Sender<Arc<GatewayConfig>>,
     connector: LinkConnector,
     metrics: Arc<Metrics>,
     shed_quota: Arc<ShedQuota>,
-    /// The listener and the metrics endpoint.
+    health: Arc<HealthState>,
+    listener: JoinSet<()>,
+    /// The metrics endpoint and its checks, which outlast the listener.
     services: JoinSet<()>,
     /// Each task ends with one worker thread.
     workers: JoinSet<Result<(), GatewayError>>,
 }
+
+/// Stops a worker when its connector ends, also by a panic.
+struct StopGuard(QueueSender<Command>);
 
 /// Runs the gateway that `config_file` describes until `shutdown` completes, then drains it.
 ///
@@ -123,6 +133,7 @@ impl Gateway {
     pub fn start(mut config: GatewayConfig) -> Result<Self, GatewayError> {
         let credentials = check_gateway_config(&config)?;
         let socket = bind_listener(config.listen_address)?;
+        let web_socket = (config.web.as_ref().map(|web| bind_listener(web.listen))).transpose()?;
         let metrics_socket = bind_listener(config.metrics_address)?;
         let worker_count = get_worker_count(&config);
         let socket_count = get_device_socket_count(worker_count * config.nodes.len())?;
@@ -136,29 +147,59 @@ impl Gateway {
             .set(config.limits.connections as i64);
         let mut gateway = Self {
             listen_address: socket.local_addr()?,
+            web_address: web_socket
+                .as_ref()
+                .map(|socket| socket.local_addr())
+                .transpose()?,
             metrics_address: metrics_socket.local_addr()?,
             config: watch::Sender::new(Arc::clone(&config)),
             connector: LinkConnector::new(&credentials)?,
             metrics: Arc::clone(&metrics),
             shed_quota: Arc::default(),
+            health: Arc::default(),
+            listener: JoinSet::new(),
             services: JoinSet::new(),
             workers: JoinSet::new(),
         };
-        let (established_senders, established_receivers): (Vec<_>, Vec<_>) =
-            (0..worker_count).map(|_| mpsc::unbounded_channel()).unzip();
+        let event_loops = (0..worker_count).map(|_| EventLoop::new());
+        let event_loops = event_loops.collect::<io::Result<Vec<_>>>()?;
+        let (queues, receivers): (Vec<_>, Vec<_>) =
+            event_loops.iter().map(EventLoop::create_queue).unzip();
         let context = WorkerContext {
+            metrics: Arc::clone(&metrics),
             loads: Arc::new(WorkerLoads::new(worker_count)),
             shed_quota: Arc::clone(&gateway.shed_quota),
             reachability: watch::Sender::default(),
-            established_senders: established_senders.into(),
-            config: gateway.config.subscribe(),
-            acceptor: DeviceAcceptor::new(&credentials)?
-                .with_max_ping_interval(config.timeouts.get_max_ping_interval()),
-            connector: gateway.connector.clone(),
-            metrics: Arc::clone(&metrics),
+            queues: queues.into(),
         };
-        let workers = (established_receivers.into_iter().enumerate())
-            .map(|(index, established)| gateway.spawn_worker(index, context.clone(), established));
+        let acceptor = DeviceAcceptor::new(&credentials)?
+            .with_max_ping_interval(config.timeouts.get_max_ping_interval());
+        let mut connectors = Vec::new();
+        for (index, (event_loop, commands)) in event_loops.into_iter().zip(receivers).enumerate() {
+            let connector = Connector {
+                worker_index: index,
+                workers: context.clone(),
+                config: gateway.config.subscribe(),
+                acceptor: acceptor.clone(),
+                link_connector: gateway.connector.clone(),
+            };
+            let (sender, receiver) = mpsc::channel(CONNECTOR_QUEUE_LENGTH);
+            connectors.push(sender);
+            let queue = context.queues[index].clone();
+            spawn_thread("gateway-connect", move || {
+                let _stop_guard = StopGuard(queue);
+                if let Err(error) = connector.run(receiver) {
+                    tracing::error!(%error, "cannot start a connector thread");
+                }
+            })?;
+            gateway.spawn_worker(Worker::new(
+                index,
+                context.clone(),
+                &config,
+                event_loop,
+                commands,
+            ))?;
+        }
         let secret = format!("{}{}", credentials.to_pem(), socket.local_addr()?);
         let budget_file = BudgetFile::open(Path::new(SHARED_MEMORY_DIRECTORY), secret.as_bytes());
         let rates = [
@@ -168,7 +209,8 @@ impl Gateway {
         budget_file.convert_to_rates(rates.map(|rate| rate.as_u64() as f64), SystemTime::now());
         let listener = Listener {
             reachability: context.reachability.subscribe(),
-            workers: workers.collect::<io::Result<_>>()?,
+            config: gateway.config.subscribe(),
+            connectors,
             admission: Admission::new(
                 config.limits,
                 config.exempt_networks.clone(),
@@ -177,19 +219,17 @@ impl Gateway {
             )
             .with_budget_file(budget_file),
             files: Arc::new(Semaphore::new(socket_count)),
-            next_worker_index: 0.into(),
+            next_connector_index: 0.into(),
             proxy_header_timeout: config.proxy_protocol.then_some(config.timeouts.handshake),
             proxy_header_warning: Once::new(),
+            web_rejections: create_web_rejection_budget(),
             metrics: Arc::clone(&metrics),
         };
-        gateway.services.spawn(listener.run(socket));
-        let registry = metrics.build_registry();
-        let is_healthy = move || !metrics.is_isolated() && metrics.unusable_relay_key.get() == 0;
-        gateway
-            .services
-            .spawn(serve_metrics(metrics_socket, registry, move || {
-                Health::from_readiness(is_healthy())
-            }));
+        gateway.listener.spawn(listener.run(socket, web_socket));
+        let (registry, health) = (metrics.build_registry(), Arc::clone(&gateway.health));
+        (gateway.services).spawn(Arc::clone(&health).watch_workers(context.loads));
+        let get_health = move || health.get_health(&metrics);
+        (gateway.services).spawn(serve_metrics(metrics_socket, registry, get_health));
         Ok(gateway)
     }
 
@@ -198,12 +238,17 @@ impl Gateway {
         self.listen_address
     }
 
+    /// Returns the address for browsers, with the port that was bound.
+    pub fn get_web_address(&self) -> Option<SocketAddr> {
+        self.web_address
+    }
+
     /// Returns the address of `/metrics` and `/health`, with the port that was bound.
     pub fn get_metrics_address(&self) -> SocketAddr {
         self.metrics_address
     }
 
-    /// Applies `access_tokens`, `credits_file`, `relay_key`, `notifier_address` and `nodes`. The other keys need a restart.
+    /// Applies `access_tokens`, `credits_file`, `relay_key`, `notifier_address`, `nodes` and the certificate of `web`. The other keys need a restart.
     pub fn reload(&self, config: GatewayConfig) -> Result<(), GatewayError> {
         validate_config(&config)?;
         validate_key_change(&self.config.borrow(), &config)?;
@@ -215,6 +260,10 @@ impl Gateway {
             current.notifier_address = config.notifier_address;
             current.credit_policy = config.credit_policy;
             current.nodes = config.nodes;
+            // A listener that lasts until the restart must not lose its TLS with the removed section.
+            if config.web.is_some() {
+                current.web_acceptor = config.web_acceptor;
+            }
         });
         Ok(())
     }
@@ -233,34 +282,34 @@ impl Gateway {
         }
     }
 
-    /// Stops accepting, answers the open writes, and closes each connection with a reason.
+    /// Stops accepting, and closes the connections one by one, each once its writes are answered.
     pub async fn shut_down(mut self) -> Result<(), GatewayError> {
+        self.health.is_stopping.store(true, Ordering::Relaxed);
+        self.listener.shutdown().await;
+        let results = std::mem::take(&mut self.workers).join_all().await;
         self.services.shutdown().await;
-        std::mem::take(&mut self.workers)
-            .join_all()
-            .await
-            .into_iter()
-            .collect()
+        results.into_iter().collect()
     }
 
-    fn spawn_worker(
-        &mut self,
-        index: usize,
-        context: WorkerContext,
-        established: mpsc::UnboundedReceiver<Established>,
-    ) -> io::Result<mpsc::Sender<Admitted>> {
-        let (sender, receiver) = mpsc::channel(WORKER_QUEUE_LENGTH);
+    fn spawn_worker(&mut self, worker: Worker) -> io::Result<()> {
         let (result_sender, result_receiver) = oneshot::channel();
         spawn_thread("gateway-worker", move || {
             // It fails only if the gateway was dropped.
-            let _ = result_sender.send(run_worker(index, context, receiver, established));
+            let _ = result_sender.send(worker.run());
         })?;
         self.workers.spawn(async {
             Ok(result_receiver
                 .await
                 .map_err(|_| GatewayError::WorkerStopped)??)
         });
-        Ok(sender)
+        Ok(())
+    }
+}
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        // It fails only if the worker has ended.
+        let _ = self.0.send(Command::Stop);
     }
 }
 

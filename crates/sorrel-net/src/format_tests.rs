@@ -73,7 +73,9 @@ impl Server {
             let acceptor = DeviceAcceptor::new(&self.credentials).unwrap();
             let acceptor = acceptor.with_max_ping_interval(std::time::Duration::from_secs(240));
             let tokens = [ACCESS_TOKEN.parse().unwrap()];
-            acceptor.accept(self.accept_stream().await, &tokens).await
+            acceptor
+                .accept_device(self.accept_stream().await, &tokens)
+                .await
         };
         let connect = async {
             let mut stream = self.connect_tls(None).await.unwrap();

@@ -1,13 +1,15 @@
 //! One worker's forwarding state. No method waits, reads the clock or draws entropy: the caller
-//! passes in messages, the time and a generator, and output goes to bounded queues. Equal inputs
+//! passes in messages, the time and a generator, and takes the output from bounded queues. Equal inputs
 //! give equal outputs, so the simulator runs this code too.
 
 mod aperture;
 mod charging;
 mod connections;
 mod failover;
+mod link_queue;
 mod nodes;
 mod notifier;
+mod output;
 mod partial_messages;
 mod reachability;
 mod rebalancing;
@@ -19,7 +21,6 @@ mod writes;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,7 +28,6 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use sorrel_net::AccessToken;
 use sorrel_net::device::{CloseReason, TransferSample};
-use sorrel_net::link::LinkSender;
 use sorrel_wire::channel::Channel;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::{
@@ -37,8 +37,8 @@ use sorrel_wire::frame::{
 use sorrel_wire::relay_key::SignedRelayKey;
 
 pub use connections::{ConnectionId, Directive};
-pub use nodes::LINK_QUEUE_BYTES;
-pub use notifier::NOTIFIER_QUEUE_BYTES;
+pub use link_queue::{LinkDirective, Peer};
+pub use output::OutputMessage;
 pub use reachability::Reachability;
 
 use self::connections::{ConnectionTable, Origin};
@@ -221,20 +221,44 @@ impl Router {
         self.relay_key
     }
 
+    /// Returns the next connection that has output, or whose directive may have changed.
+    pub fn pop_ready_connection(&mut self) -> Option<ConnectionId> {
+        self.connections.pop_ready()
+    }
+
+    /// Returns at least the number of those connections.
+    pub fn count_ready_connections(&self) -> usize {
+        self.connections.count_ready()
+    }
+
     /// Returns the next message for the device.
-    pub fn pop_message(&mut self, id: ConnectionId, now: Instant) -> Option<Bytes> {
+    pub fn pop_message(&mut self, id: ConnectionId, now: Instant) -> Option<OutputMessage> {
         self.connections.pop_message(id, now)
     }
 
-    /// Returns what the connection's task does next, and wakes `waker` when it has more to do.
-    pub fn poll_directive(&mut self, id: ConnectionId, waker: &Waker, now: Instant) -> Directive {
-        match self.connections.poll_directive(id, waker, now) {
+    /// Takes the buffer of a sent message back, for a later one.
+    pub fn recycle_message(&mut self, message: OutputMessage) {
+        self.connections.recycle_message(message);
+    }
+
+    /// Returns what the caller does with the connection now.
+    pub fn get_directive(&mut self, id: ConnectionId, now: Instant) -> Directive {
+        match self.connections.get_directive(id, now) {
             Directive::Read if self.is_input_blocked(id) => {
-                waker.wake_by_ref();
+                self.connections.wake(id);
                 Directive::Pause
             }
             directive => directive,
         }
+    }
+
+    /// Returns what the caller does with the open link to `peer` now.
+    pub fn get_link_directive(&mut self, peer: Peer) -> LinkDirective<'_> {
+        let queue = match peer {
+            Peer::Node(node_id) => self.nodes.get_mut(node_id).get_queue_mut(),
+            Peer::Notifier => self.notifier.link.as_mut(),
+        };
+        queue.expect("the link is open").get_directive()
     }
 
     /// Handles bytes from a device that complete no message.
@@ -319,14 +343,14 @@ impl Router {
         self.nodes.remove(node_id);
     }
 
-    /// Starts using `sender` for a listed node.
-    pub fn handle_link_opened(&mut self, node_id: NodeId, sender: LinkSender) {
-        self.nodes.set_link(node_id, Some(sender));
+    /// Starts using the link to a listed node.
+    pub fn handle_link_opened(&mut self, node_id: NodeId) {
+        self.nodes.set_link(node_id, true);
     }
 
     /// Moves the requests of a lost link to other nodes.
     pub fn handle_link_closed(&mut self, node_id: NodeId, now: Instant) {
-        self.nodes.set_link(node_id, None);
+        self.nodes.set_link(node_id, false);
         self.fail_over_writes(node_id, now);
         self.start_failover(node_id, true);
     }

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use sorrel_net::link::{LinkSender, SendError};
 use sorrel_wire::channel::ChannelHeader;
 use sorrel_wire::frame::{Failure, GatewayLinkFrame, NodeId, Tag, UpstreamBody, UpstreamFrame};
 
 use super::OVERLOADED;
+use super::link_queue::LinkQueue;
 use super::rebalancing::Displaced;
 use crate::config::{Aperture, Timeouts};
 use crate::failure_detector::{FailureDetector, LinkUsage, Liveness};
@@ -18,7 +18,7 @@ use crate::round_trip::{MIN_COMPARED_NODE_COUNT, RoundTrip, compute_slow_thresho
 
 /// Capacity of a link's send queue. Writes may fill half of it and acks three quarters, so that
 /// acks, which free space, and `Unsubscribe` frames, which must not be lost, still fit.
-pub const LINK_QUEUE_BYTES: usize = 32 << 20;
+const LINK_QUEUE_BYTES: usize = 32 << 20;
 
 /// How long a node gets no new requests after another completed a write that it had not.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ pub(super) struct NodeTable {
 
 pub(super) struct Node {
     id: NodeId,
-    link: Option<(LinkSender, FailureDetector)>,
+    link: Option<(LinkQueue, FailureDetector)>,
     avoided_until: Option<Instant>,
     /// When the deferred acks are written, unless another frame has taken them along.
     ack_deadline: Option<Instant>,
@@ -110,10 +110,10 @@ impl NodeTable {
         Some(&mut self.nodes[index])
     }
 
-    pub fn set_link(&mut self, id: NodeId, sender: Option<LinkSender>) {
+    pub fn set_link(&mut self, id: NodeId, is_open: bool) {
         let node = self.get_mut(id);
-        let change = i64::from(sender.is_some()) - i64::from(node.link.is_some());
-        node.link = sender.map(|sender| (sender, FailureDetector::new()));
+        let change = i64::from(is_open) - i64::from(node.link.is_some());
+        node.link = is_open.then(|| (LinkQueue::default(), FailureDetector::new()));
         node.round_trip = RoundTrip::default();
         node.is_absent |= node.link.is_none();
         self.metrics.node_links.inc_by(change);
@@ -323,7 +323,7 @@ impl NodeTable {
 impl Node {
     /// Queues a frame. An `Unsubscribe` that does not fit closes the link, which has the same effect.
     pub fn send_frame(&mut self, tag: Tag, body: UpstreamBody) -> Result<(), Failure> {
-        self.queue_frame(tag, body, LinkSender::try_send_frame)?;
+        self.queue_frame(tag, body, true)?;
         self.ack_deadline = None;
         Ok(())
     }
@@ -336,16 +336,16 @@ impl Node {
         now: Instant,
     ) -> Result<(), Failure> {
         self.ack_deadline.get_or_insert(now + MAX_ACK_DELAY);
-        self.queue_frame(tag, ack, LinkSender::try_buffer_frame)
+        self.queue_frame(tag, ack, false)
     }
 
-    fn queue_frame(
-        &self,
-        tag: Tag,
-        body: UpstreamBody,
-        push_frame: impl FnOnce(&LinkSender, &GatewayLinkFrame) -> Result<(), SendError>,
-    ) -> Result<(), Failure> {
-        let (sender, _) = self.link.as_ref().ok_or(Failure::Unavailable)?;
+    pub fn get_queue_mut(&mut self) -> Option<&mut LinkQueue> {
+        self.link.as_mut().map(|link| &mut link.0)
+    }
+
+    fn queue_frame(&mut self, tag: Tag, body: UpstreamBody, is_due: bool) -> Result<(), Failure> {
+        let queue = self.get_queue_mut().filter(|queue| !queue.is_closed);
+        let queue = queue.ok_or(Failure::Unavailable)?;
         let max_queued_bytes = match body {
             UpstreamBody::Write(..)
             | UpstreamBody::ReservedWrite(..)
@@ -356,14 +356,15 @@ impl Node {
             UpstreamBody::Ack(_) => LINK_QUEUE_BYTES / 4 * 3,
             UpstreamBody::Unsubscribe => usize::MAX,
         };
-        if sender.get_queued_bytes() > max_queued_bytes {
+        if queue.get_queued_bytes() > max_queued_bytes {
             return Err(OVERLOADED);
         }
-        let frame = GatewayLinkFrame::Forward(UpstreamFrame { tag, body });
-        push_frame(sender, &frame).map_err(|_| {
-            sender.close();
-            Failure::Unavailable
-        })
+        queue.push_frame(
+            &GatewayLinkFrame::Forward(UpstreamFrame { tag, body }),
+            is_due,
+        );
+        queue.is_closed = queue.get_queued_bytes() > LINK_QUEUE_BYTES;
+        Ok(())
     }
 
     pub fn record_message(&mut self) {
@@ -409,7 +410,7 @@ impl Node {
             self.outage_duration = Duration::ZERO;
         }
         self.avoided_until.take_if(|deadline| *deadline <= now);
-        let Some((sender, detector)) = &mut self.link else {
+        let Some((queue, detector)) = &mut self.link else {
             return;
         };
         if self
@@ -417,7 +418,7 @@ impl Node {
             .take_if(|deadline| *deadline <= now)
             .is_some()
         {
-            sender.flush_frames();
+            queue.flush_frames();
         }
         let usage = match (self.write_count, self.subscription_count) {
             (1.., _) => LinkUsage::Writes,
@@ -432,15 +433,13 @@ impl Node {
             _ => self.round_trip.is_probe_due(is_compared, now),
         };
         detector.distance = self.round_trip.get_distance();
-        // If a ping does not fit, the answers to the frames that fill the queue serve as well.
-        if (detector.handle_tick(elapsed, usage, timeouts) || is_probe_due)
-            && sender.try_send_frame(&GatewayLinkFrame::Ping).is_ok()
-        {
+        if detector.handle_tick(elapsed, usage, timeouts) || is_probe_due {
+            queue.push_frame(&GatewayLinkFrame::Ping, true);
             self.round_trip.record_ping(now);
         }
-        if detector.get_liveness() == Liveness::Disconnected && !sender.is_closed() {
+        if detector.get_liveness() == Liveness::Disconnected && !queue.is_closed {
             tracing::warn!(node_id = self.id.0, timeout = ?timeouts.link, "closing a silent node link");
-            sender.close();
+            queue.is_closed = true;
         }
     }
 }

@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use sorrel_net::device::CloseReason;
-use sorrel_net::link::LinkSender;
 use sorrel_wire::codec::DecodeError;
 use sorrel_wire::frame::{GatewayFrame, Tag, decode_frames};
 use sorrel_wire::notifier::{MAX_OPEN_NOTIFIER_REQUESTS, NotifierRequest, NotifierResponse};
 
+use super::link_queue::LinkQueue;
 use super::{ConnectionId, Router};
 use crate::config::GatewayConfig;
 
 /// Capacity of the link's send queue. Requests that do not fit fail as unavailable.
-pub const NOTIFIER_QUEUE_BYTES: usize = 4 << 20;
+const NOTIFIER_QUEUE_BYTES: usize = 4 << 20;
 
 /// Longest random delay of a request.
 const MAX_MIXING_DELAY: Duration = Duration::from_millis(200);
@@ -31,7 +31,7 @@ const MAX_REQUEST_COUNT: usize = 16_384;
 #[derive(Default)]
 pub(super) struct NotifierQueue {
     pub is_configured: bool,
-    link: Option<LinkSender>,
+    pub link: Option<LinkQueue>,
     /// By departure time and a random number.
     delayed: BTreeMap<(Instant, u64), (Option<Origin>, NotifierRequest)>,
     /// By link tag, and so in order of departure.
@@ -58,10 +58,10 @@ struct Origin {
 
 impl Router {
     /// Starts or stops using a link to the notifier. The open requests of the previous one fail.
-    pub fn set_notifier_link(&mut self, link: Option<LinkSender>, now: Instant) {
-        let change = i64::from(link.is_some()) - i64::from(self.notifier.link.is_some());
+    pub fn set_notifier_link(&mut self, is_open: bool, now: Instant) {
+        let change = i64::from(is_open) - i64::from(self.notifier.link.is_some());
         self.metrics.notifier_links.inc_by(change);
-        self.notifier.link = link;
+        self.notifier.link = is_open.then(LinkQueue::default);
         for (_, origin) in std::mem::take(&mut self.notifier.open).into_values() {
             self.answer_notifier_request(origin, NotifierResponse::Unavailable, now);
         }
@@ -144,8 +144,11 @@ impl Router {
             let (origin, request) = entry.remove();
             self.notifier.next_link_tag += 1;
             let tag = Tag(self.notifier.next_link_tag);
-            let link = self.notifier.link.as_ref();
-            let is_sent = link.is_some_and(|link| link.try_send_frame(&(tag, request)).is_ok());
+            let link = self.notifier.link.as_mut();
+            let link = link.filter(|link| link.get_queued_bytes() < NOTIFIER_QUEUE_BYTES);
+            let is_sent = link
+                .map(|link| link.push_frame(&(tag, request), true))
+                .is_some();
             match origin {
                 Some(origin) if is_sent => {
                     (self.notifier.open).insert(tag, (now + ANSWER_TIMEOUT, origin));

@@ -21,7 +21,9 @@ impl Router {
     /// Records whether the socket of connection `id` holds input that completes no message.
     pub fn set_partial_message(&mut self, id: ConnectionId, is_partial: bool, now: Instant) {
         if !is_partial {
-            self.partial_messages.remove(&id);
+            if !self.partial_messages.is_empty() {
+                self.partial_messages.remove(&id);
+            }
         } else if let Entry::Vacant(entry) = self.partial_messages.entry(id) {
             entry.insert(now);
             if self.partial_messages.len() > self.get_max_partial_count() {

@@ -107,9 +107,9 @@ impl Router {
         let slot_count = self.connections.count_slots();
         let periodic_count = slot_count as f64 * TICK_INTERVAL.div_duration_f64(SWEEP_PERIOD);
         let visit_count = (periodic_count.ceil() as usize).max(self.sweep.urgent_count);
-        let max_wake_count = self.connections.count_wakes() + MAX_CHANGES_PER_TICK;
+        let max_wake_count = self.connections.count_ready() + MAX_CHANGES_PER_TICK;
         for _ in 0..visit_count.min(MAX_SLOTS_PER_TICK) {
-            if self.connections.count_wakes() >= max_wake_count {
+            if self.connections.count_ready() >= max_wake_count {
                 break;
             }
             if self.sweep.next_index >= slot_count {

@@ -79,6 +79,8 @@ impl Harness {
             proxy_protocol: false,
             credits_file: None,
             credit_policy: None,
+            web: None,
+            web_acceptor: Default::default(),
             exempt_networks: sorrel_gateway::list_loopback_networks(),
             aperture: Default::default(),
             limits: Default::default(),

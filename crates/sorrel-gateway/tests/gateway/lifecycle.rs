@@ -3,6 +3,7 @@
 use sorrel_gateway::GatewayError;
 use sorrel_net::AccessToken;
 use sorrel_net::device::{CloseReason, ConnectError};
+use sorrel_net::metrics::fetch_page;
 use sorrel_wire::frame::GatewayFrame;
 
 use crate::harness::*;
@@ -68,9 +69,14 @@ async fn answers_open_writes_before_shutting_down() {
     let [mut writing_device, idle_device] = [harness.connect().await, harness.connect().await];
     writing_device.send(1, create_write(0, 10)).await;
     let request = harness.receive_request().await;
+    let metrics_address = harness.gateway.get_metrics_address();
     let shutdown = tokio::spawn(harness.gateway.shut_down());
     idle_device.assert_closed(CloseReason::Shutdown).await;
     assert!(!shutdown.is_finished());
+    for (path, expected_code) in [("live", 200), ("ready", 503)] {
+        let page = fetch_page(&format!("http://{metrics_address}/{path}")).await;
+        assert_eq!(page.unwrap().status_code, expected_code);
+    }
     request.answer(create_response(1));
     assert_eq!(writing_device.receive().await, (1, create_response(1)));
     writing_device.assert_closed(CloseReason::Shutdown).await;

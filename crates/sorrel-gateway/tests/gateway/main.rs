@@ -13,4 +13,5 @@ mod slow_devices;
 mod subscriptions;
 mod sweeps;
 mod virtual_router;
+mod web;
 mod writes;

@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::Instant;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sorrel_gateway::{
-    ConnectionId, Directive, LINK_QUEUE_BYTES, Reachability, Router, TICK_INTERVAL, Timeouts,
+    ConnectionId, Directive, LinkDirective, Peer, Reachability, Router, TICK_INTERVAL, Timeouts,
 };
-use sorrel_net::link::{LinkOutput, LinkSender};
 use sorrel_wire::codec;
 use sorrel_wire::frame::*;
 
@@ -25,7 +23,7 @@ const SERVE_NONE: Responder = |_| Some(UNAVAILABLE);
 /// A router with four nodes, a device whose writes fail, and an idle device.
 struct PartitionHarness {
     router: Router,
-    links: Vec<LinkOutput>,
+    link_count: usize,
     connection_ids: [ConnectionId; 2],
     has_failing_writes: bool,
     answers_pings: bool,
@@ -43,18 +41,13 @@ impl PartitionHarness {
         config.timeouts = Timeouts::default();
         let mut router = Router::new(&config, Arc::default(), StdRng::seed_from_u64(1), now);
         (0..4).for_each(|index| router.add_node(NodeId(index)));
-        let open_link = |index| {
-            let (sender, link) = LinkSender::create_detached(LINK_QUEUE_BYTES);
-            router.handle_link_opened(NodeId(index), sender);
-            link
-        };
-        let links = (0..link_count).map(open_link).collect();
+        (0..link_count).for_each(|index| router.handle_link_opened(NodeId(index)));
         let token = &config.access_tokens[0];
         let connect = |()| router.add_connection(token.clone(), Default::default(), None, now);
         Self {
             connection_ids: [(); 2].map(connect),
             router,
-            links,
+            link_count: link_count as usize,
             has_failing_writes: true,
             answers_pings: true,
             redirect_ids: Vec::new(),
@@ -76,13 +69,19 @@ impl PartitionHarness {
                 self.now += TICK_INTERVAL;
                 self.router.handle_tick(self.now);
                 self.router.probe_reachability(self.now);
-                (0..self.links.len()).for_each(|index| self.answer_link(index, respond));
+                (0..self.link_count).for_each(|index| self.answer_link(index, respond));
             }
         }
     }
 
     fn answer_link(&mut self, index: usize, respond: Responder) {
-        let messages = self.links[index].take_messages().unwrap_or_default();
+        let messages = match self
+            .router
+            .get_link_directive(Peer::Node(NodeId(index as u32)))
+        {
+            LinkDirective::Send(frames) => frames.take_messages(),
+            LinkDirective::Wait | LinkDirective::Close => Vec::new(),
+        };
         for frame in messages.iter().flat_map(|message| decode_frames(message)) {
             let answer = match frame.unwrap() {
                 GatewayLinkFrame::Ping => self.answers_pings.then_some(NodeLinkFrame::Pong),
@@ -116,7 +115,7 @@ impl PartitionHarness {
     /// Returns whether the failing and the idle connection are closed.
     fn list_closed(&mut self) -> [bool; 2] {
         self.connection_ids.map(|id| {
-            let directive = self.router.poll_directive(id, Waker::noop(), self.now);
+            let directive = self.router.get_directive(id, self.now);
             matches!(directive, Directive::Close(_))
         })
     }

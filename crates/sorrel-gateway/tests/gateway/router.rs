@@ -2,19 +2,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use sorrel_gateway::{ConnectionId, Directive, LINK_QUEUE_BYTES, Router, TICK_INTERVAL};
+use sorrel_gateway::{ConnectionId, Directive, Router, TICK_INTERVAL};
 use sorrel_net::AccessToken;
 use sorrel_net::device::CloseReason;
-use sorrel_net::link::{LinkOutput, LinkSender};
 use sorrel_wire::frame::*;
 use sorrel_wire::{CELL_BYTES, codec};
 
 use crate::harness::*;
+use crate::virtual_router::take_link_messages;
 
 const NODE_ID: NodeId = NodeId(0);
 
@@ -23,7 +22,6 @@ struct RouterHarness {
     router: Router,
     connection_id: ConnectionId,
     access_token: AccessToken,
-    link: LinkOutput,
     now: Instant,
 }
 
@@ -31,9 +29,8 @@ impl RouterHarness {
     async fn start() -> Self {
         let (config, now) = (Harness::start(|_| {}).await.config, Instant::now());
         let mut router = Router::new(&config, Arc::default(), StdRng::seed_from_u64(1), now);
-        let (sender, link) = LinkSender::create_detached(LINK_QUEUE_BYTES);
         router.add_node(NODE_ID);
-        router.handle_link_opened(NODE_ID, sender);
+        router.handle_link_opened(NODE_ID);
         let access_token = config.access_tokens[0].clone();
         Self {
             connection_id: router.add_connection(
@@ -44,7 +41,6 @@ impl RouterHarness {
             ),
             access_token,
             router,
-            link,
             now,
         }
     }
@@ -59,9 +55,9 @@ impl RouterHarness {
         (self.router.handle_node_message(NODE_ID, message, self.now)).unwrap();
     }
 
-    /// Returns the requests that the link's writer would have written.
+    /// Returns the requests that a worker would have written.
     fn take_requests(&mut self) -> Vec<UpstreamFrame> {
-        let messages = self.link.take_messages().unwrap();
+        let messages = take_link_messages(&mut self.router, NODE_ID);
         let frames = messages.iter().flat_map(|message| decode_frames(message));
         frames
             .filter_map(|frame| match frame.unwrap() {
@@ -120,7 +116,7 @@ async fn paces_a_large_upload() {
     let (mut write_count, mut counts_per_step) = (0, Vec::new());
     for _ in 0..5 {
         let (id, now) = (harness.connection_id, harness.now);
-        while let Directive::Read = harness.router.poll_directive(id, Waker::noop(), now) {
+        while let Directive::Read = harness.router.get_directive(id, now) {
             write_count += 1;
             harness.send(write_count, create_write(0, WRITE_BYTES));
         }
@@ -137,7 +133,7 @@ async fn sheds_a_connection_only_without_an_open_write() {
     let shed_connection = |router: &mut Router| {
         while router.pop_message(id, now).is_some() {}
         router.shed_connections(1);
-        router.poll_directive(id, Waker::noop(), now)
+        router.get_directive(id, now)
     };
     harness.send(1, create_write(0, 10));
     assert!(matches!(

@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sorrel_gateway::{
-    ConnectionId, Directive, GatewayConfig, LINK_QUEUE_BYTES, Metrics, Router, TICK_INTERVAL,
+    ConnectionId, Directive, GatewayConfig, LinkDirective, Metrics, Peer, Router, TICK_INTERVAL,
     Timeouts,
 };
-use sorrel_net::link::{LinkOutput, LinkSender};
 use sorrel_net::metrics::Page;
 use sorrel_wire::codec;
 use sorrel_wire::frame::*;
@@ -27,8 +26,7 @@ pub struct VirtualRouter {
     /// The time that a request takes besides the round trip to its node.
     pub service_time: Duration,
     metrics: Arc<Metrics>,
-    /// Each with its round trip.
-    links: Vec<(LinkOutput, Duration)>,
+    round_trips: Vec<Duration>,
     answers: BTreeMap<Instant, Vec<(NodeId, NodeLinkFrame)>>,
 }
 
@@ -39,21 +37,20 @@ impl VirtualRouter {
         config.timeouts = Timeouts::default();
         let (metrics, rng) = (Arc::<Metrics>::default(), StdRng::seed_from_u64(1));
         let mut router = Router::new(&config, Arc::clone(&metrics), rng, now);
-        let mut links = Vec::new();
+        let mut round_trips = Vec::new();
         for (node_id, round_trip_ms) in (0..).map(NodeId).zip(round_trips_ms) {
-            let (sender, link) = LinkSender::create_detached(LINK_QUEUE_BYTES);
             router.add_node(node_id);
-            router.handle_link_opened(node_id, sender);
-            links.push((link, Duration::from_millis(*round_trip_ms)));
+            router.handle_link_opened(node_id);
+            round_trips.push(Duration::from_millis(*round_trip_ms));
         }
         Self {
             router,
             config,
             now,
-            request_counts: vec![0; links.len()],
+            request_counts: vec![0; round_trips.len()],
             service_time: Duration::ZERO,
             metrics,
-            links,
+            round_trips,
             answers: BTreeMap::new(),
         }
     }
@@ -71,6 +68,7 @@ impl VirtualRouter {
     }
 
     pub fn take_frames(&mut self, id: ConnectionId) -> Vec<GatewayFrame> {
+        while self.router.pop_ready_connection().is_some() {}
         let mut frames = Vec::new();
         while let Some(message) = self.router.pop_message(id, self.now) {
             frames.extend(decode_frames(&message).map(Result::<GatewayFrame, _>::unwrap));
@@ -79,7 +77,7 @@ impl VirtualRouter {
     }
 
     pub fn get_directive(&mut self, id: ConnectionId) -> Directive {
-        self.router.poll_directive(id, Waker::noop(), self.now)
+        self.router.get_directive(id, self.now)
     }
 
     pub fn get_metric(&self, name: &str) -> usize {
@@ -108,8 +106,8 @@ impl VirtualRouter {
     }
 
     fn schedule_answers(&mut self) {
-        for (index, (link, round_trip)) in self.links.iter().enumerate() {
-            let messages = link.take_messages().unwrap();
+        for (index, round_trip) in self.round_trips.iter().enumerate() {
+            let messages = take_link_messages(&mut self.router, NodeId(index as u32));
             for frame in messages.iter().flat_map(|message| decode_frames(message)) {
                 let (delay, answer) = match frame.unwrap() {
                     GatewayLinkFrame::Ping => (*round_trip, NodeLinkFrame::Pong),
@@ -128,5 +126,14 @@ impl VirtualRouter {
                 answers.push((NodeId(index as u32), answer));
             }
         }
+    }
+}
+
+/// Returns what a worker would write to the link of `node_id` now.
+pub fn take_link_messages(router: &mut Router, node_id: NodeId) -> Vec<Bytes> {
+    match router.get_link_directive(Peer::Node(node_id)) {
+        LinkDirective::Wait => Vec::new(),
+        LinkDirective::Send(frames) => frames.take_messages(),
+        LinkDirective::Close => panic!("the router has closed the link of node_id={node_id:?}"),
     }
 }

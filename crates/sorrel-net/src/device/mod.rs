@@ -19,12 +19,18 @@ mod metered_stream;
 mod network_tests;
 #[cfg(not(target_family = "wasm"))]
 mod proxy;
+#[cfg(feature = "server")]
+mod server_socket;
 #[cfg(not(target_family = "wasm"))]
 mod socket;
 #[cfg(not(target_family = "wasm"))]
 mod tcp_statistics;
 mod transport;
 pub mod web;
+#[cfg(feature = "server")]
+mod web_acceptor;
+#[cfg(feature = "server")]
+mod websocket;
 
 use sorrel_wire::PROTOCOL_VERSION;
 
@@ -39,6 +45,13 @@ pub use {
     connector::GatewayConnector,
     proxy::{Proxy, ProxyUrlError},
     socket::MessageSocket,
+};
+
+#[cfg(feature = "server")]
+pub use {
+    server_socket::{ClosingSocket, ServerSocket, SocketBuffers},
+    web_acceptor::WebAcceptor,
+    websocket::{MAX_HEADER_BYTES, WebSocketDecoder, WebSocketInput},
 };
 
 // For the fuzz targets.

@@ -27,7 +27,7 @@ use super::{CloseReason, SocketError, TransferSample};
 /// While one message takes longer than this to arrive, the receiver sends an unsolicited WebSocket
 /// pong (RFC 6455, section 5.5.3) at this interval. A sender behind a buffering proxy has no other
 /// evidence that its bytes are moving.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Carries binary messages of at most [`MAX_MESSAGE_BYTES`].
 ///

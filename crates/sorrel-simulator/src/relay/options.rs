@@ -163,6 +163,8 @@ impl ClusterOptions {
             proxy_protocol: false,
             credits_file: None,
             credit_policy: None,
+            web: None,
+            web_acceptor: Default::default(),
             exempt_networks: Vec::new(),
             aperture,
             limits: self.gateway_limits,

@@ -132,6 +132,8 @@ impl Layout {
             aperture: Default::default(),
             credits_file: None,
             credit_policy: None,
+            web: None,
+            web_acceptor: Default::default(),
             exempt_networks: sorrel_gateway::list_loopback_networks(),
             limits: Default::default(),
             timeouts: Default::default(),

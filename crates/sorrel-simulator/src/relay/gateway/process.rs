@@ -2,17 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sorrel_gateway::{
-    ConnectionId, Directive, GatewayConfig, LINK_QUEUE_BYTES, Router, TICK_INTERVAL,
+    ConnectionId, Directive, GatewayConfig, LinkDirective, Peer, Router, TICK_INTERVAL,
 };
-use sorrel_net::link::{LinkOutput, LinkSender};
 use sorrel_relay::map::{ClusterMap, MapVersion, Topology};
 use sorrel_wire::frame::{
     DeviceFrame, Failure, GatewayFrame, GatewayLinkFrame, NodeId, NodeLinkFrame, UpstreamFrame,
@@ -48,11 +45,10 @@ pub(in crate::relay) struct GatewayProcess {
     ticked_at: Duration,
     map_version: MapVersion,
     clients: BTreeMap<ClientId, Client>,
-    woken_clients: (Sender<ClientId>, Receiver<ClientId>),
+    client_ids: BTreeMap<ConnectionId, ClientId>,
 }
 
 pub(super) struct OpenLink {
-    output: LinkOutput,
     pub heard_at: Duration,
 }
 
@@ -60,16 +56,6 @@ pub(super) struct OpenLink {
 struct Client {
     connection_id: ConnectionId,
     unread_messages: VecDeque<Bytes>,
-    waker: Waker,
-}
-
-struct ClientWaker(ClientId, Sender<ClientId>);
-
-impl Wake for ClientWaker {
-    fn wake(self: Arc<Self>) {
-        // It fails only after the process has stopped.
-        let _ = self.1.send(self.0);
-    }
 }
 
 impl GatewayProcess {
@@ -96,7 +82,7 @@ impl GatewayProcess {
             ticked_at: world.get_now(),
             map_version: world.initial_map.get_version(),
             clients: BTreeMap::new(),
-            woken_clients: mpsc::channel(),
+            client_ids: BTreeMap::new(),
         };
         let map = Arc::clone(&world.initial_map);
         process.set_nodes(world, &map, &mut Vec::new());
@@ -173,8 +159,8 @@ impl GatewayProcess {
             }
         }
         loop {
-            while let Ok(client_id) = self.woken_clients.1.try_recv() {
-                self.serve_client(world, client_id, outputs);
+            while let Some(id) = self.router.pop_ready_connection() {
+                self.serve_client(world, self.client_ids[&id], outputs);
             }
             let Some(closed_id) = self.write_links(world, outputs) else {
                 return;
@@ -209,9 +195,8 @@ impl GatewayProcess {
         let heard_at = world.get_now();
         match (self.links).handle_packet(world, Address::Node(node_id), packet) {
             Some(LinkEvent::Opened(_)) => {
-                let (sender, output) = LinkSender::create_detached(LINK_QUEUE_BYTES);
-                (self.open_links).insert(node_id, OpenLink { output, heard_at });
-                self.router.handle_link_opened(node_id, sender);
+                (self.open_links).insert(node_id, OpenLink { heard_at });
+                self.router.handle_link_opened(node_id);
             }
             Some(LinkEvent::Closed) => self.handle_link_closed(world, node_id, outputs),
             Some(LinkEvent::Received(message)) => {
@@ -256,9 +241,11 @@ impl GatewayProcess {
 
     /// Sends what the router has queued. Stops at a link that it has closed, and returns its node.
     fn write_links(&mut self, world: &mut World, outputs: &mut Outputs) -> Option<NodeId> {
-        for (&node_id, link) in &self.open_links {
-            let Some(messages) = link.output.take_messages() else {
-                return Some(node_id);
+        for &node_id in self.open_links.keys() {
+            let messages = match self.router.get_link_directive(Peer::Node(node_id)) {
+                LinkDirective::Wait => continue,
+                LinkDirective::Send(frames) => frames.take_messages(),
+                LinkDirective::Close => return Some(node_id),
             };
             for message in messages {
                 for frame in decode_frames(&message) {
@@ -294,21 +281,20 @@ impl GatewayProcess {
 
     fn add_client(&mut self, client_id: ClientId, now: Instant) {
         let access_token = self.config.access_tokens[0].clone();
-        let waker = ClientWaker(client_id, self.woken_clients.0.clone());
         let client = Client {
             connection_id: self
                 .router
                 .add_connection(access_token, Default::default(), None, now),
             unread_messages: VecDeque::new(),
-            waker: Arc::new(waker).into(),
         };
-        client.waker.wake_by_ref();
+        self.client_ids.insert(client.connection_id, client_id);
         self.clients.insert(client_id, client);
     }
 
     fn remove_client(&mut self, client_id: ClientId) {
         if let Some(client) = self.clients.remove(&client_id) {
             self.router.remove_connection(client.connection_id);
+            self.client_ids.remove(&client.connection_id);
             self.client_decoder.end_connection(client_id);
         }
     }
@@ -334,7 +320,7 @@ impl GatewayProcess {
                     emit_event(ClientEvent::Frame(frame));
                 }
             }
-            let message = match (self.router).poll_directive(connection_id, &client.waker, now) {
+            let message = match (self.router).get_directive(connection_id, now) {
                 Directive::Read => client.unread_messages.pop_front(),
                 Directive::Pause => None,
                 Directive::Close(reason) => {
