@@ -6,8 +6,8 @@ use std::time::SystemTime;
 
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
-use sorrel_relay::NodeStatus;
 use sorrel_relay::map::{ClusterMap, MapChange, MapVersion, Topology};
+use sorrel_relay::{NodeStatus, RateOverrides};
 
 /// When it is full, the control plane waits.
 const REQUEST_QUEUE_CAPACITY: usize = 64;
@@ -23,6 +23,8 @@ pub enum CoreRequest {
     QueryStatus(oneshot::Sender<(NodeStatus, Arc<ClusterMap>)>),
     /// An operator states that the node's disk was not restored.
     DeclareNotRestored,
+    /// An operator has changed the rates.
+    SetRates(RateOverrides),
 }
 
 /// The driver's end. None of its methods waits for the control plane.
@@ -136,6 +138,11 @@ impl CoreHandle {
     pub async fn install_map(&self, map: Arc<ClusterMap>) {
         // It fails only if the node has stopped.
         let _ = self.requests.send(CoreRequest::InstallMap(map)).await;
+    }
+
+    pub(crate) async fn set_rates(&self, overrides: RateOverrides) {
+        // It fails only if the node has stopped.
+        let _ = self.requests.send(CoreRequest::SetRates(overrides)).await;
     }
 
     pub(crate) async fn declare_not_restored(&self) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sorrel_net::config::{ConfigError, load_toml, save_toml};
 use tokio::sync::watch;
 
-use super::Refusal;
+use super::{Refusal, Tuning};
 
 const FILE_NAME: &str = "directory-record.toml";
 
@@ -25,6 +25,9 @@ pub struct DirectoryRecord {
     pub public_address: AddressSetting,
     /// The notifier's address, or none after its removal.
     pub notifier_address: AddressSetting,
+    /// The rates and the maintenance pause.
+    #[serde(default)]
+    pub tuning: Tuning,
 }
 
 /// Addresses that an operator has set. The greater of two values is the later one.
@@ -50,6 +53,7 @@ impl DirectoryRecord {
         (self.revoked_certificate_digests).extend(other.revoked_certificate_digests);
         self.public_address = other.public_address.max(self.public_address.clone());
         self.notifier_address = other.notifier_address.max(self.notifier_address.clone());
+        self.tuning = other.tuning.max(self.tuning);
     }
 
     /// Merges the record into the file in a node's credentials `directory`. Returns the result.
@@ -83,6 +87,10 @@ impl StoredRecord {
             record: watch::Sender::new(record),
             write_lock: Default::default(),
         })
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<DirectoryRecord> {
+        self.record.subscribe()
     }
 
     pub fn is_revoked(&self, certificate_digest: &str) -> bool {
@@ -135,6 +143,7 @@ mod tests {
             revoked_certificate_digests: ["ab".repeat(32)].into(),
             public_address: build_setting(7, "current.example:443"),
             notifier_address: build_setting(5, "notifier.example:7600"),
+            ..DirectoryRecord::default()
         };
         let directory =
             Fixtures::new("directory-record", 1).copy_directory("credentials", |path| {

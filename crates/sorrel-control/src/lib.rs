@@ -30,6 +30,7 @@ mod runtime_file;
 mod service;
 mod status;
 mod status_text;
+mod tuning;
 mod voter_start;
 mod voters;
 mod waits;
@@ -57,6 +58,7 @@ pub use protocol::{ControlRole, Refusal};
 pub use raft::StateFileError;
 pub use runtime_file::RuntimeFile;
 pub use status::{ClusterStatus, GatewayStatus, MapSpread, MemberStatus};
+pub use tuning::Tuning;
 pub use waits::Wait;
 
 use self::activity::Activity;
@@ -241,6 +243,7 @@ impl ControlPlane {
             error = self.watch_address() => error,
             never = self.watch_disk() => match never {},
             never = self.follow_directory_record() => match never {},
+            never = self.follow_tuning() => match never {},
             never = self.watch_group() => match never {},
             never = self.added_nodes.follow_map(self.core.clone()) => match never {},
             error = self.forward_proposals() => error,

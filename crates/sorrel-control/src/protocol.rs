@@ -125,6 +125,8 @@ pub struct Report {
     /// False while its fsync stalls, and from a failed write of the control group's state until its
     /// disk accepts writes again.
     pub is_writable: bool,
+    /// An operator has paused the shard moves.
+    pub is_paused: bool,
     pub list_origin: ListOrigin,
     pub recent_writes: WriteTotals,
     pub key_use: KeyUse,

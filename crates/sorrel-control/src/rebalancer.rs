@@ -107,7 +107,9 @@ impl ControlPlane {
             )
         })
         .await;
-        if !changes.is_empty() {
+        // A round either only cancels moves, or plans new ones.
+        let is_cancellation = |change| matches!(change, &MapChange::CancelMove { .. });
+        if !changes.is_empty() && (!self.is_paused() || changes.iter().all(is_cancellation)) {
             let change_count = changes.len();
             leader.commit_changes(&self.core, changes).await.ok()?;
             tracing::info!(change_count, "started or cancelled shard moves");

@@ -164,6 +164,7 @@ impl ControlPlane {
             is_writable: self.is_writable() && !status.is_disk_stalled,
             recent_writes: activity.count_recent_writes(&status.counters),
             key_use: activity.count_key_use(),
+            is_paused: self.is_paused(),
             list_origin,
             gateways: activity.list_gateways(),
             status,

@@ -158,6 +158,12 @@ impl ClusterStatus {
                 plan.unplaced_count
             ));
         }
+        if !plan.moves.is_empty() && reports.values().any(|report| report.is_paused) {
+            problems.push(format!(
+                "{} moves wait for the end of a maintenance pause; `sorrel cluster tune --pause 0s` ends it",
+                plan.moves.len()
+            ));
+        }
         Self {
             healthy: problems.is_empty(),
             problems,
@@ -278,6 +284,7 @@ mod tests {
             map: None,
             version: String::new(),
             is_writable: true,
+            is_paused: false,
             recent_writes: Default::default(),
             key_use: Default::default(),
             list_origin: Default::default(),

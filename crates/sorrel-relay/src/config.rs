@@ -298,7 +298,7 @@ fn get_default_repair_rate() -> ByteSize {
 }
 
 fn get_default_move_rate() -> ByteSize {
-    ByteSize::mib(32)
+    get_default_repair_rate()
 }
 
 fn get_default_scrub_rate() -> ByteSize {

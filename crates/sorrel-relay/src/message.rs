@@ -389,12 +389,18 @@ pub enum SyncQuery {
     /// Seals the mailbox, and then is like `Cells` for all of it. The answer waits for the fsync.
     Seal(MailboxId, Summary),
     /// Asks for one page of a shard that the requester imports.
-    Page {
-        /// Where the page starts.
-        first_key: CellKey,
-        /// About the most that it may hold.
-        max_bytes: u32,
-    },
+    Page(PageQuery),
+}
+
+/// Asks for one page. A request that follows the last page is answered with [`SyncAnswer::Equal`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageQuery {
+    /// Where the first page of this sequence of requests starts.
+    pub first_key: CellKey,
+    /// About the most that the page may hold.
+    pub max_bytes: u32,
+    /// The page starts where the answer to this request ends.
+    pub previous_id: Option<RequestId>,
 }
 
 /// The cell IDs above `after`, up to and including `through`. `None` is unbounded.
@@ -513,7 +519,7 @@ impl SyncQuery {
     pub fn get_mailbox_range(&self) -> MailboxRange {
         match *self {
             Self::Mailboxes(range, _) => range,
-            Self::Page { first_key, .. } => MailboxRange::from_mailbox(first_key.mailbox_id),
+            Self::Page(query) => MailboxRange::from_mailbox(query.first_key.mailbox_id),
             Self::Cells(mailbox_id, ..)
             | Self::Seal(mailbox_id, _)
             | Self::Exchange { mailbox_id, .. } => MailboxRange::from_mailbox(mailbox_id),

@@ -99,6 +99,17 @@ pub enum Input {
     /// An operator states that this disk was not restored, so the node skips the waits that guard
     /// against that.
     NotRestored,
+    /// An operator has changed the rates. This replaces any earlier change.
+    Rates(RateOverrides),
+}
+
+/// Rates that replace those of the [`NodeOptions`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RateOverrides {
+    /// See [`NodeOptions::repair_cells_per_s`].
+    pub repair_cells_per_s: Option<u64>,
+    /// See [`NodeOptions::move_cells_per_s`].
+    pub move_cells_per_s: Option<u64>,
 }
 
 /// Names the state of the node's member of the control group at a clean stop. The node only stores it.

@@ -21,6 +21,10 @@ impl RateLimit {
         }
     }
 
+    pub fn set_rate(&mut self, tokens_per_s: u64) {
+        self.tokens_per_s = tokens_per_s as f64;
+    }
+
     pub fn refill(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.balance =

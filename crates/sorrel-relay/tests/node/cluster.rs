@@ -1,6 +1,6 @@
 //! Nodes on in-memory stores, joined by a network with a fixed delay of one step.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +51,8 @@ pub struct Cluster {
     pub lagging: BTreeSet<u32>,
     /// Drops the messages that match.
     pub drop_filter: fn(&PeerMessage) -> bool,
+    /// What a peer message takes beyond one step.
+    pub link_delay: Duration,
     pub sent_bytes: usize,
     /// If set, receives the source, target and encoding of each message.
     pub recorded: Option<Vec<(u32, u32, Vec<u8>)>>,
@@ -61,6 +63,8 @@ pub struct Cluster {
     nodes: BTreeMap<u32, Node<MemoryStore>>,
     runtime_records: BTreeMap<u32, (DiskHistory, u32)>,
     in_flight: Vec<(u32, Input)>,
+    /// Peer messages in the order of their arrival times.
+    delayed: VecDeque<(Duration, u32, Input)>,
     events: BTreeMap<Tag, Vec<GatewayEvent>>,
     next_number: u64,
 }
@@ -167,6 +171,7 @@ impl Cluster {
             message_limits: BTreeMap::new(),
             lagging: BTreeSet::new(),
             drop_filter: |_| false,
+            link_delay: Duration::ZERO,
             sent_bytes: 0,
             recorded: None,
             links: BTreeSet::new(),
@@ -174,6 +179,7 @@ impl Cluster {
             nodes: BTreeMap::new(),
             runtime_records: BTreeMap::new(),
             in_flight: Vec::new(),
+            delayed: VecDeque::new(),
             events: BTreeMap::new(),
             next_number: 0,
         };
@@ -299,6 +305,10 @@ impl Cluster {
         });
     }
 
+    pub fn send_input(&mut self, index: u32, input: Input) {
+        self.in_flight.push((index, input));
+    }
+
     pub fn send_request(&mut self, index: u32, request: GatewayRequest) {
         self.in_flight
             .push((index, Input::Gateway(GATEWAY, request)));
@@ -419,6 +429,11 @@ impl Cluster {
     }
 
     fn run_step(&mut self) {
+        while let Some((_, index, input)) =
+            self.delayed.pop_front_if(|(time, ..)| *time <= self.now)
+        {
+            self.in_flight.push((index, input));
+        }
         self.now += STEP;
         let mut busy = BTreeSet::new();
         let mut message_limits = self.message_limits.clone();
@@ -460,7 +475,13 @@ impl Cluster {
                     && !self.blocked.contains(&(index, peer))
                     && !(self.drop_filter)(&message)
                 {
-                    self.in_flight.push((peer, Input::Peer(source_id, message)));
+                    let input = Input::Peer(source_id, message);
+                    match self.link_delay.is_zero() {
+                        true => self.in_flight.push((peer, input)),
+                        false => self
+                            .delayed
+                            .push_back((self.now + self.link_delay, peer, input)),
+                    }
                 }
             }
             Action::Connect(peer_id @ NodeId(peer), _) => {

@@ -23,5 +23,6 @@ mod slots;
 mod starts;
 mod subscriptions;
 mod tokens;
+mod transfer_rates;
 mod witnesses;
 mod writes;

@@ -94,6 +94,29 @@ fn writes_reach_another_pod_over_existing_links() {
 }
 
 #[test]
+fn distant_counterpart_keeps_its_writes_and_subscriptions() {
+    let mut pods = Pods::start();
+    pods.cluster.link_delay = Duration::from_millis(75);
+    let entry = pods.get_counterpart(pods.replicas[0]);
+    let store = pods.cluster.kill_node(entry);
+    pods.cluster.start_node(entry, store);
+    pods.cluster.run_for(5 * SECOND);
+
+    let (_, tag) = pods.subscribe();
+    for cell in 0..10 {
+        pods.cluster.store_cells(entry, MAILBOX, cell..cell + 1);
+        pods.cluster.run_for(SECOND);
+    }
+
+    assert_eq!(pods.cluster.list_pushed_ids(tag), build_ids(0..10));
+    let counters = pods.cluster.get_status(entry).counters;
+    assert_eq!(
+        (counters.forwarded_writes, counters.detoured_writes),
+        (10, 0)
+    );
+}
+
+#[test]
 fn a_write_takes_a_detour_around_a_dead_or_paused_counterpart() {
     for is_paused in [false, true] {
         let mut pods = Pods::start();

@@ -15,6 +15,7 @@ use sorrel_wire::frame::NodeId;
 use super::endpoint::{Location, parse_address, parse_location_without_zone};
 use super::root_rotation::RootStep;
 use super::rotation::{KeyStep, TokenStep};
+use super::tuning::TuneArguments;
 use crate::json::FormatArguments;
 
 /// The subcommands of `sorrel cluster`.
@@ -77,6 +78,11 @@ pub enum ClusterCommand {
     ///
     /// It also works for a node that is down, while its shards have a majority elsewhere.
     Remove(RemoveArguments),
+
+    /// Change the rates of repair and shard moves, or pause the moves, and print these settings
+    ///
+    /// It needs no restart. Moves that have started continue during a pause.
+    Tune(TuneArguments),
 
     /// Continue without nodes that are gone for good, even if they were a majority
     ///

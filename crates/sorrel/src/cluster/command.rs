@@ -53,6 +53,7 @@ impl ClusterCommand {
                 Self::Refresh(directory) => refresh_directory(directory).await,
                 Self::Drain(arguments) => drain_nodes(arguments).await,
                 Self::Remove(arguments) => remove_nodes(arguments).await,
+                Self::Tune(arguments) => super::tuning::tune_cluster(arguments).await,
                 Self::Recover(arguments) => recover_cluster(arguments).await,
                 Self::RotateToken(arguments) => rotate_token(arguments).await,
                 Self::RotateKey(arguments) => rotate_key(arguments).await,

@@ -26,6 +26,7 @@ mod root_rotation;
 mod rotation;
 mod shared_secrets;
 mod summary;
+mod tuning;
 
 use std::time::Duration;
 

@@ -112,19 +112,24 @@ impl Layout {
                 record.notifier_address.addresses
             ))
         } else {
-            (record != own_record).then(|| "it lacks the removal of a gateway".to_owned())
+            (record.revoked_certificate_digests != own_record.revoked_certificate_digests)
+                .then(|| "it lacks the removal of a gateway".to_owned())
         }
     }
 }
 
 /// The revision is the Unix time in milliseconds, so it also exceeds one that no answering node has.
+pub(super) fn compute_next_revision(previous: u64) -> Result<u64> {
+    let now_ms = u64::try_from(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis())?;
+    Ok(now_ms.max(previous.saturating_add(1)))
+}
+
 pub(super) fn build_next_setting(
     previous: &AddressSetting,
     addresses: &[HostPort],
 ) -> Result<AddressSetting> {
-    let now_ms = u64::try_from(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis())?;
     Ok(AddressSetting {
-        revision: now_ms.max(previous.revision.saturating_add(1)),
+        revision: compute_next_revision(previous.revision)?,
         addresses: addresses.iter().map(HostPort::to_string).collect(),
     })
 }

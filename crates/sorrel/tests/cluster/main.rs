@@ -22,6 +22,7 @@ mod root_rotation;
 mod rotation;
 mod service_order;
 mod status;
+mod tuning;
 
 use std::time::Duration;
 

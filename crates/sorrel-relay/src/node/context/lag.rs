@@ -115,6 +115,10 @@ impl Lag {
 }
 
 impl LinkProbes {
+    pub fn find_min_round_trip(&self) -> Option<Duration> {
+        self.min_round_trip
+    }
+
     pub fn record_data_message(&mut self) {
         self.unprobed_message_count = self.unprobed_message_count.saturating_add(1);
     }

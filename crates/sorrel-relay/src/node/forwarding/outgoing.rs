@@ -16,7 +16,7 @@ use crate::node::subscriptions::PUSH_REPORT_CELLS;
 const WRITE_PING_DELAY: Duration = Duration::from_millis(20);
 const SUBSCRIPTION_PING_DELAY: Duration = Duration::from_millis(500);
 
-/// A peer that leaves a ping unanswered this long gets no new requests.
+/// A peer whose answer to a ping is this much later than a round trip gets no new requests.
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(24);
 
 /// After this long it starts to lose its subscriptions, each of which costs a majority read.
@@ -24,6 +24,9 @@ const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(70);
 
 /// After this long the tunnel ends, and its subscriptions with it.
 const DEAD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A first answer that takes longer shows a pause, and not a distance.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ pub struct OutgoingTunnel {
     /// When the peer last sent an event, or the first of the open writes was sent.
     quiet_since: Duration,
     pinged_at: Option<Duration>,
+    /// That of the first ping, or the shortest of the link's probes. The timeouts begin after it.
+    round_trip: Duration,
     is_suspect: bool,
     /// What the pauses of all peers multiply the timeouts by.
     timeout_factor: u32,
@@ -78,6 +83,7 @@ impl OutgoingTunnel {
             unreported_cell_count: 0,
             quiet_since: now,
             pinged_at: None,
+            round_trip: Duration::ZERO,
             is_suspect: false,
             timeout_factor: 1,
             used_at: now,
@@ -101,14 +107,14 @@ impl OutgoingTunnel {
 
     /// Returns whether the peer is silent for so long that its subscriptions should move.
     pub fn is_unresponsive(&self, now: Duration) -> bool {
-        let timeout = UNRESPONSIVE_TIMEOUT * self.timeout_factor;
+        let timeout = self.round_trip + UNRESPONSIVE_TIMEOUT * self.timeout_factor;
         (self.pinged_at).is_some_and(|pinged_at| now >= pinged_at + timeout)
     }
 
     /// Returns when [`Self::check_health`] is due for the sake of open writes.
     pub fn find_deadline(&self) -> Option<Duration> {
         (self.write_bytes > 0 && !self.is_suspect).then(|| match self.pinged_at {
-            Some(pinged_at) => pinged_at + SUSPECT_TIMEOUT * self.timeout_factor,
+            Some(pinged_at) => pinged_at + self.round_trip + SUSPECT_TIMEOUT * self.timeout_factor,
             None => self.quiet_since + WRITE_PING_DELAY,
         })
     }
@@ -186,7 +192,14 @@ impl OutgoingTunnel {
         self.received_count += 1;
         self.quiet_since = context.now;
         if let Some(pinged_at) = self.pinged_at.take() {
-            (context.lag.pause_peak).record_answer(context.now - pinged_at);
+            let delay = context.now - pinged_at;
+            if header.sequence == 0 {
+                self.round_trip = delay.min(MAX_ROUND_TRIP);
+            }
+            let probes = &context.peers.get_peer(self.peer_id).probes;
+            self.round_trip = (probes.find_min_round_trip())
+                .map_or(self.round_trip, |minimum| minimum.min(self.round_trip));
+            (context.lag.pause_peak).record_answer(delay.saturating_sub(self.round_trip));
         }
         self.is_suspect = false;
         if let GatewayEvent::Push(_, push) = event {
@@ -239,7 +252,8 @@ impl OutgoingTunnel {
             return Health::Normal;
         };
         *pinged_at = now.min(*pinged_at + stall);
-        self.is_suspect = now >= *pinged_at + SUSPECT_TIMEOUT * self.timeout_factor;
+        self.is_suspect =
+            now >= *pinged_at + self.round_trip + SUSPECT_TIMEOUT * self.timeout_factor;
         match self.is_suspect {
             true if now >= *pinged_at + DEAD_TIMEOUT => Health::Dead,
             true => Health::Suspect,

@@ -1,52 +1,117 @@
 //! The answering side of an import. A store thread reads each page, so its answer is sent later.
+//!
+//! Only a page tells where the next one starts. So that a long link stays full, a request may name
+//! the previous request instead, and then waits here for that one's page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use sorrel_store::{CellKey, ExportId, StoreError};
+use sorrel_store::{CellKey, ExportId, ShardId, StoreError};
 use sorrel_wire::frame::NodeId;
 
-use super::page_size::MAX_PAGE_BYTES;
-use crate::message::{PeerMessage, RequestId, SyncAnswer, SyncResponse};
+use super::import_window::{MAX_PAGE_BYTES, MAX_PAGE_COUNT};
+use crate::message::{PageQuery, PeerMessage, RequestId, SyncAnswer, SyncResponse};
 use crate::node::context::Context;
 
-/// Beyond this many pages in progress, requests are rejected.
+/// Beyond this many pages in progress, new imports are rejected.
 const MAX_EXPORT_COUNT: usize = 32;
+
+type StreamId = (NodeId, ShardId);
 
 #[derive(Default)]
 pub struct Exports {
-    requests: BTreeMap<ExportId, (NodeId, RequestId)>,
+    /// The pages that the store is reading.
+    requests: BTreeMap<ExportId, (StreamId, RequestId)>,
+    streams: BTreeMap<StreamId, Stream>,
+}
+
+/// The pages of one shard for one requester.
+struct Stream {
+    last_request_id: RequestId,
+    /// Each with its `max_bytes`.
+    waiting_requests: VecDeque<(RequestId, u32)>,
+    state: StreamState,
+}
+
+enum StreamState {
+    Idle(CellKey),
+    Reading(ExportId),
+    Finished,
 }
 
 impl Exports {
-    /// Returns false if too many pages are in progress.
-    pub(super) fn start_export(
+    /// Returns false if too many pages are in progress, or `query` does not continue the last request.
+    pub(super) fn accept_request(
         &mut self,
         context: &mut Context,
-        request: (NodeId, RequestId),
-        first_key: CellKey,
-        max_bytes: u32,
+        stream_id: StreamId,
+        request_id: RequestId,
+        query: PageQuery,
     ) -> bool {
-        let has_room = self.requests.len() < MAX_EXPORT_COUNT;
-        if has_room {
-            let max_bytes = max_bytes.min(MAX_PAGE_BYTES) as usize;
-            let id = context.store.start_export(first_key, max_bytes);
-            self.requests.insert(id, request);
+        if query.previous_id.is_none() && self.requests.len() < MAX_EXPORT_COUNT {
+            let stream = Stream {
+                last_request_id: request_id,
+                waiting_requests: [(request_id, query.max_bytes)].into(),
+                state: StreamState::Idle(query.first_key),
+            };
+            self.streams.insert(stream_id, stream);
+        } else if let Some(stream) = self.streams.get_mut(&stream_id)
+            && query.previous_id == Some(stream.last_request_id)
+            && stream.waiting_requests.len() < MAX_PAGE_COUNT
+        {
+            stream.last_request_id = request_id;
+            (stream.waiting_requests).push_back((request_id, query.max_bytes));
+        } else {
+            return false;
         }
-        has_room
+        self.advance_stream(context, stream_id);
+        true
     }
 
-    /// Sends the pages that are ready. After an error, the request times out.
+    /// Sends the pages that are ready. After an error, the requests time out.
     pub fn send_pages(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        while let Some((id, result)) = context.store.poll_finished_export() {
-            let (node_id, request_id) =
-                (self.requests.remove(&id)).expect("each export has a request");
-            let response = SyncResponse {
-                request_id,
-                answer: SyncAnswer::Page(result?),
-                mailbox: None,
-            };
-            context.send_message(node_id, PeerMessage::SyncResponse(response.into()));
+        while let Some((export_id, result)) = context.store.poll_finished_export() {
+            let (stream_id, request_id) =
+                (self.requests.remove(&export_id)).expect("each export has a request");
+            let page = result?;
+            let next_key = page.next_key;
+            send_answer(context, stream_id.0, request_id, SyncAnswer::Page(page));
+            if let Some(stream) = self.streams.get_mut(&stream_id)
+                && matches!(stream.state, StreamState::Reading(id) if id == export_id)
+            {
+                stream.state = next_key.map_or(StreamState::Finished, StreamState::Idle);
+                self.advance_stream(context, stream_id);
+            }
         }
         Ok(())
     }
+
+    fn advance_stream(&mut self, context: &mut Context, stream_id: StreamId) {
+        let (node_id, shard) = stream_id;
+        let stream = self.streams.get_mut(&stream_id).expect("it is open");
+        while !matches!(stream.state, StreamState::Reading(_))
+            && let Some((request_id, max_bytes)) = stream.waiting_requests.pop_front()
+        {
+            match stream.state {
+                _ if context.is_suspended(shard) => {
+                    send_answer(context, node_id, request_id, SyncAnswer::Rejected);
+                }
+                StreamState::Idle(first_key) => {
+                    let max_bytes = max_bytes.min(MAX_PAGE_BYTES) as usize;
+                    let export_id = context.store.start_export(first_key, max_bytes);
+                    self.requests.insert(export_id, (stream_id, request_id));
+                    stream.state = StreamState::Reading(export_id);
+                }
+                _ => send_answer(context, node_id, request_id, SyncAnswer::Equal),
+            }
+        }
+    }
+}
+
+fn send_answer(context: &mut Context, node_id: NodeId, request_id: RequestId, answer: SyncAnswer) {
+    let response = SyncResponse {
+        request_id,
+        answer,
+        mailbox: None,
+    };
+    context.send_message(node_id, PeerMessage::SyncResponse(response.into()));
 }
