@@ -155,8 +155,10 @@ pub struct Heartbeat {
     pub is_receiving: bool,
     /// How full it is.
     pub space_level: SpaceLevel,
-    /// Its live cells in the shards of which both nodes are replicas.
+    /// Its live cells and records in the shards of which both nodes are replicas.
     pub shared_summary: Summary,
+    /// The same for each of these shards, in order, if they have changed since its last heartbeat.
+    pub shard_summaries: Vec<Summary>,
     /// Its generation, for the receiver to store. `None` until it knows that it has no higher one.
     pub generation: Option<Generation>,
     /// The highest generation of the receiver that it has stored durably.
@@ -390,6 +392,8 @@ pub enum SyncQuery {
     Seal(MailboxId, Summary),
     /// Asks for one page of a shard that the requester imports.
     Page(PageQuery),
+    /// Continues a [`SyncAnswer::Missed`] at this mailbox.
+    Missed(MailboxId),
 }
 
 /// Asks for one page. A request that follows the last page is answered with [`SyncAnswer::Equal`].
@@ -421,7 +425,8 @@ pub enum SyncAnswer {
     MailboxRanges(Vec<Summary>),
     /// Every mailbox in the range that has cells or a record, with the summary of both.
     Mailboxes(Vec<(MailboxId, Summary)>),
-    /// The summaries of consecutive parts of the cell range, each with its `through` bound.
+    /// The summaries of consecutive parts of the cell range, each with its `through` bound. They
+    /// may end before the range does.
     CellRanges(Vec<(Option<CellId>, Summary)>),
     /// Every live cell in the range, in ID order.
     CellIds(Vec<CellId>),
@@ -440,9 +445,45 @@ pub enum SyncAnswer {
     Damaged,
     /// Refuses any other comparison of mailboxes, because the responder is importing the shard.
     Importing,
+    /// Changes that the requester may have missed, in answer to `Missed` or to the comparison of a whole
+    /// shard. It may omit any, so the requester afterwards compares again.
+    Missed(MissedPage),
+}
+
+/// See [`SyncAnswer::Missed`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedPage {
+    /// In ID order.
+    pub mailboxes: Vec<MissedMailbox>,
+    /// Where the next page starts.
+    pub next_id: Option<MailboxId>,
+}
+
+/// Changes of one mailbox.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedMailbox {
+    /// The mailbox.
+    pub mailbox_id: MailboxId,
+    /// Of all its cells at the responder.
+    pub summary: Summary,
+    /// Its record has changed.
+    pub has_new_record: bool,
+    /// Cells that became live.
+    pub appended_ids: Vec<CellId>,
+    /// Cells that were removed.
+    pub removed_ids: Vec<CellId>,
 }
 
 impl PeerMessage {
+    /// Returns whether no answer to a device waits for this message, so that it may wait some
+    /// milliseconds for another one on its link.
+    pub fn may_wait(&self) -> bool {
+        match self {
+            Self::Heartbeat(heartbeat) => !heartbeat.is_request,
+            message => matches!(message, Self::Remove(_)),
+        }
+    }
+
     /// Returns whether this is a message that also flows without any request of a device.
     pub fn is_control(&self) -> bool {
         match self {
@@ -522,6 +563,7 @@ impl SyncQuery {
             Self::Page(query) => MailboxRange::from_mailbox(query.first_key.mailbox_id),
             Self::Cells(mailbox_id, ..)
             | Self::Seal(mailbox_id, _)
+            | Self::Missed(mailbox_id)
             | Self::Exchange { mailbox_id, .. } => MailboxRange::from_mailbox(mailbox_id),
         }
     }

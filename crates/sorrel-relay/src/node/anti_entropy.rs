@@ -1,25 +1,33 @@
 //! Schedules pulls between the replicas of a shard, and expires tombstones after them.
 //!
-//! Heartbeats carry a summary of the shards that two nodes share. While it matches, anti-entropy
-//! sends nothing.
+//! Heartbeats carry a summary of each shard that two nodes share. While that matches a
+//! [recent state](super::context::recent_changes) of this node, anti-entropy sends nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
-use sorrel_store::{ShardId, StoreError, Summary};
+use sorrel_store::{MailboxRange, ShardId, StoreError, Summary};
 use sorrel_wire::frame::NodeId;
 
 use super::context::Context;
 use super::sync::{PullOutcome, PullResult, Pulls, Purpose};
 use crate::map::Epoch;
-use crate::message::SyncQuery;
+use crate::message::{Heartbeat, SyncQuery, SyncRequest};
 
-/// The least time between two pulls of a shard from one peer. Under load the summaries always
-/// differ by the writes in flight.
+/// The least time between two pulls of a shard from one peer. Under heavy load the summaries rarely
+/// match, because replicas apply concurrent writes in different orders.
 const PULL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The same for a node without space, whose difference stays large.
 const OUT_OF_SPACE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A peer that has missed changes of a shard pulls first, which usually leaves no difference. It gets
+/// this long after its return to begin, which covers the wait of an unproven start.
+const CATCH_UP_START_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Its catch-up counts as ended after this long without a fetch.
+const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAX_PULLS_PER_PEER: usize = 4;
 
@@ -30,7 +38,17 @@ const MAX_SYNC_AGE: Duration = Duration::from_secs(30);
 pub struct AntiEntropy {
     /// The shards of which this node is a replica.
     shards: BTreeMap<ShardId, ShardState>,
-    pull_counts: BTreeMap<NodeId, usize>,
+    queues: BTreeMap<NodeId, PullQueue>,
+}
+
+/// The pulls from one peer.
+#[derive(Default)]
+struct PullQueue {
+    running_count: usize,
+    /// Each with its `differs_since`. An entry that no longer matches that is obsolete.
+    shards: BTreeSet<(Duration, ShardId)>,
+    /// When the peer last fetched from any shard.
+    fetched_at: Option<Duration>,
 }
 
 struct ShardState {
@@ -46,7 +64,11 @@ struct ShardState {
 struct PeerState {
     /// Since when the summaries are known to differ.
     differs_since: Option<Duration>,
+    /// As of the last heartbeat, if it is known.
+    summary: Option<Summary>,
     next_pull_at: Duration,
+    /// When the peer last fetched from this shard.
+    fetched_at: Option<Duration>,
     /// When the last complete pull started.
     synced_at: Option<Duration>,
     /// When the last pull that delivered all tombstones started.
@@ -75,33 +97,80 @@ impl AntiEntropy {
         }
     }
 
-    /// Compares a heartbeat's summary, from a peer with the same map, with this node's.
-    pub fn handle_summary(&mut self, context: &Context, peer_id: NodeId, summary: Summary) {
-        let own_summary = context.summarize_shared_shards(peer_id);
-        let is_equal = summary == own_summary;
-        // A peer that returns with fewer cells pulls first, which usually leaves no difference.
+    /// Compares the summaries of a `heartbeat`, from a peer with the same map, with this node's.
+    pub fn handle_summaries(
+        &mut self,
+        context: &mut Context,
+        peer_id: NodeId,
+        heartbeat: &Heartbeat,
+    ) {
+        let shards = context.peers.list_shared_shards(peer_id).to_vec();
+        let own_summaries = Vec::from_iter(context.summarize_shared_shards(peer_id));
+        let own_summary: Summary = own_summaries.iter().copied().sum();
+        let summaries = if heartbeat.shared_summary == own_summary {
+            Some(own_summaries)
+        } else if heartbeat.shard_summaries.len() == shards.len() {
+            Some(heartbeat.shard_summaries.clone())
+        } else {
+            self.recall_summaries(peer_id, &shards, heartbeat.shared_summary)
+        };
+        // A peer that returns with fewer cells pulls first, even if this node has no list for it.
         let live_since = context.peers.get_live_since(peer_id);
-        if summary.cell_count < own_summary.cell_count
-            && live_since.is_none_or(|live_since| context.now < live_since + PULL_INTERVAL)
-        {
-            return;
-        }
-        for shard in context.peers.list_shared_shards(peer_id) {
-            let Some(peer) = self.find_peer(*shard, peer_id) else {
+        let is_returning = heartbeat.shared_summary.cell_count < own_summary.cell_count
+            && live_since.is_none_or(|time| context.now < time + PULL_INTERVAL);
+        let queue = self.queues.entry(peer_id).or_default();
+        for (index, shard) in shards.into_iter().enumerate() {
+            let state = self.shards.get_mut(&shard);
+            let Some(peer) = state.and_then(|state| state.peers.get_mut(&peer_id)) else {
                 continue;
             };
-            if is_equal {
-                peer.differs_since = None;
-                peer.synced_at = Some(context.now);
-                peer.cleared_at = context.now;
-            } else {
-                peer.differs_since.get_or_insert(context.now);
+            peer.summary = summaries.as_ref().map(|summaries| summaries[index]);
+            if peer.try_match(context, shard) {
+                if peer.synced_at == Some(context.now) {
+                    context.missed_changes.discard_list(shard, peer_id);
+                }
+            } else if !is_returning && peer.differs_since.is_none() {
+                peer.differs_since = Some(context.now);
+                queue.shards.insert((context.now, shard));
             }
         }
     }
 
+    /// Returns the peer's last summaries of `shards`, if they still add up to its `total`.
+    fn recall_summaries(
+        &self,
+        peer_id: NodeId,
+        shards: &[ShardId],
+        total: Summary,
+    ) -> Option<Vec<Summary>> {
+        let summaries = shards
+            .iter()
+            .map(|shard| self.shards.get(shard)?.peers.get(&peer_id)?.summary);
+        let summaries: Vec<_> = summaries.collect::<Option<_>>()?;
+        let digests = summaries.iter().map(|summary| summary.digest.0);
+        (digests.fold(0, u64::wrapping_add) == total.digest.0).then_some(summaries)
+    }
+
+    /// Notes whether `request` shows that the peer is catching up.
+    pub fn record_request(&mut self, context: &Context, peer_id: NodeId, request: &SyncRequest) {
+        if !request.is_quorum_read
+            && matches!(
+                request.query,
+                SyncQuery::Exchange { .. } | SyncQuery::Missed(_)
+            )
+            && let Some(state) = self.shards.get_mut(&request.shard)
+            && let Some(peer) = state.peers.get_mut(&peer_id)
+        {
+            peer.fetched_at = Some(context.now);
+            self.queues.entry(peer_id).or_default().fetched_at = Some(context.now);
+        }
+    }
+
     pub fn handle_outcome(&mut self, context: &Context, outcome: &PullOutcome) {
-        *self.pull_counts.entry(outcome.peer_id).or_default() -= 1;
+        self.queues
+            .entry(outcome.peer_id)
+            .or_default()
+            .running_count -= 1;
         let state = self.shards.get_mut(&outcome.shard);
         let Some(state) = state.filter(|state| state.epoch == outcome.epoch) else {
             return;
@@ -123,32 +192,41 @@ impl AntiEntropy {
 
     /// Starts the pulls that are due, longest waiting first.
     pub fn start_pulls(&mut self, context: &mut Context, pulls: &mut Pulls) {
-        let mut candidates = Vec::new();
-        for (shard, state) in self.shards.iter().filter(|(_, state)| !state.is_pulling) {
-            for (peer_id, peer) in &state.peers {
-                if let Some(differs_since) = peer.differs_since
-                    && context.now >= peer.next_pull_at
-                    && context.is_voter(*shard)
-                    && context.peers.is_live(*peer_id)
-                {
-                    candidates.push((differs_since, *shard, *peer_id));
-                }
-            }
-        }
-        candidates.sort_unstable();
-        for (_, shard, peer_id) in candidates {
-            let pull_count = self.pull_counts.entry(peer_id).or_default();
-            if let Some(state) = self.shards.get_mut(&shard)
-                && let Some(peer) = state.peers.get_mut(&peer_id)
-                && !state.is_pulling
-                && *pull_count < MAX_PULLS_PER_PEER
+        for (&peer_id, queue) in &mut self.queues {
+            let mut start = Bound::Unbounded;
+            while queue.running_count < MAX_PULLS_PER_PEER
+                && context.peers.is_live(peer_id)
+                && let Some(&entry) = queue.shards.range((start, Bound::Unbounded)).next()
             {
-                *pull_count += 1;
-                state.is_pulling = true;
+                start = Bound::Excluded(entry);
+                let (differs_since, shard) = entry;
+                let Some(state) = self.shards.get_mut(&shard) else {
+                    queue.shards.remove(&entry);
+                    continue;
+                };
+                let peer = state.peers.get_mut(&peer_id);
+                let Some(peer) = peer.filter(|peer| peer.differs_since == Some(differs_since))
+                else {
+                    queue.shards.remove(&entry);
+                    continue;
+                };
+                if state.is_pulling
+                    || context.now < peer.next_pull_at
+                    || !context.is_voter(shard)
+                    || queue.is_catching_up(context, shard, peer_id, peer)
+                {
+                    continue;
+                }
+                queue.shards.remove(&entry);
                 peer.differs_since = None;
-                peer.next_pull_at = context.now + PULL_INTERVAL;
-                let query = build_shard_query(context, shard);
-                pulls.start_pull(context, Purpose::AntiEntropy, peer_id, shard, query);
+                // The writes that the peer had first may have arrived since its heartbeat.
+                if !peer.try_match(context, shard) {
+                    queue.running_count += 1;
+                    state.is_pulling = true;
+                    peer.next_pull_at = context.now + PULL_INTERVAL;
+                    let query = build_shard_query(context, shard);
+                    pulls.start_pull(context, Purpose::AntiEntropy, peer_id, shard, query);
+                }
             }
         }
     }
@@ -189,9 +267,51 @@ impl AntiEntropy {
             .filter(|(shard, state)| context.is_voter(**shard) && state.peers.iter().all(is_synced))
             .count()
     }
+}
 
-    fn find_peer(&mut self, shard: ShardId, peer_id: NodeId) -> Option<&mut PeerState> {
-        self.shards.get_mut(&shard)?.peers.get_mut(&peer_id)
+impl PullQueue {
+    fn is_catching_up(
+        &self,
+        context: &Context,
+        shard: ShardId,
+        peer_id: NodeId,
+        peer: &PeerState,
+    ) -> bool {
+        let is_recent =
+            |time: Option<Duration>, timeout| time.is_some_and(|time| context.now < time + timeout);
+        let live_since = context.peers.get_live_since(peer_id);
+        // Otherwise this node may be the one that was away.
+        let was_live_earlier = |node_id| {
+            let time = context.peers.get_live_since(node_id);
+            time.map(|time| time + PULL_INTERVAL) < live_since
+        };
+        is_recent(peer.fetched_at, CATCH_UP_IDLE_TIMEOUT)
+            || (context.missed_changes.has_list(shard, peer_id)
+                && context.list_live_voters(shard).any(was_live_earlier)
+                && (is_recent(live_since, CATCH_UP_START_TIMEOUT)
+                    || is_recent(self.fetched_at, CATCH_UP_IDLE_TIMEOUT)))
+    }
+}
+
+impl PeerState {
+    /// Returns whether `shard` has or recently had the peer's summary, which is as good as a pull
+    /// that started at that time.
+    fn try_match(&mut self, context: &Context, shard: ShardId) -> bool {
+        let Some(peer_summary) = self.summary else {
+            return false;
+        };
+        let summary = context.summarize_shard(shard);
+        let time = (summary == peer_summary)
+            .then_some(context.now)
+            .or_else(|| {
+                (context.recent_changes).find_match(shard, MailboxRange::ALL, summary, peer_summary)
+            });
+        if let Some(time) = time {
+            self.differs_since = None;
+            self.synced_at = self.synced_at.max(Some(time));
+            self.cleared_at = self.cleared_at.max(time);
+        }
+        time.is_some()
     }
 }
 

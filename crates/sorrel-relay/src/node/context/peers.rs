@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sorrel_store::ShardId;
+use sorrel_store::{ShardId, Summary};
 use sorrel_wire::frame::NodeId;
 
 use super::lag::LinkProbes;
@@ -23,6 +23,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A link on which an expected message is this late is replaced, because TCP backs off for minutes.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A neighbor that takes part in writes is heard more often than this.
+const MAX_ACTIVE_SILENCE: Duration = Duration::from_millis(400);
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 
@@ -45,6 +48,8 @@ pub struct Peer {
     pub space_level: SpaceLevel,
     /// Its cells in the shards of which both nodes are replicas, at its last heartbeat.
     pub shared_cell_count: u64,
+    /// That of this node's last heartbeat to it.
+    pub sent_summary: Option<Summary>,
     pub probes: LinkProbes,
     link: Link,
     /// The last attempt to connect failed.
@@ -147,6 +152,16 @@ impl Peers {
 
     pub fn list_neighbors(&self) -> Vec<NodeId> {
         self.neighbors.keys().copied().collect()
+    }
+
+    /// Returns the neighbors that may not be receiving this node's writes.
+    pub fn list_absent_neighbors(&self, now: Duration) -> Vec<NodeId> {
+        let is_present = |peer: &Peer| {
+            peer.live_since.is_some()
+                && (peer.heard_at).is_some_and(|time| now < time + MAX_ACTIVE_SILENCE)
+        };
+        let node_ids = self.neighbors.keys().copied();
+        node_ids.filter(|id| !is_present(&self.peers[id])).collect()
     }
 
     pub fn list_shared_shards(&self, node_id: NodeId) -> &[ShardId] {

@@ -26,6 +26,10 @@ const IDLE_DRAIN_COST: i64 = 2 * MAX_BATCH_CELLS as i64;
 /// Most credit that drains save up, which bounds the time of one flush.
 const MAX_DRAIN_COST: i64 = 8 * MAX_BATCH_CELLS as i64;
 
+/// What the steps of pulls may cost between two flushes, in visited index entries: about half a
+/// millisecond. Later steps wait.
+const MAX_SYNC_COST: usize = 2048;
+
 /// Credits are costs multiplied by [`LIVE_WEIGHT`]. They are negative after an overdraft, so that a
 /// batch of any size makes progress.
 #[derive(Default)]
@@ -34,6 +38,8 @@ pub struct WeightedScheduler {
     drain_credit: i64,
     /// `None` while repair is limited only by its rate.
     repair_credit: Option<i64>,
+    /// Since the last flush.
+    sync_cost: usize,
     flushed_at: Duration,
     tick: TickUsage,
 }
@@ -82,6 +88,19 @@ impl WeightedScheduler {
 
     pub fn record_page(&mut self, cell_count: usize) {
         self.drain_credit -= (PAGE_COST + cell_count as i64) * LIVE_WEIGHT;
+    }
+
+    pub fn can_sync(&self) -> bool {
+        self.sync_cost < MAX_SYNC_COST
+    }
+
+    pub fn record_sync_cost(&mut self, entry_count: usize) {
+        self.sync_cost += entry_count;
+    }
+
+    /// Starts the next period of [`MAX_SYNC_COST`].
+    pub fn finish_flush(&mut self) {
+        self.sync_cost = 0;
     }
 
     pub fn can_repair(&self) -> bool {

@@ -4,7 +4,7 @@
 //! could never empty itself. The space above the watermark is therefore a reserve for nearly empty
 //! mailboxes, which are those whose owners are online.
 
-use sorrel_store::{ShardId, Usage};
+use sorrel_store::{ShardId, Summary, Usage};
 use sorrel_wire::frame::NodeId;
 use sorrel_wire::mailbox::MAX_BATCH_CELLS;
 
@@ -105,7 +105,10 @@ impl Context {
     }
 
     fn count_missing_cells(&self, source_id: NodeId) -> u64 {
-        let own_count = self.summarize_shared_shards(source_id).cell_count;
+        let own_count = self
+            .summarize_shared_shards(source_id)
+            .sum::<Summary>()
+            .cell_count;
         (self.peers.get_shared_cell_count(source_id)).saturating_sub(own_count)
     }
 

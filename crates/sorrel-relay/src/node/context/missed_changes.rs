@@ -1,0 +1,175 @@
+//! What each absent holder of a shard has missed, so that its catch-up compares no index.
+//!
+//! These lists are only hints. They stay in memory, have no order of arrival, and may lack any change:
+//! the pull that uses them then compares all summaries.
+
+use std::collections::BTreeMap;
+
+use sorrel_store::{Applied, ShardId, Update};
+use sorrel_wire::frame::NodeId;
+use sorrel_wire::{CellId, MailboxId};
+
+use super::Context;
+use crate::map::{ClusterMap, ShardEntry};
+use crate::message::{MissedMailbox, MissedPage};
+
+/// Beyond this many entries, of about 30 bytes each, further changes are not listed.
+const MAX_ENTRY_COUNT: usize = 1 << 22;
+
+/// A cell is one entry, and a mailbox counts as this many.
+const MAILBOX_ENTRY_COUNT: usize = 8;
+
+/// The entries of one page.
+const MAX_PAGE_ENTRY_COUNT: usize = 1024;
+
+/// The entries of discarded lists that one tick frees.
+const MAX_FREED_COUNT: usize = 1 << 14;
+
+type ChangeList = BTreeMap<MailboxId, MailboxChanges>;
+
+#[derive(Default)]
+pub struct MissedChanges {
+    /// The neighbors that may not be receiving writes.
+    absent_ids: Vec<NodeId>,
+    /// A list continues until its holder has fetched it.
+    lists: BTreeMap<(ShardId, NodeId), ChangeList>,
+    discarded_lists: Vec<ChangeList>,
+    /// In all lists, including the discarded ones.
+    entry_count: usize,
+}
+
+#[derive(Default)]
+struct MailboxChanges {
+    has_new_record: bool,
+    /// True for an appended cell, and false for a removed one. One that was both has no entry.
+    cells: BTreeMap<CellId, bool>,
+}
+
+impl MissedChanges {
+    pub fn has_list(&self, shard: ShardId, node_id: NodeId) -> bool {
+        self.lists.contains_key(&(shard, node_id))
+    }
+
+    /// Call it when the holder has turned out to lack nothing.
+    pub fn discard_list(&mut self, shard: ShardId, node_id: NodeId) {
+        (self.discarded_lists).extend(self.lists.remove(&(shard, node_id)));
+    }
+
+    pub fn handle_map_change(&mut self, map: &ClusterMap, own_id: NodeId) {
+        let obsolete = self.lists.extract_if(.., |(shard, node_id), _| {
+            let entry = map.get_shard(*shard);
+            !entry.is_holder(*node_id) || !entry.is_holder(own_id)
+        });
+        self.discarded_lists.extend(obsolete.map(|(_, list)| list));
+    }
+
+    pub fn free_discarded_entries(&mut self) {
+        let target_count = self.entry_count.saturating_sub(MAX_FREED_COUNT);
+        while self.entry_count > target_count
+            && let Some(list) = self.discarded_lists.last_mut()
+        {
+            match list.pop_first() {
+                Some((_, changes)) => self.entry_count -= MAILBOX_ENTRY_COUNT + changes.cells.len(),
+                None => drop(self.discarded_lists.pop()),
+            }
+        }
+    }
+
+    fn is_absent(&self, entry: &ShardEntry, node_id: NodeId) -> bool {
+        self.absent_ids.contains(&node_id) || !entry.is_source(node_id)
+    }
+
+    fn record_update(&mut self, key: (ShardId, NodeId), update: &Update<'_>, applied: &Applied) {
+        let list = self.lists.entry(key).or_default();
+        let changes = list.entry(update.mailbox_id).or_insert_with(|| {
+            self.entry_count += MAILBOX_ENTRY_COUNT;
+            MailboxChanges::default()
+        });
+        self.entry_count -= changes.cells.len();
+        changes.has_new_record |= update.record.is_some();
+        for cell in applied.select_inserted(update.append) {
+            changes.cells.insert(cell.id, true);
+        }
+        for cell_id in update.remove.iter().filter(|_| applied.removed_count > 0) {
+            if changes.cells.insert(*cell_id, false) == Some(true) {
+                changes.cells.remove(cell_id);
+            }
+        }
+        self.entry_count += changes.cells.len();
+    }
+}
+
+impl Context {
+    pub fn update_absent_neighbors(&mut self) {
+        self.missed_changes.absent_ids = self.peers.list_absent_neighbors(self.now);
+    }
+
+    /// Adds an update of `shard` to the list of each holder that may miss it.
+    pub(super) fn record_missed_update(
+        &mut self,
+        shard: ShardId,
+        update: &Update<'_>,
+        applied: &Applied,
+    ) {
+        let (own_id, entry) = (self.get_node_id(), self.map.get_shard(shard));
+        let missed = &mut self.missed_changes;
+        if (missed.absent_ids.is_empty() && missed.lists.is_empty() && entry.is_stable())
+            || (applied.inserted_mask == 0 && applied.removed_count == 0 && update.record.is_none())
+            || missed.entry_count >= MAX_ENTRY_COUNT
+        {
+            return;
+        }
+        for node_id in entry.list_holders().filter(|id| *id != own_id) {
+            if missed.is_absent(entry, node_id) || missed.has_list(shard, node_id) {
+                missed.record_update((shard, node_id), update, applied);
+            }
+        }
+    }
+
+    /// Removes the next page, from `first_id` on, from the list of `node_id`.
+    pub fn take_missed_page(&mut self, node_id: NodeId, first_id: MailboxId) -> MissedPage {
+        let shard = self.get_shard(&first_id);
+        let (missed, mut page) = (&mut self.missed_changes, MissedPage::default());
+        let Some(list) = missed.lists.get_mut(&(shard, node_id)) else {
+            return page;
+        };
+        let mut room = MAX_PAGE_ENTRY_COUNT;
+        while let Some((&mailbox_id, changes)) = list.range_mut(first_id..).next() {
+            if room <= MAILBOX_ENTRY_COUNT {
+                page.next_id = Some(mailbox_id);
+                break;
+            }
+            let mut mailbox = MissedMailbox {
+                mailbox_id,
+                summary: self.store.summarize_mailbox(&mailbox_id),
+                has_new_record: std::mem::take(&mut changes.has_new_record),
+                appended_ids: Vec::new(),
+                removed_ids: Vec::new(),
+            };
+            room -= MAILBOX_ENTRY_COUNT;
+            while room > 0
+                && let Some((cell_id, is_appended)) = changes.cells.pop_first()
+            {
+                match is_appended {
+                    true => mailbox.appended_ids.push(cell_id),
+                    false => mailbox.removed_ids.push(cell_id),
+                }
+                room -= 1;
+                missed.entry_count -= 1;
+            }
+            page.mailboxes.push(mailbox);
+            if changes.cells.is_empty() {
+                list.remove(&mailbox_id);
+                missed.entry_count -= MAILBOX_ENTRY_COUNT;
+            }
+        }
+        let is_empty = list.is_empty();
+        if page.next_id.is_none()
+            && (is_empty || !missed.is_absent(self.map.get_shard(shard), node_id))
+        {
+            missed.discard_list(shard, node_id);
+        }
+        self.scheduler.record_sync_cost(MAX_PAGE_ENTRY_COUNT - room);
+        page
+    }
+}
