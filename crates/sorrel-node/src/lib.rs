@@ -46,8 +46,8 @@ use self::timings::SharedTimings;
 use sorrel_control::ControlPlane;
 use sorrel_relay::{ChannelCache, NodeConfig, ShardKey};
 
-/// Two hash tables at their highest load, 7/8: 69 MiB in all.
-const CHANNEL_CACHE_CAPACITY: usize = 7 << 17;
+/// It keeps about 917,000 channels, where the peak needs 750,000 per node. Full, it takes 138 MiB.
+const CHANNEL_CACHE_CAPACITY: usize = 7 << 18;
 
 /// How long a node that has failed waits for its store to close.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -1,10 +1,12 @@
 //! The secrets of the channels that were opened recently.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
 
 use foldhash::HashMap;
+use foldhash::quality::RandomState;
 use sorrel_wire::channel::{ChannelHeader, ChannelSecret};
 use sorrel_wire::frame::Failure;
 use sorrel_wire::relay_key::RelayPrivateKey;
@@ -13,6 +15,10 @@ use crate::ShardKey;
 
 const POISONED: &str = "a thread panicked while it held the channel cache";
 
+/// The channels of a full generation, which then fills a table of 4,096 slots. No request grows or
+/// empties more than one.
+const MAX_GENERATION_CAPACITY: usize = 3584;
+
 /// The relay's keys, and the channels that were opened recently. All links share it.
 ///
 /// An evicted channel costs its next request one public-key operation.
@@ -20,7 +26,9 @@ pub struct ChannelCache {
     relay_keys: BTreeMap<u32, RelayPrivateKey>,
     pub(crate) shard_key: ShardKey,
     generation_capacity: usize,
-    generations: RwLock<Generations>,
+    /// Selects the segment of a channel.
+    hasher: RandomState,
+    segments: RwLock<Vec<Generations>>,
     later_key_count: AtomicU64,
 }
 
@@ -33,21 +41,25 @@ struct Generations {
 }
 
 impl ChannelCache {
-    /// Creates a cache of at most `channel_capacity` channels, of about 80 bytes each. It holds at
-    /// least the more recently used half.
+    /// Creates a cache of at most `channel_capacity` channels, of about 80 bytes each. It holds
+    /// about the more recently used half.
     pub fn new(
         relay_keys: impl IntoIterator<Item = RelayPrivateKey>,
         shard_key: ShardKey,
         channel_capacity: usize,
     ) -> Self {
         let relay_keys = relay_keys.into_iter();
+        let segment_count = channel_capacity
+            .div_ceil(2 * MAX_GENERATION_CAPACITY)
+            .max(1);
         Self {
             relay_keys: relay_keys
                 .map(|key| (key.get_public_key().key_epoch, key))
                 .collect(),
             shard_key,
-            generation_capacity: channel_capacity / 2,
-            generations: RwLock::default(),
+            generation_capacity: channel_capacity / 2 / segment_count,
+            hasher: RandomState::default(),
+            segments: RwLock::new((0..segment_count).map(|_| Generations::default()).collect()),
             later_key_count: AtomicU64::new(0),
         }
     }
@@ -64,8 +76,11 @@ impl ChannelCache {
         headers: impl Iterator<Item = Option<&'a ChannelHeader>>,
         secrets: &mut Vec<Option<ChannelSecret>>,
     ) {
-        let generations = self.read_generations();
-        secrets.extend(headers.map(|header| generations.current.get(header?).cloned()));
+        let segments = self.read_segments();
+        secrets.extend(headers.map(|header| {
+            let generations = &segments[self.select_segment(header?, segments.len())];
+            generations.current.get(header?).cloned()
+        }));
     }
 
     /// Calls `open` with the channel's secret, and caches the secret if that succeeds.
@@ -74,7 +89,8 @@ impl ChannelCache {
         header: ChannelHeader,
         open: impl FnOnce(&ChannelSecret) -> Result<T, Failure>,
     ) -> Result<(ChannelSecret, T), Failure> {
-        let cached_secret = self.read_generations().find_secret(&header);
+        let index = self.select_segment(&header, self.read_segments().len());
+        let cached_secret = self.read_segments()[index].find_secret(&header);
         let secret = match cached_secret {
             Some(secret) => secret,
             None => {
@@ -87,7 +103,7 @@ impl ChannelCache {
             }
         };
         let request = open(&secret)?;
-        let generations = &mut *self.generations.write().expect(POISONED);
+        let generations = &mut self.segments.write().expect(POISONED)[index];
         if generations.current.len() >= self.generation_capacity {
             std::mem::swap(&mut generations.current, &mut generations.previous);
             generations.current.clear();
@@ -96,8 +112,12 @@ impl ChannelCache {
         Ok((secret, request))
     }
 
-    fn read_generations(&self) -> RwLockReadGuard<'_, Generations> {
-        self.generations.read().expect(POISONED)
+    fn select_segment(&self, header: &ChannelHeader, segment_count: usize) -> usize {
+        self.hasher.hash_one(header) as usize % segment_count
+    }
+
+    fn read_segments(&self) -> RwLockReadGuard<'_, Vec<Generations>> {
+        self.segments.read().expect(POISONED)
     }
 }
 
@@ -129,7 +149,7 @@ mod tests {
         let result = cache.open_channel(build_header(6), |_| Err::<(), _>(Failure::Malformed));
         assert!(result.is_err());
 
-        let generations = cache.read_generations();
+        let generations = &cache.read_segments()[0];
         let is_cached = |number: &u8| generations.find_secret(&build_header(*number)).is_some();
         assert_eq!(Vec::from_iter((1..=6).filter(is_cached)), [1, 3, 4, 5]);
     }

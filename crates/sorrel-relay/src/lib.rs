@@ -11,6 +11,7 @@ pub mod map;
 pub mod message;
 mod node;
 mod prefetch;
+mod segmented_map;
 mod session;
 mod shard_key;
 

@@ -9,16 +9,9 @@ impl<S: Store + 'static> Node<S> {
     /// Overlaps the cache misses of `inputs`, a few dozen that [`Self::handle_input`] gets next.
     pub fn prefetch_inputs(&self, inputs: &[Input]) {
         let subscriptions = &self.components.subscriptions;
-        // Each loop starts the misses that the next one depends on.
         for input in inputs {
-            match input {
-                Input::Gateway(gateway_id, GatewayRequest::Ack(tag, _)) => {
-                    subscriptions.prefetch_subscription((*gateway_id, *tag));
-                }
-                Input::Peer(_, PeerMessage::Vote { request_id, .. }) => {
-                    self.components.coordinator.prefetch_write(*request_id);
-                }
-                _ => {}
+            if let Input::Peer(_, PeerMessage::Vote { request_id, .. }) = input {
+                self.components.coordinator.prefetch_write(*request_id);
             }
         }
         for (update, _) in inputs.iter().filter_map(|input| self.find_update(input)) {

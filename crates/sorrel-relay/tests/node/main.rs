@@ -17,6 +17,7 @@ mod quota;
 mod records;
 mod repair;
 mod rollbacks;
+mod rounds;
 mod seals;
 mod session;
 mod slots;

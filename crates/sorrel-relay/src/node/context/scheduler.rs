@@ -26,6 +26,9 @@ const IDLE_DRAIN_COST: i64 = 2 * MAX_BATCH_CELLS as i64;
 /// Most credit that drains save up, which bounds the time of one flush.
 const MAX_DRAIN_COST: i64 = 8 * MAX_BATCH_CELLS as i64;
 
+/// Reading or storing a cell costs about as much as visiting this many index entries.
+pub const ENTRIES_PER_CELL: usize = 8;
+
 /// What the steps of pulls may cost between two flushes, in visited index entries: about half a
 /// millisecond. Later steps wait.
 const MAX_SYNC_COST: usize = 2048;
@@ -88,6 +91,12 @@ impl WeightedScheduler {
 
     pub fn record_page(&mut self, cell_count: usize) {
         self.drain_credit -= (PAGE_COST + cell_count as i64) * LIVE_WEIGHT;
+    }
+
+    /// Charges a drain for the index entries that it has visited beyond those of a full page.
+    pub fn record_scan(&mut self, visited_count: usize) {
+        let skipped_count = visited_count.saturating_sub(2 * MAX_BATCH_CELLS);
+        self.drain_credit -= (skipped_count / ENTRIES_PER_CELL) as i64 * LIVE_WEIGHT;
     }
 
     pub fn can_sync(&self) -> bool {

@@ -4,18 +4,20 @@ mod cell_set;
 mod majority_read;
 mod scan;
 mod subscription;
+mod sweeps;
 mod table;
 mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use sorrel_store::{EntryState, ShardId, StoreError};
+use sorrel_store::{EntryState, StoreError};
 use sorrel_wire::frame::{Failure, NodeId, Tag};
 use sorrel_wire::mailbox::Ack;
 use sorrel_wire::{CellId, MailboxId, ReadPosition};
 
 use self::subscription::{ReadProgress, ScanProgress, Subscription};
+use self::sweeps::Sweeps;
 use self::table::SubscriptionTable;
 use super::context::Context;
 use super::context::cold_reads::{MissCount, Work};
@@ -47,7 +49,7 @@ pub const PUSH_REPORT_CELLS: usize = MAX_QUEUED_BACKLOG_CELLS / 4;
 #[derive(Default)]
 pub struct Subscriptions {
     subscriptions: SubscriptionTable,
-    counts_by_shard: BTreeMap<ShardId, usize>,
+    sweeps: Sweeps,
     /// The subscriptions in their majority read.
     reading: BTreeSet<SubscriptionId>,
     gateways: BTreeMap<GatewayId, GatewayQueue>,
@@ -89,74 +91,14 @@ impl Subscriptions {
         if sibling_ids.len() >= MAX_SUBSCRIPTIONS_PER_MAILBOX {
             self.fail_subscription(context, sibling_ids[0], OVERLOADED);
         }
-        *self.counts_by_shard.entry(shard).or_default() += 1;
         let subscription = Subscription::new(id, shard, request, position);
-        self.subscriptions.insert(subscription);
+        self.subscriptions.insert(subscription.into());
         self.start_read(context, pulls, id);
     }
 
     pub fn close_subscription(&mut self, id: SubscriptionId) {
-        let Some(subscription) = self.subscriptions.remove(&id) else {
-            return;
-        };
-        self.reading.remove(&id);
-        *self.counts_by_shard.entry(subscription.shard).or_default() -= 1;
-    }
-
-    pub fn close_gateway(&mut self, gateway_id: GatewayId) {
-        for id in self.select_ids(|subscription| subscription.id.0 == gateway_id) {
-            self.close_subscription(id);
-        }
-        self.gateways.remove(&gateway_id);
-    }
-
-    /// Ends the subscriptions of shards without a lease, so their devices look for another replica.
-    pub fn check_leases(&mut self, context: &mut Context) {
-        let mut counts = self.counts_by_shard.iter();
-        if counts.any(|(shard, count)| *count > 0 && !context.has_lease(*shard)) {
-            for id in self.select_ids(|subscription| !context.has_lease(subscription.shard)) {
-                self.fail_subscription(context, id, Failure::Unavailable);
-            }
-        }
-    }
-
-    /// Ends every subscription if the map has a new loss, which only a first push reports.
-    pub fn update_loss_generation(&mut self, context: &mut Context) {
-        let generation = context.map.find_loss_generation();
-        if std::mem::replace(&mut context.loss_generation, generation) != generation {
-            for id in self.select_ids(Subscription::has_pushed) {
-                self.fail_subscription(context, id, Failure::Unavailable);
-            }
-        }
-    }
-
-    /// Ends some subscriptions while this node lags, so that other replicas take them.
-    pub fn shed_subscriptions(&mut self, context: &mut Context) {
-        let surplus_count = context.lag.count_surplus(self.subscriptions.len());
-        let subscriptions = self.subscriptions.iter();
-        let movable = subscriptions.filter(|entry| context.is_lagging_in(entry.shard));
-        for id in Vec::from_iter(movable.take(surplus_count).map(|entry| entry.id)) {
-            context.counters.shed_subscriptions += 1;
-            self.fail_subscription(context, id, Failure::Unavailable);
-        }
-    }
-
-    /// Repeats the majority reads that have failed.
-    pub fn retry_reads(&mut self, context: &mut Context, pulls: &mut Pulls) {
-        let reading = self.reading.iter().copied();
-        let failed = reading.filter(|id| self.subscriptions[id].has_read_failed(context));
-        for id in failed.collect::<Vec<_>>() {
-            self.start_read(context, pulls, id);
-        }
-    }
-
-    /// Repeats the majority read of the subscriptions in `shard` that have caught up. It stands in
-    /// for anti-entropy, which fetches nothing on a node without space.
-    pub fn refresh_shard(&mut self, context: &mut Context, pulls: &mut Pulls, shard: ShardId) {
-        let is_selected =
-            |subscription: &Subscription| subscription.shard == shard && subscription.is_live();
-        for id in self.select_ids(is_selected) {
-            self.start_read(context, pulls, id);
+        if self.subscriptions.remove(&id).is_some() {
+            self.reading.remove(&id);
         }
     }
 
@@ -191,7 +133,8 @@ impl Subscriptions {
         id: SubscriptionId,
         ack: &mut Ack,
     ) -> Result<(), StoreError> {
-        let Some(subscription) = self.subscriptions.get_mut(&id) else {
+        let subscription = self.subscriptions.get_mut(&id);
+        let Some(subscription) = subscription.filter(|entry| !self.sweeps.has_ended(entry)) else {
             return Ok(());
         };
         subscription.add_credit(std::mem::take(&mut ack.credit_cells));
@@ -243,20 +186,14 @@ impl Subscriptions {
         subscriptions.for_each(Subscription::prefetch_state);
     }
 
-    /// Starts loading a subscription into the CPU's cache.
-    pub fn prefetch_subscription(&self, id: SubscriptionId) {
-        if let Some(subscription) = self.subscriptions.get(&id) {
-            subscription.prefetch_state();
-        }
-    }
-
     /// Returns the mailbox of an open subscription.
     pub fn find_mailbox_id(&self, id: SubscriptionId) -> Option<MailboxId> {
-        Some(self.subscriptions.get(&id)?.get_mailbox_id())
+        self.subscriptions.find_mailbox_id(&id).copied()
     }
 
-    pub fn has_runnable_scan(&self) -> bool {
-        self.gateways.values().any(GatewayQueue::is_runnable)
+    /// Returns whether the next flush would advance a sweep or a scan.
+    pub fn has_work(&self) -> bool {
+        self.sweeps.has_work() || self.gateways.values().any(GatewayQueue::is_runnable)
     }
 
     /// Pushes the drains' share of backlog, taking turns among gateways and their subscriptions.
@@ -303,7 +240,8 @@ impl Subscriptions {
         pulls: &mut Pulls,
         id: SubscriptionId,
     ) -> Result<(), StoreError> {
-        let Some(subscription) = self.subscriptions.get_mut(&id) else {
+        let subscription = self.subscriptions.get_mut(&id);
+        let Some(subscription) = subscription.filter(|entry| !self.sweeps.has_ended(entry)) else {
             return Ok(());
         };
         let miss_count = std::mem::take(&mut subscription.miss_count);
@@ -383,14 +321,6 @@ impl Subscriptions {
     fn list_mailbox_ids(&self, mailbox_id: &MailboxId) -> Vec<SubscriptionId> {
         let subscriptions = self.subscriptions.select_mailbox(mailbox_id);
         subscriptions.map(|subscription| subscription.id).collect()
-    }
-
-    fn select_ids(&self, is_selected: impl Fn(&Subscription) -> bool) -> Vec<SubscriptionId> {
-        let subscriptions = self.subscriptions.iter();
-        let selected = subscriptions.filter(|subscription| is_selected(subscription));
-        let mut ids: Vec<_> = selected.map(|subscription| subscription.id).collect();
-        ids.sort_unstable();
-        ids
     }
 }
 

@@ -63,6 +63,8 @@ struct ArrivalQueue {
 #[derive(Default)]
 pub struct Page {
     pub cell_ids: Vec<CellId>,
+    /// The index entries that selecting them took.
+    pub visited_count: usize,
     priority_count: usize,
     other_count: usize,
     next_cursor: Option<Cursor>,
@@ -203,9 +205,12 @@ impl Cursor {
             let cell_count = store.summarize_mailbox(&request.mailbox_id).cell_count;
             self.is_second_pass |= cell_count <= (credit_cells + unacked.count_cells()) as u64;
         }
-        let listed_ids = store.list_cell_ids(&request.mailbox_id, self.after, PAGE_SIZE)?;
-        let mut page = Page::default();
-        for cell_id in &listed_ids {
+        let listed = store.scan_cell_ids(&request.mailbox_id, self.after, PAGE_SIZE)?;
+        let mut page = Page {
+            visited_count: listed.visited_count,
+            ..Page::default()
+        };
+        for cell_id in &listed.cell_ids {
             let is_in_first_pass = || request.write_key.has_priority(cell_id);
             let is_omitted = match self.is_ordered {
                 true => self.is_second_pass && is_in_first_pass(),
@@ -223,8 +228,10 @@ impl Cursor {
             }
             self.after = Some(*cell_id);
         }
-        page.next_cursor = if page.needs_credit || listed_ids.len() == PAGE_SIZE {
+        page.next_cursor = if page.needs_credit {
             Some(self)
+        } else if let after @ Some(_) = listed.resume_after {
+            Some(Self { after, ..self })
         } else {
             (self.has_skipped && !self.is_second_pass).then_some(Self {
                 is_second_pass: true,

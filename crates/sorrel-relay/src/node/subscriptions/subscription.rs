@@ -29,6 +29,8 @@ const MAX_READ_ATTEMPTS: u32 = 5;
 pub struct Subscription {
     pub id: SubscriptionId,
     pub shard: ShardId,
+    /// Its table numbers it, in the order of opening.
+    pub number: u64,
     /// The misses of the page that the scan reads next.
     pub miss_count: MissCount,
     /// Its `credit_cells` is the remaining credit.
@@ -84,6 +86,7 @@ impl Subscription {
         Self {
             id,
             shard,
+            number: 0,
             request,
             miss_count: MissCount::default(),
             unacked: CellSet::default(),
@@ -276,6 +279,7 @@ impl Subscription {
             false => context.load_record(&mailbox_id)?,
         };
         let page = scan.select_page(&mut context.store, &self.request, &self.unacked)?;
+        context.scheduler.record_scan(page.visited_count);
         if self.unacked.count_cells() + page.cell_ids.len() > MAX_UNACKED_COUNT {
             return Ok(ScanProgress::Overloaded);
         }

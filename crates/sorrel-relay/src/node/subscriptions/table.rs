@@ -1,80 +1,124 @@
-//! The open subscriptions, by ID and by mailbox.
+//! The open subscriptions, by mailbox, by ID and by shard.
 //!
-//! Every write looks here on every replica, so the layout is flat: one cache miss finds a
-//! subscription's index, and one more its state.
+//! Every write looks up its mailbox on every replica, so that index is a hash table. No insertion moves
+//! more than a small part of any index.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::Index;
 
-use foldhash::HashMap;
-use slab::Slab;
 use smallvec::SmallVec;
+use sorrel_store::ShardId;
 use sorrel_wire::MailboxId;
+use sorrel_wire::frame::Tag;
 
 use super::SubscriptionId;
 use super::subscription::Subscription;
+use crate::node::interface::GatewayId;
+use crate::segmented_map::SegmentedMap;
 
-/// Nothing iterates the hash maps, whose order would make simulations irreproducible.
 #[derive(Default)]
 pub struct SubscriptionTable {
-    subscriptions: Slab<Subscription>,
-    by_id: HashMap<SubscriptionId, usize>,
     /// Oldest first.
-    by_mailbox: HashMap<MailboxId, SmallVec<[usize; 2]>>,
+    by_mailbox: SegmentedMap<MailboxId, SmallVec<[Box<Subscription>; 2]>>,
+    by_id: BTreeMap<SubscriptionId, MailboxId>,
+    /// By [`Subscription::number`]. No shard is empty.
+    by_shard: BTreeMap<ShardId, BTreeMap<u64, SubscriptionId>>,
+    next_number: u64,
 }
 
 impl SubscriptionTable {
     pub fn len(&self) -> usize {
-        self.subscriptions.len()
+        self.by_id.len()
+    }
+
+    /// Returns a number above that of every subscription so far.
+    pub fn get_next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    pub fn find_mailbox_id(&self, id: &SubscriptionId) -> Option<&MailboxId> {
+        self.by_id.get(id)
     }
 
     pub fn get(&self, id: &SubscriptionId) -> Option<&Subscription> {
-        Some(&self.subscriptions[*self.by_id.get(id)?])
+        self.select_mailbox(self.by_id.get(id)?)
+            .find(|subscription| subscription.id == *id)
     }
 
     pub fn get_mut(&mut self, id: &SubscriptionId) -> Option<&mut Subscription> {
-        Some(&mut self.subscriptions[*self.by_id.get(id)?])
+        let mut siblings = self.by_mailbox.get_mut(self.by_id.get(id)?)?.iter_mut();
+        Some(siblings.find(|subscription| subscription.id == *id)?)
     }
 
-    /// Adds `subscription`, whose ID must be unused.
-    pub fn insert(&mut self, subscription: Subscription) {
+    /// Numbers and adds `subscription`, whose ID must be unused.
+    pub fn insert(&mut self, mut subscription: Box<Subscription>) {
         let (id, mailbox_id) = (subscription.id, subscription.get_mailbox_id());
-        let index = self.subscriptions.insert(subscription);
-        self.by_id.insert(id, index);
-        self.by_mailbox.entry(mailbox_id).or_default().push(index);
+        subscription.number = self.next_number;
+        self.next_number += 1;
+        self.by_id.insert(id, mailbox_id);
+        (self.by_shard.entry(subscription.shard).or_default()).insert(subscription.number, id);
+        self.by_mailbox
+            .entry(mailbox_id)
+            .or_default()
+            .push(subscription);
     }
 
-    pub fn remove(&mut self, id: &SubscriptionId) -> Option<Subscription> {
-        let index = self.by_id.remove(id)?;
-        let subscription = self.subscriptions.remove(index);
-        if let Entry::Occupied(mut entry) = self.by_mailbox.entry(subscription.get_mailbox_id()) {
-            entry.get_mut().retain(|other| *other != index);
-            if entry.get().is_empty() {
-                entry.remove();
-            }
+    pub fn remove(&mut self, id: &SubscriptionId) -> Option<Box<Subscription>> {
+        let Entry::Occupied(mut siblings) = self.by_mailbox.entry(self.by_id.remove(id)?) else {
+            return None;
+        };
+        let index = siblings.get().iter().position(|other| other.id == *id)?;
+        let subscription = siblings.get_mut().remove(index);
+        if siblings.get().is_empty() {
+            siblings.remove();
+        }
+        let ids = self.by_shard.get_mut(&subscription.shard)?;
+        ids.remove(&subscription.number);
+        if ids.is_empty() {
+            self.by_shard.remove(&subscription.shard);
         }
         Some(subscription)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Subscription> {
-        self.subscriptions.iter().map(|(_, value)| value)
+    /// Returns each shard that has subscriptions, with their count.
+    pub fn list_shards(&self) -> impl Iterator<Item = (ShardId, usize)> {
+        self.by_shard.iter().map(|(shard, ids)| (*shard, ids.len()))
+    }
+
+    /// Returns the oldest subscription of `shard` from `first_number` on, with its number.
+    pub fn find_in_shard(
+        &self,
+        shard: ShardId,
+        first_number: u64,
+    ) -> Option<(u64, SubscriptionId)> {
+        let (number, id) = self.by_shard.get(&shard)?.range(first_number..).next()?;
+        Some((*number, *id))
+    }
+
+    pub fn find_in_gateway(&self, gateway_id: GatewayId) -> Option<SubscriptionId> {
+        let mut entries = self
+            .by_id
+            .range((gateway_id, Tag(0))..=(gateway_id, Tag(u64::MAX)));
+        Some(*entries.next()?.0)
     }
 
     /// Returns the subscriptions of a mailbox, oldest first.
-    pub fn select_mailbox(&self, mailbox_id: &MailboxId) -> impl Iterator<Item = &Subscription> {
-        let indexes = self.by_mailbox.get(mailbox_id).into_iter().flatten();
-        indexes.map(|index| &self.subscriptions[*index])
+    pub fn select_mailbox(
+        &self,
+        mailbox_id: &MailboxId,
+    ) -> impl Iterator<Item = &Subscription> + use<'_> {
+        self.by_mailbox
+            .get(mailbox_id)
+            .into_iter()
+            .flatten()
+            .map(Box::as_ref)
     }
 
     /// Calls `edit` on the subscriptions of a mailbox, oldest first.
-    pub fn edit_mailbox(
-        &mut self,
-        mailbox_id: &MailboxId,
-        mut edit: impl FnMut(&mut Subscription),
-    ) {
-        for index in self.by_mailbox.get(mailbox_id).into_iter().flatten() {
-            edit(&mut self.subscriptions[*index]);
-        }
+    pub fn edit_mailbox(&mut self, mailbox_id: &MailboxId, edit: impl FnMut(&mut Subscription)) {
+        let siblings = self.by_mailbox.get_mut(mailbox_id).into_iter().flatten();
+        siblings.map(Box::as_mut).for_each(edit);
     }
 }
 
