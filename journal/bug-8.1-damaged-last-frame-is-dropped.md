@@ -18,3 +18,5 @@ damage to a confirmed frame is followed by a valid header and reported as corrup
 writes 4 KiB more. The format is unchanged. The loss of a frame together with all later ones is a [rollback](bug-8.5-short-rollback-votes.md).
 
 **Test.** `no_damaged_log_block_silently_drops_a_durable_mutation` in `sorrel-store`, `damaged_last_frame_hides_no_confirmed_cell` in the relay simulator, and its fault `damaged-log-tail`.
+
+**Since store format 3** the second fsync is gone: see [one-sync-commits.md](one-sync-commits.md).

@@ -89,9 +89,9 @@ pub struct ThreadExecutor {
 }
 
 impl ThreadExecutor {
-    /// Starts the threads. `notifier` is called after each step of a task, and the steps of one
-    /// task start at least `repeat_interval` apart.
-    pub fn start(notifier: &Notifier, repeat_interval: Duration) -> io::Result<Self> {
+    /// Starts the threads. `notifier` is called after each step of a task, and the steps in
+    /// [`TaskQueue::Log`] start at least `commit_interval` apart.
+    pub fn start(notifier: &Notifier, commit_interval: Duration) -> io::Result<Self> {
         let mut executor = Self {
             senders: Vec::new(),
             threads: Vec::new(),
@@ -100,12 +100,13 @@ impl ThreadExecutor {
             let (sender, tasks) = channel();
             let tasks = Arc::new(Mutex::new(tasks));
             executor.senders.push(sender);
+            let step_interval = commit_interval * u32::from(queue == TaskQueue::Log);
             for _ in 0..queue.get_thread_count() {
                 let (tasks, notifier) = (tasks.clone(), notifier.clone());
                 executor.threads.push(
                     std::thread::Builder::new()
                         .name(queue.get_thread_name().into())
-                        .spawn(move || run_tasks(&tasks, &notifier, repeat_interval))
+                        .spawn(move || run_tasks(&tasks, &notifier, step_interval))
                         .map_err(wrap_thread_error)?,
                 );
             }
@@ -115,16 +116,16 @@ impl ThreadExecutor {
 }
 
 /// Returns when the executor is dropped and `tasks` is empty.
-fn run_tasks(tasks: &Mutex<Receiver<Task>>, notifier: &Notifier, repeat_interval: Duration) {
+fn run_tasks(tasks: &Mutex<Receiver<Task>>, notifier: &Notifier, step_interval: Duration) {
     for mut task in std::iter::from_fn(|| lock_mutex(tasks).recv().ok()) {
         loop {
             let start = Instant::now();
             let should_repeat = task();
             notifier();
+            std::thread::sleep(step_interval.saturating_sub(start.elapsed()));
             if !should_repeat {
                 break;
             }
-            std::thread::sleep(repeat_interval.saturating_sub(start.elapsed()));
         }
     }
 }

@@ -130,7 +130,8 @@ impl Cluster {
         }
     }
 
-    /// Kills the process, and flips a bit in the last log block that recovery needs.
+    /// Kills the process, and flips a bit in the last log block that recovery needs if the block after
+    /// it is damaged too, which is the last data block of the last frame.
     pub fn damage_log_tail(&mut self, node_id: NodeId) {
         self.kill_node(node_id);
         let Some(disk) = self.hosts.get(&node_id).map(|host| host.disk.clone()) else {
@@ -139,8 +140,10 @@ impl Cluster {
         let mut recover_position = |flipped_byte: Option<(&str, usize)>| {
             let copy = disk.recover_after_power_loss(0);
             copy.set_capacity(None);
-            if let Some((name, offset)) = flipped_byte {
-                copy.flip_bit(name, offset);
+            if let Some((name, first_offset)) = flipped_byte {
+                for offset in [first_offset, first_offset + BLOCK_BYTES] {
+                    copy.flip_bit(name, offset);
+                }
             }
             let store = open_store(&mut self.world, copy, ManualExecutor::default()).ok()?;
             let has_log_gap = LostData::load(&store).ok()?.has_log_gap;
@@ -151,8 +154,12 @@ impl Cluster {
         let mut logs = files.filter(|(name, _)| name.starts_with("log-"));
         let last_byte = logs.find_map(|(name, bytes)| {
             let offsets = Vec::from_iter((BLOCK_BYTES / 2..bytes.len()).step_by(BLOCK_BYTES));
-            let used_count = offsets
-                .partition_point(|offset| recover_position(Some((&name, *offset))) != expected);
+            // Damage to a parity block and the header after it is restored, so two offsets are tried.
+            let used_count = offsets.partition_point(|offset| {
+                [*offset, offset + BLOCK_BYTES]
+                    .into_iter()
+                    .any(|offset| recover_position(Some((&name, offset))) != expected)
+            });
             Some((name, offsets[used_count.checked_sub(1)?]))
         });
         if let Some((name, offset)) = last_byte {

@@ -125,6 +125,10 @@ impl TieredStore {
         self.start_merge_jobs();
         self.start_filter_job();
         self.start_reserve_job();
+        // Otherwise the epoch is about to end.
+        if !self.space.is_low() {
+            self.log.mark_idle_tail();
+        }
         self.log.request_sync(&*self.executor);
         Ok(())
     }

@@ -58,7 +58,7 @@ impl LogFollower {
             return Ok(());
         };
         let file = open_log_file(file_system, epoch.file_index, Access::DirectRead)?;
-        let mut reader = FrameReader::new(&*file, epoch.derive_key(&self.storage_key))?;
+        let mut reader = FrameReader::new(&*file, epoch.derive_keys(&self.storage_key))?;
         reader.offset = *offset;
         loop {
             let mut records = match reader.read_frame() {

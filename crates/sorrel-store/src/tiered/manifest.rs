@@ -25,8 +25,8 @@ use crate::{LogPosition, ShardId, StoreConfig, StoreError};
 const FILE_NAME: &str = "manifest";
 const COPY_FILE_NAME: &str = "manifest.copy";
 const MAGIC: &[u8; 12] = b"sorrel-store";
-/// Version of the manifest, the log and new runs.
-pub(super) const FORMAT_VERSION: u32 = 2;
+/// Version of the manifest, the log and new runs. Version 3 changed only the log.
+pub(super) const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -112,8 +112,9 @@ impl Manifest {
         }
         bytes.truncate(bytes.len() - blake3::OUT_LEN);
         let contents = &mut bytes[..];
-        let is_version_1 = contents.get(MAGIC.len()) == Some(&1);
-        let header = encode_header(storage_key, if is_version_1 { 1 } else { FORMAT_VERSION });
+        let stored_version = contents.get(MAGIC.len()).map_or(0, |byte| u32::from(*byte));
+        let version = stored_version.clamp(1, FORMAT_VERSION);
+        let header = encode_header(storage_key, version);
         if !contents.starts_with(&header) {
             let detail = match contents.starts_with(&header[..MAGIC.len() + size_of::<u32>()]) {
                 true => "storage_key differs from the one that wrote the directory".into(),
@@ -125,11 +126,16 @@ impl Manifest {
         }
         let key = storage_key.derive_key("store manifest", &[]);
         open_envelope(&key, &header, &mut contents[header.len()..])
-            .and_then(|plaintext| match is_version_1 {
-                true => version_1::decode_manifest(plaintext),
-                false => postcard::from_bytes(plaintext).ok(),
+            .and_then(|plaintext| match version {
+                1 => version_1::decode_manifest(plaintext),
+                _ => postcard::from_bytes(plaintext).ok(),
             })
-            .map(Some)
+            .map(|manifest| {
+                Some(Self {
+                    is_outdated: version < FORMAT_VERSION,
+                    ..manifest
+                })
+            })
             .ok_or_else(create_corruption_error)
     }
 

@@ -7,8 +7,8 @@ use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
 
 use super::checkpoint::{ManifestStatus, Phase};
 use super::context::Context;
@@ -143,6 +143,10 @@ impl TieredStore {
         let mut manifest = load_manifest(&context, &mut rng)?;
         context.reserve_file.open_and_grow()?;
         (context.reserve_file).set_manifest_bytes(manifest.estimate_disk_bytes());
+        // The previous release would take a newer log frame for damage, and erase the store.
+        if manifest.is_outdated {
+            manifest.write_file(&*context.file_system, &storage_key, rng.random())?;
+        }
         let mut repairs = Repairs::default();
         repairs.fault_count += u64::from(Manifest::restore_copy(&*context.file_system)?);
         let (mut state, files, tail) = match load_contents(&context, &manifest, &options) {
@@ -163,7 +167,7 @@ impl TieredStore {
         }
         let checkpoint = manifest.checkpoint;
         let [epoch, next_epoch] = checkpoint.epochs;
-        rewrite_last_frame(&*files[epoch.file_index], &tail)?;
+        rewrite_last_frame(&*files[epoch.file_index], &storage_key, &tail)?;
 
         let mut log = Log::new(files, storage_key, &tail, ChaCha20Rng::from_rng(&mut rng))?;
         let (event_sender, events) = channel();
@@ -235,7 +239,7 @@ impl TieredStore {
                 self.state.apply_record(record);
             },
         )?;
-        rewrite_last_frame(&*files[start.epoch.file_index], &tail)?;
+        rewrite_last_frame(&*files[start.epoch.file_index], &storage_key, &tail)?;
         if tail.position > start.position {
             self.log = Log::new(
                 files,

@@ -20,7 +20,7 @@ use super::run::Run;
 use super::run::format::{RunDescriptor, RunId};
 use super::state::State;
 use super::summaries::overlay_rows;
-use crate::fs::{Access, AlignedBuffer, File, FileSystem};
+use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, is_disk_full};
 use crate::{LogPosition, MailboxRange, StoreError, StoreOptions};
 
 /// Reads the manifest, or creates an empty store if the directory holds none.
@@ -36,10 +36,6 @@ pub(super) fn load_manifest(
                 "shard_count or digest_key differs from the directory's, which has shard_count={stored_count}"
             );
             return Err(StoreError::Incompatible { detail });
-        }
-        // The previous release would take a newer log record for damage, and erase the store.
-        if manifest.is_outdated {
-            manifest.write_file(file_system, &context.storage_key, rng.random())?;
         }
         return Ok(manifest);
     }
@@ -179,7 +175,7 @@ pub(super) fn replay_epoch(
     mut position: LogPosition,
     mut visit_record: impl FnMut(Record<'_>),
 ) -> Result<LogTail, StoreError> {
-    let mut reader = FrameReader::new(file, epoch.derive_key(storage_key))?;
+    let mut reader = FrameReader::new(file, epoch.derive_keys(storage_key))?;
 
     let (mut last_frame_offset, mut offset) = (0, 0);
     while let Some(mut frame) = reader.read_frame()? {
@@ -207,12 +203,29 @@ pub(super) fn replay_epoch(
     })
 }
 
-/// Makes the last frame durable, which it may not be after a process crash. A sync alone is not
+/// Makes the last frame durable and whole, which it may not be after a crash. A sync alone is not
 /// enough: after a failed fsync the frame stays readable, but no later fsync writes it.
-pub(super) fn rewrite_last_frame(file: &dyn File, tail: &LogTail) -> io::Result<()> {
+pub(super) fn rewrite_last_frame(
+    file: &dyn File,
+    storage_key: &StorageKey,
+    tail: &LogTail,
+) -> Result<(), StoreError> {
+    let mut reader = FrameReader::new(file, tail.epoch.derive_keys(storage_key))?;
+    reader.offset = tail.last_frame_offset;
+    let sealed_frame = reader.read_sealed_frame()?;
     let mut buffer = AlignedBuffer::default();
-    let frame = buffer.get_slice((tail.offset - tail.last_frame_offset) as usize);
-    file.read_exact_at(frame, tail.last_frame_offset)?;
-    file.write_all_at(frame, tail.last_frame_offset)?;
-    file.sync_data()
+    let frame = buffer.get_slice(sealed_frame.len());
+    frame.copy_from_slice(&sealed_frame);
+    match file.write_all_at(frame, tail.last_frame_offset) {
+        // A torn frame may lack one block, and a store must open on a full disk.
+        Err(error) if is_disk_full(&error) => {
+            let offsets = (tail.last_frame_offset..).step_by(BLOCK_BYTES);
+            for (block, offset) in frame.chunks(BLOCK_BYTES).zip(offsets) {
+                (file.write_all_at(block, offset))
+                    .or_else(|error| is_disk_full(&error).then_some(()).ok_or(error))?;
+            }
+        }
+        result => result?,
+    }
+    Ok(file.sync_data()?)
 }

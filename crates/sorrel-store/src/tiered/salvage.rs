@@ -165,7 +165,8 @@ impl Salvage<'_> {
                 }
                 result => result?,
             };
-            let mut reader = FrameReader::new(&*file, epoch.derive_key(&self.context.storage_key))?;
+            let mut reader =
+                FrameReader::new(&*file, epoch.derive_keys(&self.context.storage_key))?;
             loop {
                 let mut frame = match reader.read_frame() {
                     Ok(Some(frame)) => frame,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use sorrel_store::executor::TaskQueue;
-use sorrel_store::fs::{BLOCK_BYTES, FileSystem};
+use sorrel_store::fs::{Access, BLOCK_BYTES, FileSystem};
 use sorrel_store::{
     CellKey, DigestKey, LogPosition, LostData, LostRange, MailboxRange, StorageKey, Store,
     StoreConfig, StoreError, StoreOptions, TieredStore,
@@ -23,7 +23,7 @@ fn create_only_replica_options() -> StoreOptions {
     }
 }
 
-/// Returns a node with three commits of one block each, and no checkpoint.
+/// Returns a node with three commits of one data block and its parity each, and no checkpoint.
 fn create_node_with_log() -> Node {
     let mut node = Node::create(create_small_options());
     for index in 0..3 {
@@ -38,10 +38,9 @@ fn create_node_with_log() -> Node {
 fn tells_a_torn_log_tail_from_corruption() {
     for offset in [0, 100, BLOCK_BYTES - 1] {
         let reopen_with_damage = |node: Node, frame_index: usize| {
-            assert!(
-                node.disk
-                    .flip_bit("log-a", frame_index * BLOCK_BYTES + offset)
-            );
+            for block_index in [2 * frame_index, 2 * frame_index + 1] {
+                assert!((node.disk).flip_bit("log-a", block_index * BLOCK_BYTES + offset));
+            }
             Node::open(node.disk, create_only_replica_options(), 1)
                 .map(|node| node.store.get_applied_position())
         };
@@ -63,6 +62,28 @@ fn tells_a_torn_log_tail_from_corruption() {
     }
 }
 
+/// Each restart must make the last frame whole again, or the second damage would lose it.
+#[test]
+fn one_sync_confirms_a_commit_whose_blocks_survive_any_single_overwrite() {
+    let mut node = Node::create(create_small_options());
+    let position = node.append_cells(0, 0..14).unwrap().position;
+    node.store.request_sync();
+    node.executor.run_task(TaskQueue::Log);
+    assert_eq!(node.store.poll_durable_position().unwrap(), position);
+    assert!(!node.executor.has_task(TaskQueue::Log));
+
+    let expected = node.disk.read_files()["log-a"].clone();
+    let parity = (expected.chunks(BLOCK_BYTES).take(5)).fold(0, |sum, block| sum ^ block[9]);
+    assert_ne!(parity, 0, "the parity block is not masked");
+    for (block_index, seed) in (0..5).zip(1..) {
+        let file = node.disk.open_file("log-a", Access::Read).unwrap();
+        (file.write_all_at(&[seed as u8; BLOCK_BYTES], block_index * BLOCK_BYTES as u64)).unwrap();
+        node = Node::open(node.disk, create_only_replica_options(), seed).unwrap();
+        assert_eq!(node.store.get_applied_position(), position);
+        assert_eq!(node.disk.read_files()["log-a"], expected);
+    }
+}
+
 /// Damages each block after each step of the log's writer.
 #[test]
 fn no_damaged_log_block_silently_drops_a_durable_mutation() {
@@ -72,7 +93,8 @@ fn no_damaged_log_block_silently_drops_a_durable_mutation() {
         if index % 3 != 2 {
             node.append_cells(0, 5 * index..5 * index + 5).unwrap();
         }
-        node.store.request_sync();
+        // A commit without records is the empty frame of an idle log.
+        node.store.run_maintenance(node.now).unwrap();
         node.executor.run_task(TaskQueue::Log);
         let durable_position = node.store.poll_durable_position().unwrap();
         for (name, contents) in node.disk.read_files() {
@@ -106,7 +128,7 @@ fn damaged_header_is_corruption_even_after_the_largest_backlog_of_commits() {
         LogPosition(append_count as u64)
     );
 
-    assert!(node.disk.flip_bit("log-a", 0));
+    assert!(node.disk.flip_bit("log-a", 0) && node.disk.flip_bit("log-a", BLOCK_BYTES + 100));
     assert!(matches!(
         Node::open(node.disk, create_only_replica_options(), 2),
         Err(StoreError::Corrupt { .. })

@@ -118,6 +118,11 @@ fn opens_version_2_directory() {
 }
 
 #[test]
+fn opens_version_3_directory() {
+    assert_directory_opens(3);
+}
+
+#[test]
 fn recovers_the_cells_of_version_1_runs_with_damaged_directories() {
     let directory = copy_stored_directory(1);
     for entry in fs::read_dir(directory.path()).unwrap() {
@@ -143,11 +148,15 @@ fn recovers_the_cells_of_version_1_runs_with_damaged_directories() {
 
 /// An earlier release must refuse the directory before its log holds a newer record.
 #[test]
-fn upgrades_the_manifest_when_it_opens_version_1() {
-    let directory = copy_stored_directory(1);
-    drop(open_store(directory.path()).unwrap());
-    let manifest = fs::read(directory.path().join("manifest")).unwrap();
-    assert_eq!(manifest[b"sorrel-store".len()], 2);
+fn upgrades_the_manifest_when_it_opens_an_earlier_version() {
+    for version in [1, 2] {
+        let directory = copy_stored_directory(version);
+        drop(open_store(directory.path()).unwrap());
+        for name in ["manifest", "manifest.copy"] {
+            let manifest = fs::read(directory.path().join(name)).unwrap();
+            assert_eq!(manifest[b"sorrel-store".len()], 3);
+        }
+    }
 }
 
 fn assert_directory_opens(version: u32) {

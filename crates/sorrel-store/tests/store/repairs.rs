@@ -574,7 +574,9 @@ fn damaged_log_frame_costs_only_its_mutations() {
     }
     node.remove_cells(0, 1..3).unwrap();
     sync_log(&mut node);
-    node.disk.flip_bit("log-a", BLOCK_BYTES);
+    // The second frame, and its parity block.
+    node.disk.flip_bit("log-a", 2 * BLOCK_BYTES);
+    node.disk.flip_bit("log-a", 3 * BLOCK_BYTES);
     let mut node = Node::open(node.disk, StoreOptions::default(), 1).unwrap();
     assert_eq!(count_readable_cells(&mut node), 2);
     assert!(LostData::load(&node.store).unwrap().has_log_gap);

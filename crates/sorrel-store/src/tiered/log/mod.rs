@@ -4,8 +4,9 @@
 //! and overwrite them in place, so that a commit allocates no blocks and needs no journal write from
 //! the file system.
 //!
-//! Recovery cannot tell a damaged last frame from a torn one. So a frame's records count as durable
-//! only once a later frame is synced too, which is an empty one if no records are waiting.
+//! A frame's records are durable after one sync. Recovery cannot tell a damaged last frame from a torn
+//! one, so it restores one block of any frame from parity. Wider damage is detected once a later frame
+//! exists, which is an empty one when the log becomes idle or its epoch ends.
 
 pub(super) mod frame;
 pub(super) mod record;
@@ -18,13 +19,13 @@ use std::sync::{Arc, Mutex};
 use rand::RngExt;
 use rand::rngs::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use sorrel_wire::aead::AeadKey;
 
+use self::frame::FrameKeys;
 use self::writer::LogWriter;
 use super::StorageKey;
 use crate::LogPosition;
 use crate::executor::{Executor, TaskQueue, lock_mutex};
-use crate::fs::File;
+use crate::fs::{BLOCK_BYTES, File};
 
 pub(super) const FILE_NAMES: [&str; 2] = ["log-a", "log-b"];
 
@@ -52,6 +53,8 @@ pub(super) struct Log {
     buffer: Vec<u8>,
     /// Bytes in the queue at the last access.
     queued_bytes: usize,
+    /// The position at the last [`Self::mark_idle_tail`].
+    idle_position: LogPosition,
 }
 
 /// Where the log ends after recovery.
@@ -82,6 +85,8 @@ struct Queue {
     /// Bytes in `batches` and in the batch that is being written.
     byte_count: usize,
     spare_buffers: Vec<Vec<u8>>,
+    /// The last frame has records.
+    has_unmarked_tail: bool,
     is_empty_frame_requested: bool,
     is_writer_scheduled: bool,
     progress: LogProgress,
@@ -107,8 +112,18 @@ impl LogEpoch {
         }
     }
 
-    pub fn derive_key(&self, storage_key: &StorageKey) -> AeadKey {
-        storage_key.derive_key("store log", &self.secret)
+    pub fn derive_keys(&self, storage_key: &StorageKey) -> FrameKeys {
+        FrameKeys {
+            data_key: storage_key.derive_key("store log", &self.secret),
+            mask_key: storage_key.derive_key("store log parity", &self.secret),
+        }
+    }
+}
+
+impl LogTail {
+    /// An empty frame has one block, and any other has a parity block too.
+    fn has_last_records(&self) -> bool {
+        self.offset - self.last_frame_offset > BLOCK_BYTES as u64
     }
 }
 
@@ -132,6 +147,7 @@ impl Log {
             }]
             .into(),
             progress,
+            has_unmarked_tail: tail.has_last_records(),
             ..Queue::default()
         };
         Ok(Self {
@@ -146,6 +162,7 @@ impl Log {
             position: tail.position,
             buffer: Vec::new(),
             queued_bytes: 0,
+            idle_position: tail.position,
         })
     }
 
@@ -179,6 +196,14 @@ impl Log {
             last_position: self.position,
             ..Batch::default()
         });
+    }
+
+    /// Lets the next sync write an empty frame, if no record has arrived since the previous call.
+    pub fn mark_idle_tail(&mut self) {
+        if std::mem::replace(&mut self.idle_position, self.position) == self.position {
+            let mut queue = lock_mutex(&self.queue);
+            queue.is_empty_frame_requested = queue.has_unmarked_tail;
+        }
     }
 
     pub fn request_sync(&mut self, executor: &dyn Executor) {

@@ -5,9 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use rand::RngExt;
 use rand::rngs::ChaCha20Rng;
-use sorrel_wire::aead::AeadKey;
 
-use super::frame::{PREFIX_BYTES, count_frame_bytes, seal_frame};
+use super::frame::FrameKeys;
 use super::{Batch, LogEpoch, LogTail, Queue};
 use crate::LogPosition;
 use crate::executor::lock_mutex;
@@ -29,13 +28,13 @@ pub(super) struct LogWriter {
     files: [Arc<dyn File>; 2],
     storage_key: StorageKey,
     rng: ChaCha20Rng,
-    key: AeadKey,
+    keys: FrameKeys,
     file_index: usize,
     file_bytes: u64,
     offset: u64,
     position: LogPosition,
-    /// The position before the last frame. It equals `position` if that frame is empty.
-    durable_position: LogPosition,
+    /// The last frame has records.
+    has_unmarked_tail: bool,
     frame: AlignedBuffer,
     zeros: AlignedBuffer,
 }
@@ -48,12 +47,12 @@ impl LogWriter {
         rng: ChaCha20Rng,
     ) -> io::Result<Self> {
         Ok(Self {
-            key: tail.epoch.derive_key(&storage_key),
+            keys: tail.epoch.derive_keys(&storage_key),
             file_index: tail.epoch.file_index,
             file_bytes: files[tail.epoch.file_index].get_length()?,
             offset: tail.offset,
             position: tail.position,
-            durable_position: tail.position,
+            has_unmarked_tail: tail.has_last_records(),
             files,
             storage_key,
             rng,
@@ -91,27 +90,29 @@ impl LogWriter {
         drop(queue);
 
         let written_file_index = self.file_index;
-        let result = self.write_batch(&batch);
+        let result = self.write_batch(&mut batch);
 
         let mut queue = lock_mutex(shared_queue);
         queue.progress.is_disk_full = result.as_ref().is_err_and(is_disk_full);
         match result {
             Ok(used_bytes) => {
-                queue.progress.durable_position = self.durable_position;
-                queue.is_empty_frame_requested = self.durable_position < self.position;
+                queue.progress.durable_position = self.position;
+                queue.has_unmarked_tail = self.has_unmarked_tail;
                 queue.progress.used_bytes[written_file_index] = used_bytes;
                 queue.progress.used_bytes[self.file_index] = self.offset;
                 queue.progress.file_index = self.file_index;
                 let mut spare_bytes: usize = queue.spare_buffers.iter().map(Vec::capacity).sum();
+                queue.byte_count -= batch.byte_count;
                 for mut buffer in batch.buffers {
-                    queue.byte_count -= buffer.len();
                     spare_bytes += buffer.capacity();
                     if spare_bytes <= MAX_SPARE_BYTES {
                         buffer.clear();
                         queue.spare_buffers.push(buffer);
                     }
                 }
-                return true;
+                if queue.has_work() {
+                    return true;
+                }
             }
             // The next sync request retries the batch.
             Err(_) if queue.progress.is_disk_full => queue.batches.push_front(batch),
@@ -122,9 +123,9 @@ impl LogWriter {
     }
 
     /// Returns the bytes that the batch's epoch has used.
-    fn write_batch(&mut self, batch: &Batch) -> io::Result<u64> {
+    fn write_batch(&mut self, batch: &mut Batch) -> io::Result<u64> {
         // An idle epoch ends without a frame, so that its checkpoint needs no log space.
-        if !batch.buffers.is_empty() || self.durable_position < self.position {
+        if !batch.buffers.is_empty() || self.has_unmarked_tail {
             self.write_frame(batch)?;
         }
         let used_bytes = self.offset;
@@ -134,22 +135,13 @@ impl LogWriter {
         Ok(used_bytes)
     }
 
-    fn write_frame(&mut self, batch: &Batch) -> io::Result<()> {
-        let record_bytes = batch.byte_count;
-        let frame = self.frame.get_slice(count_frame_bytes(record_bytes));
-        let mut offset = PREFIX_BYTES;
-        for buffer in &batch.buffers {
-            frame[offset..][..buffer.len()].copy_from_slice(buffer);
-            offset += buffer.len();
-        }
-        seal_frame(
-            &self.key,
-            self.rng.random(),
-            self.offset,
-            self.position,
-            record_bytes,
-            frame,
-        );
+    fn write_frame(&mut self, batch: &mut Batch) -> io::Result<()> {
+        let mut buffers = batch.buffers.iter_mut();
+        let mut no_records = Vec::new();
+        let records = buffers.next().unwrap_or(&mut no_records);
+        buffers.for_each(|buffer| records.append(buffer));
+        let (nonce, buffer) = (self.rng.random(), &mut self.frame);
+        let frame = (self.keys).seal_frame(nonce, self.offset, self.position, records, buffer);
         let file = &self.files[self.file_index];
         file.write_all_at(frame, self.offset)?;
         let end = self.offset + frame.len() as u64;
@@ -166,14 +158,15 @@ impl LogWriter {
         }
         sync_or_fail(file.sync_data())?;
         self.offset = end;
-        self.durable_position = std::mem::replace(&mut self.position, batch.last_position);
+        self.position = batch.last_position;
+        self.has_unmarked_tail = batch.byte_count > 0;
         Ok(())
     }
 
     fn switch_epoch(&mut self, epoch: &LogEpoch) -> io::Result<()> {
         self.file_bytes = self.files[epoch.file_index].get_length()?;
         self.file_index = epoch.file_index;
-        self.key = epoch.derive_key(&self.storage_key);
+        self.keys = epoch.derive_keys(&self.storage_key);
         self.offset = 0;
         Ok(())
     }
