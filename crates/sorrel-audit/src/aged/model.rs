@@ -134,6 +134,7 @@ fn simulate_node(
     let full_bytes = live_bytes * u64::from(options.full_mailbox_factor);
     let pressure = Pressure {
         shard_count: options.node_shard_count,
+        flush_bytes: flush_bytes * u64::from(options.node_shard_count),
         ..Pressure::default()
     };
     let simulate_runs = |shard_index| {

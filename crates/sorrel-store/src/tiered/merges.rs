@@ -35,6 +35,8 @@ pub(super) struct Merges {
     last_id: MergeId,
     /// The shard that was planned last.
     shard_index: usize,
+    /// The size of the last flush.
+    pub flush_bytes: u64,
     /// Bytes that merges have written since the store was opened.
     pub written_bytes: u64,
     /// The part of `written_bytes` that a durable manifest names.
@@ -266,6 +268,7 @@ impl TieredStore {
             space: self.space.get_pressure(),
             has_excess_slots: slot_count > allowed_count,
             shard_count,
+            flush_bytes: self.merges.flush_bytes,
         }
     }
 }

@@ -5,7 +5,7 @@
 //! layers, and merges follow a schedule in wall-clock time that differs between shards, so that group
 //! mates share no boundary, but is the same on all replicas of a shard, so that three disks reveal
 //! no more than one. A wrong clock only loses that last property. A checkpoint is a boundary
-//! that all shards share, so each flush is merged away at once.
+//! that all shards share, so a quiet node merges each flush away at once.
 
 use std::time::Duration;
 
@@ -33,9 +33,9 @@ const MAX_BYTES_PER_SECOND: f64 = 64.0 * 1024.0 * 1024.0;
 const MIN_SHARD_COUNT: u32 = 16;
 const MAX_SHARD_COUNT: u32 = 64;
 
-/// A flush is merged at once only if that limit has room for this many like it. At a higher rate the
-/// shard would have many boundaries anyway, and rewriting would take the disk from the log.
-const MIN_FLUSHES_PER_LAYER: u64 = 16;
+/// Flushes are merged at once only while the node flushes at most this much per second. That rewrites
+/// a cell nine times on average, and a busier node has more mailboxes among which to hide it.
+const MAX_FLUSH_BYTES_PER_SECOND: f64 = 800.0 * 1024.0;
 
 /// All layers are merged once garbage exceeds this share of the rest. With 4% of overhead per cell, and
 /// 2% more if each has a mailbox of its own, disk use settles below 1.3 times the live cells. The share
@@ -79,6 +79,8 @@ pub struct Pressure {
     pub has_excess_slots: bool,
     /// Shards with layers, which share the disk's bandwidth.
     pub shard_count: u32,
+    /// The size of the node's last flush.
+    pub flush_bytes: u64,
 }
 
 /// How soon garbage has to go.
@@ -181,7 +183,8 @@ impl MergeSchedule {
         let max_bytes = (MAX_BYTES_PER_SECOND * period.as_secs_f64()) as u64
             / u64::from(pressure.shard_count.clamp(MIN_SHARD_COUNT, MAX_SHARD_COUNT));
         let newest = layers.last()?;
-        if level == 0 && newest.disk_bytes > max_bytes / MIN_FLUSHES_PER_LAYER {
+        let max_flush_bytes = MAX_FLUSH_BYTES_PER_SECOND * period.as_secs_f64();
+        if level == 0 && pressure.flush_bytes as f64 > max_flush_bytes {
             return None;
         }
         // A layer that is alone in its level is promoted too, or later flushes would keep joining it.

@@ -150,7 +150,7 @@ fn replicas_merge_at_the_same_times_and_keep_few_runs() {
 fn large_flushes_are_rewritten_about_once_and_leave_few_runs() {
     // For this interval a flush of 64 cells is too large to be merged at once.
     let mut node = Node::create(StoreOptions {
-        checkpoint_interval: Duration::from_millis(100),
+        checkpoint_interval: Duration::from_millis(30),
         merge_interval: Duration::from_secs(1 << 30),
         ..StoreOptions::default()
     });

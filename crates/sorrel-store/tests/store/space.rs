@@ -47,7 +47,7 @@ fn full_store_refuses_appends_and_frees_space_unaided() {
 fn merge_in_progress_does_not_reduce_available_space() {
     // For this interval the flushes are too large to be merged at once.
     let mut node = Node::create(StoreOptions {
-        checkpoint_interval: Duration::from_millis(100),
+        checkpoint_interval: Duration::from_millis(30),
         ..StoreOptions::default()
     });
     node.disk.set_capacity(Some(4 << 20));
@@ -398,7 +398,7 @@ fn shared_files_hold_a_bounded_amount_of_merged_runs() {
     // For these intervals a shard merges only by count, and the shards reach theirs at different times.
     let options = StoreOptions {
         memory_tier_bytes: 1 << 20,
-        checkpoint_interval: Duration::from_millis(100),
+        checkpoint_interval: Duration::from_millis(30),
         merge_interval: Duration::from_secs(1 << 30),
         ..StoreOptions::default()
     };
