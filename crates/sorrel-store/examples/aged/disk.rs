@@ -97,6 +97,10 @@ impl FileSystem for ThrottledFileSystem {
         self.inner.sync_directory()
     }
 
+    fn pause_thread(&self, duration: Duration) {
+        self.inner.pause_thread(duration);
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.inner.get_available_bytes()
     }

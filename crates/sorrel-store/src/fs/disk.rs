@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, openat, renameat, statat, unlinkat};
 
@@ -168,6 +169,10 @@ impl FileSystem for DiskFileSystem {
                 .try_for_each(|thread| thread.join().expect("a sync does not panic"))
         })?;
         self.sync_directory_and_ancestors()
+    }
+
+    fn pause_thread(&self, duration: Duration) {
+        std::thread::sleep(duration);
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -20,6 +20,7 @@ mod disk;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::io::Errno;
 
@@ -52,6 +53,8 @@ pub trait FileSystem: Send + Sync {
     }
     /// Returns the bytes that can still be allocated.
     fn get_available_bytes(&self) -> io::Result<u64>;
+    /// Leaves the disk to other threads for `duration`. A simulated disk returns at once.
+    fn pause_thread(&self, _duration: Duration) {}
 }
 
 /// An open file. Writes and length changes are durable after [`Self::sync_data`].

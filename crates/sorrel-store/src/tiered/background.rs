@@ -123,6 +123,7 @@ impl TieredStore {
         self.manifest.is_stale |= self.scrub.is_save_due(self.now);
         self.commit_manifest();
         self.start_merge_jobs();
+        self.update_merge_pace();
         self.start_filter_job();
         self.start_reserve_job();
         // Otherwise the epoch is about to end.
@@ -163,6 +164,7 @@ impl TieredStore {
             }
         }
         if !matches!(self.phase, Phase::Idle) {
+            self.update_flush_pace();
             self.advance_checkpoint();
             if matches!(self.phase, Phase::Committing) {
                 self.commit_manifest();

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use super::StorageKey;
 use super::key_hasher::KeyHasher;
+use super::pacing::Pace;
 use super::reserve_file::ReserveFile;
 use super::run::filter::FilterBudget;
 use crate::StoreConfig;
@@ -24,6 +25,8 @@ pub(super) struct Context {
     pub run_file_bytes: AtomicU64,
     /// Set when the store is dropped, to abort a long flush or merge.
     pub is_closing: AtomicBool,
+    pub flush_pace: Arc<Pace>,
+    pub merge_pace: Arc<Pace>,
     /// Held during a flush.
     pub flush_lock: Mutex<()>,
 }

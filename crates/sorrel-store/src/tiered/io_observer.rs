@@ -108,6 +108,10 @@ impl FileSystem for Observed<dyn FileSystem> {
         self.inner.sync_all_files()
     }
 
+    fn pause_thread(&self, duration: Duration) {
+        self.inner.pause_thread(duration);
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.inner.get_available_bytes()
     }

@@ -23,8 +23,9 @@ use crate::{MailboxRange, MergeStatus, ShardId, StoreError};
 const SMALL_MERGE_DIVISOR: u64 = 32;
 
 /// Replicas plan the same merges at the same time. So that their disks are rarely busy together, a
-/// merge of several slices waits for a random part of the time that it would take at this speed.
+/// merge waits for a random part of the time that its bytes above the minimum would take at this speed.
 const DELAY_BYTES_PER_SECOND: f64 = 50e6;
+const MIN_DELAYED_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Merges {
@@ -159,7 +160,8 @@ impl TieredStore {
         if !budget.has_space_for_slice(cold, inputs) {
             return false;
         }
-        let delayed_bytes = count_disk_bytes(inputs).saturating_sub(self.options.slice_bytes);
+        let delayed_bytes = count_disk_bytes(inputs)
+            .saturating_sub(MIN_DELAYED_BYTES.min(self.options.slice_bytes));
         let delay_seconds =
             self.rng.random::<f64>() * delayed_bytes as f64 / DELAY_BYTES_PER_SECOND;
         let output = self.state.shards[shard_index].cold.insert_merge(plan);

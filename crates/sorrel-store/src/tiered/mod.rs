@@ -24,6 +24,7 @@ mod merge_budget;
 mod merges;
 mod open;
 mod options;
+mod pacing;
 mod policy;
 mod records;
 mod recovery;
@@ -114,6 +115,10 @@ pub struct TieredStore {
     /// Memory of the memtables that the checkpoint in progress holds.
     frozen_bytes: usize,
     last_checkpoint_time: Duration,
+    /// The time between the last two checkpoints.
+    epoch_duration: Duration,
+    /// The share of the checkpoint interval after which a large memory tier is flushed next.
+    interval_share: f64,
 
     executor: Box<dyn Executor>,
     events: Receiver<Event>,
@@ -250,6 +255,7 @@ impl TieredStore {
     fn wait_for_checkpoint(&mut self) -> Result<(), StoreError> {
         loop {
             self.poll_background()?;
+            self.context.flush_pace.remove_limit();
             if matches!(self.phase, Phase::Idle) {
                 return self.measure_space();
             }

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::checkpoint::{ManifestStatus, Phase};
+use super::checkpoint::{INTERVAL_SHARES, ManifestStatus, Phase};
 use super::context::Context;
 use super::exports::Exports;
 use super::imports::Imports;
@@ -138,6 +138,8 @@ impl TieredStore {
             filter_budget: FilterBudget::new(options.filter_bytes),
             run_file_bytes: AtomicU64::new(0),
             is_closing: AtomicBool::new(false),
+            flush_pace: Arc::default(),
+            merge_pace: Arc::default(),
             flush_lock: Mutex::default(),
         });
         let mut manifest = load_manifest(&context, &mut rng)?;
@@ -175,6 +177,7 @@ impl TieredStore {
             context,
             options,
             io_observer,
+            interval_share: rng.random_range(INTERVAL_SHARES),
             rng,
             state,
             page_cache: PageCache::new(),
@@ -197,6 +200,7 @@ impl TieredStore {
             },
             frozen_bytes: 0,
             last_checkpoint_time: start_time,
+            epoch_duration: Duration::ZERO,
             executor,
             events,
             event_sender,

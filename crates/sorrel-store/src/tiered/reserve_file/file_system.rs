@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{ReserveFile, WriteClass};
 use crate::fs::{Access, File, FileSystem, is_disk_full};
@@ -77,6 +78,10 @@ impl FileSystem for ReservingFileSystem {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.reserve.file_system.sync_directory()
+    }
+
+    fn pause_thread(&self, duration: Duration) {
+        self.reserve.file_system.pause_thread(duration);
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

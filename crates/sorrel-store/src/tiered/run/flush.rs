@@ -77,7 +77,8 @@ impl<'a> Flush<'a> {
                 self.context,
                 RunId(self.rng.random()),
                 SYNC_BYTES,
-            )?,
+            )?
+            .with_pace(&self.context.flush_pace),
         };
         let id = RunId(self.rng.random());
         let entry_count = Some(memtable.entries.get_entry_count() as u32);

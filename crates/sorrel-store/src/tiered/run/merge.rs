@@ -54,7 +54,8 @@ impl Merge {
             .iter()
             .map(|run| run.count_entries(self.range))
             .sum();
-        let output = Output::create(context, self.output_id, SYNC_BYTES)?;
+        let output =
+            Output::create(context, self.output_id, SYNC_BYTES)?.with_pace(&context.merge_pace);
         let mut writer = RunWriter::new(
             output,
             shard,

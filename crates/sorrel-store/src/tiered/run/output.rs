@@ -10,9 +10,13 @@ use super::format::{BODY_BYTES, MIN_DIRECT_BYTES, RunId, count_index_bytes};
 use crate::StoreError;
 use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, FileSystem, sync_or_fail};
 use crate::tiered::context::Context;
+use crate::tiered::pacing::Pace;
 
 /// Bytes per write. With one more body they fit half a MiB, and so the L2 cache.
 pub const WRITE_BYTES: usize = (512 << 10) - BLOCK_BYTES;
+
+/// A pause follows at least this many bytes.
+const MIN_PACED_BYTES: u64 = 256 << 10;
 
 /// Holds one run after another. Dropping it without [`Self::keep_file`] removes the file.
 pub struct Output {
@@ -32,6 +36,9 @@ pub struct Output {
     written_bytes: u64,
     synced_bytes: u64,
     max_unsynced_bytes: u64,
+    pace: Option<Arc<Pace>>,
+    /// `written_bytes` at the last pause.
+    paced_bytes: u64,
 }
 
 impl Output {
@@ -63,7 +70,14 @@ impl Output {
             written_bytes: 0,
             synced_bytes: 0,
             max_unsynced_bytes,
+            pace: None,
+            paced_bytes: 0,
         })
+    }
+
+    pub fn with_pace(mut self, pace: &Arc<Pace>) -> Self {
+        self.pace = Some(pace.clone());
+        self
     }
 
     /// Starts a run after the previous one's tail, and returns the offset of the space that it
@@ -167,6 +181,15 @@ impl Output {
         self.context.check_open()?;
         if self.written_bytes >= self.synced_bytes + self.max_unsynced_bytes {
             self.sync_file()?;
+        }
+        let unpaced_bytes = self.written_bytes - self.paced_bytes;
+        if let Some(pace) = self
+            .pace
+            .as_ref()
+            .filter(|_| unpaced_bytes >= MIN_PACED_BYTES)
+        {
+            self.paced_bytes = self.written_bytes;
+            (self.file_system).pause_thread(pace.compute_pause(unpaced_bytes));
         }
         Ok(())
     }
