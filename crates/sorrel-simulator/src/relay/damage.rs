@@ -38,7 +38,7 @@ pub enum DamageSite {
     Directory,
     /// Any byte of a run file.
     Run,
-    /// A log frame other than the last. It also cuts the power, so that the log is read.
+    /// Two blocks of a log frame other than the last. It also cuts the power, so that the log is read.
     Log,
 }
 
@@ -84,7 +84,14 @@ impl Cluster {
                 let Some((name, offset)) = self.select_byte(&disk, site) else {
                     continue;
                 };
-                disk.flip_bit(&name, offset);
+                // Recovery restores one block of a log frame.
+                let block_count = 1 + usize::from(site == DamageSite::Log);
+                let flip_bits = || {
+                    for block_index in 0..block_count {
+                        disk.flip_bit(&name, offset + block_index * BLOCK_BYTES);
+                    }
+                };
+                flip_bits();
                 let (items, has_log_gap) = self.read_items(node_id);
                 let previous_items = std::mem::replace(&mut copies[index], items);
                 let has_copy = |item| {
@@ -99,7 +106,7 @@ impl Cluster {
                     damaged_ids.push(node_id);
                     break;
                 }
-                disk.flip_bit(&name, offset);
+                flip_bits();
                 copies[index] = previous_items;
             }
         }
