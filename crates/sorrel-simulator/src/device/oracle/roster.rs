@@ -154,10 +154,11 @@ impl Oracle {
         (kind, target_id): (RosterRequest, DeviceId),
     ) -> Result<(), Violation> {
         let author_id = self.get_device_id(device);
-        // A copy that has not joined still acts as its original.
+        // A copy that has not joined still acts as its original, which may remove itself.
+        let mut own_ids = self.list_device_ids(device).iter().copied();
+        let joined_id = own_ids.rfind(|id| self.log.find_first_epoch(*id).is_some());
         let is_own_id = target_id == author_id
-            || self.log.find_first_epoch(author_id).is_none()
-                && self.list_device_ids(device).contains(&target_id);
+            || joined_id == Some(target_id) && matches!(kind, RosterRequest::Remove { .. });
         if !is_own_id && !self.may_change_roster(device) {
             return Err(Violation::UnpermittedChange { device });
         }

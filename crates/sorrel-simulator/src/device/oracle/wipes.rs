@@ -24,17 +24,19 @@ impl Oracle {
             }
         }
         for (device, state, branch) in &devices {
+            let list_ids = |is_diverged: bool| {
+                let others = (devices.iter()).filter(|(.., other_branch)| {
+                    find_divergence(branch, other_branch).is_some() == is_diverged
+                });
+                Vec::from_iter(others.map(|(other, state, _)| (self.get_device_id(*other), *state)))
+            };
+            let (followers, own_id) = (list_ids(false), self.get_device_id(*device));
+            let reporters = (followers.iter())
+                .filter(|(other_id, state)| **state == SyncState::Forked && *other_id != own_id);
             // A clone on another branch is no member of this one, if its original follows this one.
-            let (mut forked_ids, mut following_ids) = (BTreeSet::new(), BTreeSet::new());
-            for (other, other_state, other_branch) in &devices {
-                match **other_state == SyncState::Forked
-                    || find_divergence(branch, other_branch).is_some()
-                {
-                    true => forked_ids.insert(self.get_device_id(*other)),
-                    false => following_ids.insert(self.get_device_id(*other)),
-                };
-            }
-            let has_evidence = forked_ids.difference(&following_ids).any(|other_id| {
+            let mut diverged = list_ids(true);
+            diverged.retain(|(other_id, _)| followers.iter().all(|(id, _)| id != other_id));
+            let has_evidence = reporters.chain(&diverged).any(|(other_id, _)| {
                 (branch.values().next_back()).is_some_and(|roster| roster.contains_key(other_id))
             });
             if has_evidence && **state != SyncState::Forked {
