@@ -45,8 +45,7 @@ impl Components {
         };
         if matches!(change, HeadsChange::Arrival | HeadsChange::Confirmation) {
             self.reader.record_heads(source.epoch);
-            // The gaps that these heads reveal are reported, and requested, at once.
-            self.was_drained = false;
+            self.repeat_drain_steps();
         }
         match change {
             HeadsChange::None => {}
