@@ -20,6 +20,7 @@ use walkdir::WalkDir;
 
 pub use self::generator::FixedValue;
 pub use self::json::assert_json_includes;
+pub use self::samples::Encoding;
 pub use self::slow_link::{SlowLink, start_fast_clock};
 
 const CREATE_VARIABLE: &str = "SORREL_CREATE_FIXTURES";

@@ -14,23 +14,20 @@ mod heads;
 mod recovery;
 mod restores;
 mod verdicts;
-pub(crate) mod version_3;
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use sorrel_wire::loss::LossGeneration;
 use sorrel_wire::slot::SlotValue;
 
-use self::heads::Heads;
-pub(crate) use self::heads::HeadsChange;
-pub(crate) use self::recovery::Answers;
-use self::recovery::{Evidence, RecoveryState};
-pub(crate) use self::restores::TokenHistory;
-use self::restores::{CopyState, RestoreState};
+pub(crate) use self::heads::{EarlyReplay, EpochTrust, Heads, HeadsChange};
+pub(crate) use self::recovery::{Answers, Evidence, RecoveryState};
+pub(crate) use self::restores::{CopyState, RestoreState, TokenHistory};
 pub use self::verdicts::WaitCause;
 pub(crate) use self::verdicts::{InboxFacts, Verdict};
 use crate::database::{Cached, Database, Direction, Singleton};
+use crate::encoding::{Tagged, positional};
 use crate::history::{History, LossCause};
 use crate::identity::DeviceId;
 use crate::message::LostHistory;
@@ -39,39 +36,43 @@ use crate::storage::StorageResult;
 
 #[derive(Default)]
 pub(crate) struct Completeness {
-    stored: Cached<StoredCompleteness>,
+    stored: Cached<StoredCompleteness, Tagged>,
     /// The read for [`CopyState::EntryUnverified`], and the value that it expects.
     entry_read: Option<(Requests, SlotValue)>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Encode, Decode)]
+#[cfg_attr(test, derive(serde::Serialize, serde::Deserialize))]
 pub(crate) struct StoredCompleteness {
-    heads: Heads,
+    #[cbor(n(0), with = "positional")]
+    pub heads: Heads,
     /// The last report that every device inherits which gets its heads from this one.
-    lost_history: Option<LostHistory>,
+    #[cbor(n(1), with = "positional")]
+    pub lost_history: Option<LostHistory>,
     /// The peers that will have the heads once their members have answered, by their newest full status
     /// of this epoch.
-    recovering_ids: BTreeSet<DeviceId>,
-    recovery: RecoveryState,
-    evidence: Evidence,
+    #[cbor(n(2), with = "positional")]
+    pub recovering_ids: BTreeSet<DeviceId>,
+    #[cbor(n(3), with = "positional")]
+    pub recovery: RecoveryState,
+    #[cbor(n(4), with = "positional")]
+    pub evidence: Evidence,
     /// The latest loss notice that this device has acted on.
-    generation: Option<LossGeneration>,
-    restore: RestoreState,
-    copy: CopyState,
+    #[cbor(n(5), with = "positional")]
+    pub generation: Option<LossGeneration>,
+    #[cbor(n(6), with = "positional")]
+    pub restore: RestoreState,
+    #[cbor(n(7), with = "positional")]
+    pub copy: CopyState,
     /// The last [`Storage::get_instance_id`](crate::Storage::get_instance_id).
-    instance_id: Option<u128>,
+    #[cbor(n(8), with = "positional")]
+    pub instance_id: Option<u128>,
 }
 
 impl Completeness {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        if direction == Direction::Save {
-            return self.stored.save(database, Singleton::Completeness);
-        }
-        self.stored = Cached::from_stored(match database.get(Singleton::Completeness.into())? {
-            Some(stored) => stored,
-            None => version_3::load_state(database)?,
-        });
-        Ok(())
+        self.stored
+            .transfer(database, Singleton::Completeness, direction)
     }
 
     /// Forgets the answers, since a member may have gained records from one that is removed now.

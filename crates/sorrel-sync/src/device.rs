@@ -49,7 +49,7 @@ use crate::error::{CloseReason, DeviceError};
 use crate::identities::Profile;
 use crate::identity::{DeviceId, LinkCode, RelayTag, Secret, derive_relay_tag};
 use crate::import::convert_database;
-use crate::migration::{self, MIN_READABLE_VERSION};
+use crate::legacy::v3::{self, MIN_READABLE_VERSION};
 use crate::session::Session;
 use crate::storage::{Storage, StorageError, StorageResult};
 use crate::syncs::Syncs;
@@ -271,11 +271,11 @@ impl<S: Storage> Device<S> {
             context.timers.advance(now);
             let outdated_version = match was_migrated {
                 true => None,
-                false => migration::find_outdated_version(&mut context.database)?,
+                false => v3::find_outdated_version(&mut context.database)?,
             };
             let is_migrated = outdated_version.is_none();
-            if let Some(version) = outdated_version {
-                migration::migrate_components(version, components, context)?;
+            if outdated_version == Some(2) {
+                components.migrate_imported_heads();
             }
             syncs.begin_commit(&mut requests, context);
             components.run(requests, context)?;
@@ -288,7 +288,7 @@ impl<S: Storage> Device<S> {
             let events = reported.derive_events(components, &sync_state, &mut context.database)?;
             components.save(context)?;
             if !is_migrated {
-                migration::finish_migration(&mut context.database)?;
+                v3::finish_migration(&mut context.database)?;
             }
             context.database.commit()?;
             Ok((sync_state, events, is_migrated))

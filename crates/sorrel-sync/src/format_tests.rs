@@ -13,13 +13,14 @@ use sorrel_wire::signature::Signature;
 use sorrel_wire::slot::SlotValue;
 use sorrel_wire::{Cell, WriteKey, codec};
 
-use crate::completeness::version_3;
 use crate::database::{Database, FORMAT_VERSION, Singleton, Table};
+use crate::encoding::{Encoding as _, Tagged};
 use crate::envelope::{CellKey, CellSealer, Fragment, MessageKind};
 use crate::history::{BranchId, InboxBounds, Origin, StoredContent, StoredRecord};
 use crate::identity::Secret;
 use crate::identity::tests::create_identity;
 use crate::import::tests::builder::{build_storage, found_group, sign_record};
+use crate::legacy::v3;
 use crate::links::{Link, LinkSummary};
 use crate::outgoing::OutgoingMessage;
 use crate::reassembly::{Fragments, MessageId};
@@ -105,6 +106,9 @@ const ALL_SINGLETONS: &[Singleton] = {
         OrphanRedeposits,
         UnprovenRecords,
         SilentBlobs,
+        ReadProgress,
+        Checkpoint,
+        RepairRequests,
     ]
 };
 
@@ -136,6 +140,19 @@ const ALL_TABLES: &[Table] = {
 
 type SampleCheck = fn(&Fixtures, &str);
 type ByDevice<T> = BTreeMap<DeviceId, T>;
+
+fn assert_tagged_samples<T: serde::Serialize + serde::de::DeserializeOwned>(
+    fixtures: &Fixtures,
+    name: &str,
+) where
+    Tagged: encoding::Encoding<T>,
+{
+    let encoding = sorrel_fixtures::Encoding::<T> {
+        encode: Tagged::encode,
+        decode: |bytes| Tagged::decode(bytes).ok(),
+    };
+    fixtures.assert_encoded_samples(name, &[], &encoding);
+}
 
 /// The match is exhaustive, so a new singleton must be added here, and to [`ALL_SINGLETONS`].
 fn select_singleton_check(singleton: Singleton) -> SampleCheck {
@@ -171,10 +188,13 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::UnreportedRejections => {
             Fixtures::assert_samples::<changes::UnreportedRejections>
         }
-        Singleton::Completeness => Fixtures::assert_samples::<completeness::StoredCompleteness>,
-        Singleton::Recovery => Fixtures::assert_samples::<version_3::StoredRecovery>,
-        Singleton::RelayLosses => Fixtures::assert_samples::<version_3::RelayLosses>,
-        Singleton::Restores => Fixtures::assert_samples::<version_3::Restores>,
+        Singleton::Completeness => assert_tagged_samples::<completeness::StoredCompleteness>,
+        Singleton::ReadProgress => assert_tagged_samples::<reader::ReadProgress>,
+        Singleton::Checkpoint => assert_tagged_samples::<reader::StoredCheckpoint>,
+        Singleton::RepairRequests => assert_tagged_samples::<repair::StoredRepair>,
+        Singleton::Recovery => Fixtures::assert_samples::<v3::completeness::StoredRecovery>,
+        Singleton::RelayLosses => Fixtures::assert_samples::<v3::completeness::RelayLosses>,
+        Singleton::Restores => Fixtures::assert_samples::<v3::completeness::Restores>,
         Singleton::InheritedTransitions => Fixtures::assert_samples::<Vec<roster::Transition>>,
         Singleton::ReplayEpoch | Singleton::HeadsEpoch | Singleton::SentTokenEpoch => {
             Fixtures::assert_samples::<Option<u64>>
@@ -201,7 +221,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::RewoundSeqs => Fixtures::assert_samples::<ByDevice<Vec<u64>>>,
         Singleton::Roster => Fixtures::assert_samples::<roster::StoredRoster>,
         Singleton::Changes => Fixtures::assert_samples::<changes::StoredChanges>,
-        Singleton::Reader => Fixtures::assert_samples::<reader::StoredReader>,
+        Singleton::Reader => Fixtures::assert_samples::<v3::reader::StoredReader>,
         Singleton::Reassembly => Fixtures::assert_samples::<reassembly::StoredReassembly>,
         Singleton::HeadRequests => Fixtures::assert_samples::<ByDevice<reassembly::HeadRequest>>,
         Singleton::History => Fixtures::assert_samples::<history::StoredHistory>,
@@ -209,7 +229,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Exchange => Fixtures::assert_samples::<ByDevice<exchange::PeerExchange>>,
         Singleton::Links => Fixtures::assert_samples::<links::StoredLinks>,
         Singleton::Liveness => Fixtures::assert_samples::<ByDevice<liveness::PeerLiveness>>,
-        Singleton::Repair => Fixtures::assert_samples::<repair::StoredRepair>,
+        Singleton::Repair => Fixtures::assert_samples::<v3::repair::StoredRepair>,
         Singleton::Transfers => Fixtures::assert_samples::<transfers::StoredTransfers>,
         Singleton::Custody => Fixtures::assert_samples::<BTreeMap<BranchId, custody::Takeover>>,
         Singleton::Releases => Fixtures::assert_samples::<ByDevice<Vec<custody::Task>>>,

@@ -22,8 +22,21 @@ const LINK_CODE_VERSION: u8 = 1;
 const LINK_CODE_CHECKSUM_BYTES: usize = 4;
 
 /// Identifies a device: a hash of its public identity, shown as 32 hexadecimal digits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct DeviceId(pub [u8; 16]);
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    minicbor::Encode,
+    minicbor::Decode,
+)]
+#[cbor(transparent)]
+pub struct DeviceId(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
 
 /// What a new device shows, so that a member can add it to a group.
 ///

@@ -2,27 +2,29 @@
 //!
 //! The order matters: a peer releases cells of an old mailbox only after its status is in a newer one.
 
+mod checkpoint;
 mod credit_window;
 mod markers;
-mod position;
+mod progress;
 mod status_pass;
 mod subscription;
 mod tokens;
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use sorrel_wire::ReadAuthorization;
 use sorrel_wire::loss::LossNotice;
 use sorrel_wire::mailbox::{TokenUpdate, WriteOperation};
 
+pub(crate) use self::checkpoint::{Checkpoint, CheckpointState, StoredCheckpoint};
 use self::markers::Markers;
-use self::position::StoredPosition;
+pub(crate) use self::progress::ReadProgress;
 pub(crate) use self::status_pass::StatusPass;
 pub(crate) use self::subscription::{Delivery, Subscription};
 pub(crate) use self::tokens::TokenSession;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
+use crate::encoding::Tagged;
 use crate::group::Group;
 use crate::identities::Identities;
 use crate::identity::DeviceId;
@@ -36,9 +38,9 @@ use crate::timing::{FAILURE_BACKOFF, UPLOAD_TOKEN_DELAY};
 
 #[derive(Default)]
 pub(crate) struct Reader {
-    stored: Cached<StoredReader>,
+    progress: Cached<ReadProgress, Tagged>,
+    pub checkpoint: CheckpointState,
     open: Option<(Source, Subscription)>,
-    position: StoredPosition,
     markers: Option<Markers>,
     backoff: Backoff,
     /// Only a subscription that opens from now on counts as a drain.
@@ -47,18 +49,6 @@ pub(crate) struct Reader {
     should_restart: bool,
     /// The final drain of this epoch is being repeated.
     repeated_epoch: Option<u64>,
-    /// The epoch of [`Checkpoint::Heads`], until a token is confirmed.
-    heads_epoch: Cached<Option<u64>>,
-    /// The epoch whose first token was sent, but perhaps not confirmed. A check of the checkpoint has
-    /// preceded that token, so its presence in the mailbox proves as much as another check.
-    sent_token_epoch: Cached<Option<u64>>,
-    /// The open subscription has skipped the checkpoint, and is valid only if its first push has a token.
-    has_skipped_checkpoint: bool,
-    /// The open subscription has yet to report tokens, and is to the mailbox of this checkpoint.
-    unchecked_checkpoint: Option<Checkpoint>,
-    /// Since the checkpoint was set or checked, each subscription has replaced one that was open. A
-    /// relay that loses its data ends every subscription.
-    is_continuous: bool,
     pub tokens: TokenSession,
     /// The head of the own stream at this process's last upload.
     uploaded_head_seq: Option<u64>,
@@ -66,15 +56,6 @@ pub(crate) struct Reader {
     confirmed_ticket: Ticket,
     /// The request for a token, with its mailbox's epoch.
     confirmation: Option<(Ticket, u64, Requests)>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct StoredReader {
-    /// The mailboxes of all earlier epochs have had their final drain.
-    reading_epoch: u64,
-    /// The last epoch in whose mailbox a token was confirmed. Every update of that set adds one, so
-    /// it is empty only if the relay has lost confirmed writes.
-    token_epoch: Option<u64>,
 }
 
 /// One of the device's mailboxes.
@@ -86,35 +67,15 @@ pub(crate) struct Source {
     is_final: bool,
 }
 
-/// The mailbox whose contents prove that the relay has lost nothing since this device last knew of
-/// every blob. An empty mailbox of a later epoch proves nothing.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Checkpoint {
-    /// The mailbox of this epoch has a confirmed token.
-    Token(u64),
-    /// The mailbox of this epoch has the status that brought the heads, or the token of its ack.
-    Heads(u64),
-}
-
-impl Checkpoint {
-    pub fn get_epoch(self) -> u64 {
-        let (Self::Token(epoch) | Self::Heads(epoch)) = self;
-        epoch
-    }
-}
-
 /// Stands for a token that is issued after the ticket.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket(u64);
 
 impl Reader {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.position.transfer(database, direction)?;
-        self.heads_epoch
-            .transfer(database, Singleton::HeadsEpoch, direction)?;
-        self.sent_token_epoch
-            .transfer(database, Singleton::SentTokenEpoch, direction)?;
-        self.stored.transfer(database, Singleton::Reader, direction)
+        self.checkpoint.transfer(database, direction)?;
+        self.progress
+            .transfer(database, Singleton::ReadProgress, direction)
     }
 
     pub fn request_sync(&mut self) {
@@ -179,49 +140,15 @@ impl Reader {
         ticket <= self.confirmed_ticket
     }
 
-    /// Returns whether this device would notice the loss of its mailbox of `epoch`.
-    pub fn has_confirmed_token(&self, epoch: u64) -> bool {
-        self.stored.token_epoch == Some(epoch)
-    }
-
-    pub fn has_any_token(&self) -> bool {
-        self.stored.token_epoch.is_some()
-    }
-
     /// Returns the loss notice of the open subscription.
     pub fn get_loss_notice(&self) -> Option<LossNotice> {
         self.open.as_ref()?.1.get_loss_notice()
     }
 
-    /// Records that the mailbox of `epoch` has brought the heads, or that a group has begun in it.
-    pub fn record_heads(&mut self, epoch: u64) {
-        if self.stored.token_epoch.is_none() {
-            *self.heads_epoch = Some(epoch);
-            self.is_continuous = true;
-        }
-    }
-
-    /// Returns whether the device has the heads, and has yet to have its first token confirmed.
-    pub fn has_heads_checkpoint(&self) -> bool {
-        matches!(self.get_checkpoint(), Some(Checkpoint::Heads(_)))
-    }
-
-    /// For a device that waits for a member's heads again.
-    pub fn clear_checkpoint(&mut self) {
-        self.stored.token_epoch = None;
-        *self.heads_epoch = None;
-        *self.sent_token_epoch = None;
-    }
-
     /// Returns the checkpoint if the first push of its mailbox, in this commit, has had no token.
     pub fn take_failed_checkpoint(&mut self) -> Option<Checkpoint> {
         let (_, subscription) = self.open.as_ref().filter(|open| open.1.is_checked())?;
-        let checkpoint = self.unchecked_checkpoint.take()?;
-        self.is_continuous = true;
-        // Another process may have had a token confirmed since that push.
-        let is_replaced =
-            matches!(checkpoint, Checkpoint::Heads(_)) && self.get_checkpoint() != Some(checkpoint);
-        (!subscription.had_tokens() && !is_replaced).then_some(checkpoint)
+        self.checkpoint.finish_check(subscription.had_tokens())
     }
 
     /// Takes what the relay has pushed since the last commit.
@@ -247,22 +174,20 @@ impl Reader {
         let source = *source;
         if matches!(delivery, Delivery::Cells(_))
             && subscription.is_checked()
-            && std::mem::take(&mut self.has_skipped_checkpoint)
+            && !self
+                .checkpoint
+                .validate_skip(is_own && subscription.had_tokens())
         {
-            if !is_own || !subscription.had_tokens() {
-                // The checkpoint is read next. The cells are not acked, so the relay pushes them again.
-                *self.sent_token_epoch = None;
-                self.open = None;
-                context.session.unsubscribe();
-                return Ok(None);
-            }
-            self.is_continuous = true;
+            // The cells are not acked, so the relay pushes them again.
+            self.open = None;
+            context.session.unsubscribe();
+            return Ok(None);
         }
         if let Delivery::Cells(cells) = &delivery
             && let Some(write_key) = subscription.get_ordering_key()
             && !context.status_pass.is_running()
         {
-            self.position.advance(source, write_key, cells);
+            self.progress.advance_position(source, write_key, cells);
         }
         // Another process may have found that this storage is a copy.
         if matches!(delivery, Delivery::ForeignToken)
@@ -297,10 +222,12 @@ impl Reader {
             if source.is_final
                 && (!has_acked || self.repeated_epoch.replace(source.epoch) == Some(source.epoch))
             {
-                self.stored.reading_epoch = self.stored.reading_epoch.max(source.epoch + 1);
+                self.progress.reading_epoch = self.progress.reading_epoch.max(source.epoch + 1);
             }
         }
-        self.is_continuous &= (self.open.as_ref()).is_some_and(|open| open.1.is_open(context));
+        if !(self.open.as_ref()).is_some_and(|open| open.1.is_open(context)) {
+            self.checkpoint.handle_interruption();
+        }
         is_replaced |= std::mem::take(&mut self.should_restart);
         let next_source = self.find_next_source(roster, identities, context);
         if let Some((source, subscription)) = &mut self.open {
@@ -328,7 +255,7 @@ impl Reader {
             let is_own = owner.device_id == identities.get_current_id();
             let authorization = match is_own {
                 true => ReadAuthorization::Proof(proof),
-                false => ReadAuthorization::OrderedProof(proof, self.position.find_start(source)),
+                false => ReadAuthorization::OrderedProof(proof, self.progress.find_start(source)),
             };
             let epoch = Some(source.epoch);
             let mut subscription =
@@ -336,12 +263,7 @@ impl Reader {
             subscription.is_status_pass = context.status_pass.is_running();
             self.open = Some((source, subscription));
             let is_sync_requested = std::mem::take(&mut self.is_sync_requested);
-            let checkpoint = self.get_checkpoint();
-            self.unchecked_checkpoint =
-                checkpoint.filter(|checkpoint| checkpoint.get_epoch() == source.epoch);
-            self.has_skipped_checkpoint = !self.is_continuous
-                && !source.is_final
-                && checkpoint.is_some_and(|checkpoint| checkpoint.get_epoch() < source.epoch);
+            self.checkpoint.handle_new_subscription(source);
             self.markers
                 .take_if(|markers| markers.source != source || !is_own || is_sync_requested);
             if self.markers.is_none() && is_own {
@@ -358,15 +280,13 @@ impl Reader {
         }
         if self.confirmation.is_none()
             && (self.confirmed_ticket < self.requested_ticket
-                || !self.has_confirmed_token(group.epoch))
+                || !self.checkpoint.has_confirmed_token(group.epoch))
             && let Some((_, subscription)) = &mut self.open
         {
             let token = subscription.issue_token(&mut self.tokens, context)?;
             let requests = Requests::new(&group.own_address, WriteOperation::AddToken(token));
             self.confirmation = Some((self.requested_ticket, group.epoch, requests));
-            if *self.sent_token_epoch != Some(group.epoch) {
-                *self.sent_token_epoch = Some(group.epoch);
-            }
+            self.checkpoint.handle_sent_token(group.epoch);
             self.poll_confirmation(context);
         }
         Ok(())
@@ -396,11 +316,6 @@ impl Reader {
         self.uploaded_head_seq = None;
     }
 
-    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
-        let token = self.stored.token_epoch.map(Checkpoint::Token);
-        token.or(self.heads_epoch.map(Checkpoint::Heads))
-    }
-
     fn are_markers_checked(&self) -> bool {
         self.markers.as_ref().is_none_or(Markers::is_checked)
     }
@@ -419,10 +334,7 @@ impl Reader {
         {
             if are_confirmed(&responses) {
                 self.confirmed_ticket = *ticket;
-                self.stored.token_epoch = self.stored.token_epoch.max(Some(*epoch));
-                if self.heads_epoch.is_some() {
-                    *self.heads_epoch = None;
-                }
+                self.checkpoint.handle_confirmed_token(*epoch);
             }
             self.confirmation = None;
         }
@@ -439,15 +351,13 @@ impl Reader {
         identities: &Identities,
         context: &Context,
     ) -> Option<Source> {
-        let mut epoch = self.stored.reading_epoch.max(roster.get_first_epoch());
+        let mut epoch = self.progress.reading_epoch.max(roster.get_first_epoch());
         // The first token of an epoch replaces the checkpoint, which must therefore be checked first.
-        if !self.is_continuous
-            && *self.sent_token_epoch != Some(epoch)
-            && Some(epoch) == roster.get_epoch()
+        if Some(epoch) == roster.get_epoch()
+            && let Some(unchecked_epoch) = self.checkpoint.find_unchecked_epoch(epoch)
             && is_epoch_usable(roster, identities, context)
-            && let Some(checkpoint) = self.get_checkpoint()
         {
-            epoch = checkpoint.get_epoch();
+            epoch = unchecked_epoch;
         }
         let is_final = epoch < roster.get_epoch()?;
         let is_readable = if is_final {

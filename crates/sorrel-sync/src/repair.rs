@@ -11,12 +11,13 @@ mod skips;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
 
 use crate::completeness::Completeness;
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
+use crate::encoding::{Tagged, positional};
 use crate::envelope::MessageKind;
 use crate::exchange::Exchange;
 use crate::group::Group;
@@ -41,8 +42,7 @@ const MAX_POLLED_HOLDERS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    stored: Cached<StoredRepair>,
-    abandoned_ids: Cached<BTreeSet<DeviceId>>,
+    stored: Cached<StoredRepair, Tagged>,
     /// Exists while records are missing.
     episode: Option<Episode>,
     has_new_answer: bool,
@@ -52,25 +52,33 @@ pub(crate) struct Repair {
     minimum_wait_counts: Option<[u64; 2]>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Encode, Decode)]
+#[cfg_attr(test, derive(serde::Serialize, serde::Deserialize))]
 pub(crate) struct StoredRepair {
     /// All of it is about the current epoch.
-    peers: BTreeMap<DeviceId, PeerRepair>,
+    #[n(0)]
+    pub peers: BTreeMap<DeviceId, PeerRepair>,
     /// Once no record is missing, every member must hear so: the authors, who get the usual
     /// acknowledgments, may be gone.
-    has_requested: bool,
-    /// Of versions 2 and 3. Only `completeness::version_3` reads it.
-    pub is_mailbox_lost: bool,
+    #[n(1)]
+    pub has_requested: bool,
+    #[n(2)]
+    pub abandoned_ids: BTreeSet<DeviceId>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct PeerRepair {
-    request: Option<RepairRequest>,
-    is_answered: bool,
+#[derive(Default, Encode, Decode)]
+#[cfg_attr(test, derive(serde::Serialize, serde::Deserialize))]
+pub(crate) struct PeerRepair {
+    #[cbor(n(0), with = "positional")]
+    pub request: Option<RepairRequest>,
+    #[n(1)]
+    pub is_answered: bool,
     /// What it did not have after its drains.
-    lacked: Vec<LackedRecord>,
+    #[cbor(n(2), with = "positional")]
+    pub lacked: Vec<LackedRecord>,
     /// It too waits for a member's heads.
-    is_without_heads: bool,
+    #[n(3)]
+    pub is_without_heads: bool,
 }
 
 #[derive(Default)]
@@ -108,9 +116,8 @@ pub(crate) struct RepairInputs<'a> {
 
 impl Repair {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.abandoned_ids
-            .transfer(database, Singleton::AbandonedPeers, direction)?;
-        self.stored.transfer(database, Singleton::Repair, direction)
+        self.stored
+            .transfer(database, Singleton::RepairRequests, direction)
     }
 
     /// Forgets all answers: a member may have gained records from one that is removed now.
@@ -214,7 +221,7 @@ impl Repair {
         is_new_drain: bool,
         context: &mut Context,
     ) -> StorageResult {
-        let has_answers = !self.stored.peers.is_empty() || !self.abandoned_ids.is_empty();
+        let has_answers = !self.stored.peers.is_empty() || !self.stored.abandoned_ids.is_empty();
         if has_answers && inputs.history.count_missing_records() > 0
             || inputs.group.peers.is_empty()
         {

@@ -12,7 +12,7 @@ use crate::message::{HeadsState, LostHistory};
 use crate::storage::StorageResult;
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Heads {
+pub(crate) enum Heads {
     /// A new device or a copy. A member's heads end this, or every member's answer that it has none.
     Missing(EpochTrust, EarlyReplay),
     /// They are from format version 1, whose backups no token reveals. The set has the peers of that
@@ -26,7 +26,7 @@ pub(super) enum Heads {
 
 /// Whether a device without heads may take its epoch for the last.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum EpochTrust {
+pub(crate) enum EpochTrust {
     Trusted,
     /// The relay has lost data, which may include the entry that has ended the epoch.
     Doubted,
@@ -34,7 +34,7 @@ pub(super) enum EpochTrust {
 
 /// Nothing shows a loss before the first token, so a device that no member answers repeats its log once.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum EarlyReplay {
+pub(crate) enum EarlyReplay {
     Due,
     Started,
 }

@@ -17,7 +17,7 @@ use crate::message::HeadsState;
 use crate::storage::StorageResult;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum RecoveryState {
+pub(crate) enum RecoveryState {
     /// Nothing has ever suggested that the relay has lost data.
     #[default]
     NoLoss,
@@ -31,7 +31,7 @@ pub(super) enum RecoveryState {
 
 /// What the device has learned since the last loss or restore.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Evidence {
+pub(crate) enum Evidence {
     #[default]
     None,
     /// It has won a slot, or has had a complete answer in an earlier epoch. So no original has a later epoch

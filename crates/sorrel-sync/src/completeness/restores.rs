@@ -17,7 +17,7 @@ use crate::storage::StorageResult;
 
 /// Whether this storage is a backup that has kept its original's ID.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum RestoreState {
+pub(crate) enum RestoreState {
     #[default]
     None,
     /// The instance ID has changed. A drain of intact mailboxes rules a restore out.
@@ -32,7 +32,7 @@ pub(super) enum RestoreState {
 
 /// What remains to do for a copy that has had no token of its own.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum CopyState {
+pub(crate) enum CopyState {
     #[default]
     Settled,
     /// It was copied in format version 1, or before its founder's first sync, so even an intact relay may

@@ -24,7 +24,7 @@ impl Components {
         self.outbox.start_stream(identity.device_id, &self.history);
         if is_founder {
             let welcome = Welcome::generate([identity.public_identity.clone()], &mut context.rng);
-            self.reader.record_heads(welcome.epoch);
+            self.reader.checkpoint.handle_heads(welcome.epoch);
             self.start_group(welcome, context)?;
         }
         Ok(())
@@ -49,7 +49,7 @@ impl Components {
             .start_stream(self.identities.get_current_id(), &self.history);
         self.completeness.continue_as_copy();
         // The original's tokens say nothing about this copy.
-        self.reader.clear_checkpoint();
+        self.reader.checkpoint.clear_checkpoint();
         self.reader.clear_uploaded_head();
         self.changes.mark_inherited_stale();
         self.links.restart_links(context);

@@ -31,8 +31,8 @@ impl Components {
         }
         let change = match state {
             HeadsState::Complete { lost_history } => {
-                if self.reader.has_heads_checkpoint() {
-                    self.reader.record_heads(source.epoch);
+                if self.reader.checkpoint.awaits_first_token() {
+                    self.reader.checkpoint.handle_heads(source.epoch);
                 }
                 let (history, database) = (&mut self.history, &mut context.database);
                 (self.completeness).handle_complete_heads(lost_history, history, database)?
@@ -44,7 +44,7 @@ impl Components {
             ),
         };
         if matches!(change, HeadsChange::Arrival | HeadsChange::Confirmation) {
-            self.reader.record_heads(source.epoch);
+            self.reader.checkpoint.handle_heads(source.epoch);
             self.repeat_drain_steps();
         }
         match change {

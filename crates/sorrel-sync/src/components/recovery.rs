@@ -21,7 +21,7 @@ impl Components {
             }
             return;
         };
-        let checkpoint = self.reader.get_checkpoint();
+        let checkpoint = self.reader.checkpoint.get_checkpoint();
         (self.completeness).handle_loss_notice(notice.generation, checkpoint.is_some());
         // Every mailbox of an epoch is sealed before the next is used. So one that is intact and has no
         // seal holds all that was sent to this device.
@@ -53,7 +53,7 @@ impl Components {
         group: &Group,
         context: &mut Context,
     ) -> StorageResult {
-        if self.completeness.has_unverified_entry() && self.reader.has_any_token() {
+        if self.completeness.has_unverified_entry() && self.reader.checkpoint.has_any_token() {
             let listing = self.roster.get_listing(group.own_id);
             let epoch = listing.map_or(group.epoch, |listing| listing.first_epoch);
             if self
@@ -112,7 +112,7 @@ impl Components {
             // No ack has removed the status with the heads, so it arrives again unless it is lost.
             Checkpoint::Heads(_) => {
                 self.completeness.handle_lost_heads();
-                self.reader.clear_checkpoint();
+                self.reader.checkpoint.clear_checkpoint();
             }
         }
         if self.completeness.handle_lost_tokens() {

@@ -15,9 +15,10 @@ use crate::storage::StorageResult;
 impl Components {
     /// Notices a storage that has been copied since its last commit.
     pub(super) fn check_instance_id(&mut self, context: &mut Context) {
-        let tokens = if self.reader.has_any_token() {
+        let tokens = if self.reader.checkpoint.has_any_token() {
             TokenHistory::Confirmed
-        } else if self.reader.has_heads_checkpoint() && self.roster.iterate_listings().count() == 1
+        } else if self.reader.checkpoint.awaits_first_token()
+            && self.roster.iterate_listings().count() == 1
         {
             TokenHistory::NewFounder
         } else {

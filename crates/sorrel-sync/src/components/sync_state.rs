@@ -102,7 +102,7 @@ impl Components {
         let verdict = self.completeness.judge_inbox(InboxFacts {
             head_requests: &self.reassembly.head_requests,
             has_missing_blobs: has_gaps || self.history.count_owed_deferred() > 0,
-            has_confirmed_token: self.reader.has_confirmed_token(group.epoch),
+            has_confirmed_token: self.reader.checkpoint.has_confirmed_token(group.epoch),
             has_unread_import_slots: self.import.has_unread_slots(),
         });
         Ok(match verdict {

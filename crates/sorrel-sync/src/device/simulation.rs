@@ -154,7 +154,7 @@ impl<S: Storage> Device<S> {
     /// Lets the device move to an empty relay without taking that for a loss of its mailbox.
     pub fn forget_relay(&mut self) -> Result<(), DeviceError> {
         self.transact(|components, context| {
-            components.reader.clear_checkpoint();
+            components.reader.checkpoint.clear_checkpoint();
             components.save(context)?;
             Ok(context.database.commit()?)
         })

@@ -9,11 +9,11 @@ use crate::identity::DeviceId;
 
 impl Repair {
     pub fn abandon_peer(&mut self, peer_id: DeviceId) {
-        self.abandoned_ids.insert(peer_id);
+        self.stored.abandoned_ids.insert(peer_id);
     }
 
     pub fn is_abandoned(&self, peer_id: DeviceId) -> bool {
-        self.abandoned_ids.contains(&peer_id)
+        self.stored.abandoned_ids.contains(&peer_id)
     }
 
     pub fn has_abandoned_peer(&self, group: &Group) -> bool {
@@ -23,7 +23,7 @@ impl Repair {
     /// `peer_id` has been heard from, or is no member any more.
     pub fn end_abandonment(&mut self, peer_id: DeviceId) {
         if self.is_abandoned(peer_id) {
-            self.abandoned_ids.remove(&peer_id);
+            self.stored.abandoned_ids.remove(&peer_id);
         }
     }
 }

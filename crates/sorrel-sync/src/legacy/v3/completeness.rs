@@ -1,22 +1,21 @@
-//! The state of [`Completeness`](super::Completeness) in entries of versions 2 and 3, where it is spread over
+//! The state of [`Completeness`](crate::completeness::Completeness) in versions 2 and 3, where it is spread over
 //! seven singletons.
-//!
-//! Nothing changes those values any more, so they stay valid until the first change stores the new one.
-//! Opening a device therefore writes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sorrel_wire::loss::LossGeneration;
 
-use super::heads::{EarlyReplay, EpochTrust, Heads};
-use super::{CopyState, Evidence, RecoveryState, RestoreState, StoredCompleteness};
-use crate::database::{Database, Singleton};
+use super::repair::StoredRepair;
+use super::{insert_converted, load_singleton};
+use crate::completeness::{
+    CopyState, EarlyReplay, EpochTrust, Evidence, Heads, RecoveryState, RestoreState,
+    StoredCompleteness,
+};
+use crate::database::{Database, Key, Singleton};
 use crate::history::{LossCause, StoredHistory};
 use crate::identity::DeviceId;
 use crate::message::LostHistory;
-use crate::repair::StoredRepair;
 use crate::storage::StorageResult;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,8 +47,20 @@ pub(crate) struct Restores {
     peer_ids: BTreeMap<DeviceId, u64>,
 }
 
-/// Returns the default for a new storage.
-pub(super) fn load_state(database: &mut Database) -> StorageResult<StoredCompleteness> {
+pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
+    // The conversion of version 1 stores the current value.
+    if database
+        .storage
+        .get(&Key::from(Singleton::Completeness))?
+        .is_none()
+    {
+        let converted = load_state(database)?;
+        insert_converted(Singleton::Completeness, &converted, database);
+    }
+    Ok(())
+}
+
+fn load_state(database: &mut Database) -> StorageResult<StoredCompleteness> {
     let history: StoredHistory = load_singleton(Singleton::History, database)?;
     let repair: StoredRepair = load_singleton(Singleton::Repair, database)?;
     let losses: RelayLosses = load_singleton(Singleton::RelayLosses, database)?;
@@ -119,13 +130,6 @@ impl Restores {
     }
 }
 
-fn load_singleton<T: Default + DeserializeOwned>(
-    singleton: Singleton,
-    database: &mut Database,
-) -> StorageResult<T> {
-    Ok(database.get(singleton.into())?.unwrap_or_default())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,6 +150,8 @@ mod tests {
 
     fn load_completeness(database: &mut Database) -> Completeness {
         let mut completeness = Completeness::default();
+        database.converted_entries.clear();
+        convert_entries(database).unwrap();
         completeness.transfer(database, Direction::Load).unwrap();
         completeness
     }

@@ -1,0 +1,47 @@
+//! The repair requests in versions 2 and 3.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{insert_converted, load_singleton};
+use crate::database::{Database, Singleton};
+use crate::identity::DeviceId;
+use crate::message::{LackedRecord, RepairRequest};
+use crate::repair;
+use crate::storage::StorageResult;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredRepair {
+    pub(super) peers: BTreeMap<DeviceId, PeerRepair>,
+    has_requested: bool,
+    pub(super) is_mailbox_lost: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PeerRepair {
+    request: Option<RepairRequest>,
+    is_answered: bool,
+    lacked: Vec<LackedRecord>,
+    pub is_without_heads: bool,
+}
+
+pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
+    let stored: StoredRepair = load_singleton(Singleton::Repair, database)?;
+    let peers = stored.peers.into_iter().map(|(peer_id, peer)| {
+        let converted = repair::PeerRepair {
+            request: peer.request,
+            is_answered: peer.is_answered,
+            lacked: peer.lacked,
+            is_without_heads: peer.is_without_heads,
+        };
+        (peer_id, converted)
+    });
+    let converted = repair::StoredRepair {
+        peers: peers.collect(),
+        has_requested: stored.has_requested,
+        abandoned_ids: load_singleton(Singleton::AbandonedPeers, database)?,
+    };
+    insert_converted(Singleton::RepairRequests, &converted, database);
+    Ok(())
+}
