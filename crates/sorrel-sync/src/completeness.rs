@@ -15,8 +15,6 @@ mod recovery;
 mod restores;
 mod verdicts;
 
-use std::collections::BTreeSet;
-
 use minicbor::{Decode, Encode};
 use sorrel_wire::loss::LossGeneration;
 use sorrel_wire::slot::SlotValue;
@@ -29,7 +27,6 @@ pub(crate) use self::verdicts::{InboxFacts, Verdict};
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::encoding::{Tagged, positional};
 use crate::history::{History, LossCause};
-use crate::identity::DeviceId;
 use crate::message::LostHistory;
 use crate::request::Requests;
 use crate::storage::StorageResult;
@@ -49,23 +46,19 @@ pub(crate) struct StoredCompleteness {
     /// The last report that every device inherits which gets its heads from this one.
     #[cbor(n(1), with = "positional")]
     pub lost_history: Option<LostHistory>,
-    /// The peers that will have the heads once their members have answered, by their newest full status
-    /// of this epoch.
     #[cbor(n(2), with = "positional")]
-    pub recovering_ids: BTreeSet<DeviceId>,
-    #[cbor(n(3), with = "positional")]
     pub recovery: RecoveryState,
-    #[cbor(n(4), with = "positional")]
+    #[cbor(n(3), with = "positional")]
     pub evidence: Evidence,
     /// The latest loss notice that this device has acted on.
-    #[cbor(n(5), with = "positional")]
+    #[cbor(n(4), with = "positional")]
     pub generation: Option<LossGeneration>,
-    #[cbor(n(6), with = "positional")]
+    #[cbor(n(5), with = "positional")]
     pub restore: RestoreState,
-    #[cbor(n(7), with = "positional")]
+    #[cbor(n(6), with = "positional")]
     pub copy: CopyState,
     /// The last [`Storage::get_instance_id`](crate::Storage::get_instance_id).
-    #[cbor(n(8), with = "positional")]
+    #[cbor(n(7), with = "positional")]
     pub instance_id: Option<u128>,
 }
 
@@ -79,7 +72,6 @@ impl Completeness {
     pub fn enter_epoch(&mut self) {
         let stored = &mut *self.stored;
         stored.evidence = stored.evidence.min(Evidence::LastEpoch);
-        stored.recovering_ids.clear();
     }
 
     /// Tells the app that blobs from before the end of `epoch` may be missing. Later devices inherit that.

@@ -99,9 +99,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         LaterEntries,
         Completeness,
         Deferrals,
-        ReportEpochs,
         Keys,
-        ClockOffsets,
         RewindBackoffs,
         OrphanRedeposits,
         UnprovenRecords,
@@ -109,6 +107,7 @@ const ALL_SINGLETONS: &[Singleton] = {
         ReadProgress,
         Checkpoint,
         RepairRequests,
+        OwnHoldings,
     ]
 };
 
@@ -135,6 +134,7 @@ const ALL_TABLES: &[Table] = {
         CompletedMessages,
         StatedSeqs,
         FirstBlob,
+        Peer,
     ]
 };
 
@@ -165,7 +165,8 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<BTreeMap<u64, holders::HandoverCall>>
         }
         Singleton::Wallet => Fixtures::assert_samples::<Vec<crate::wallet::StoredToken>>,
-        Singleton::Holdings => Fixtures::assert_samples::<crate::holders::StoredHoldings>,
+        Singleton::Holdings => Fixtures::assert_samples::<v3::peers::StoredHoldings>,
+        Singleton::OwnHoldings => assert_tagged_samples::<holders::StoredHoldings>,
         Singleton::ShareFailures => {
             Fixtures::assert_samples::<BTreeMap<BranchId, custody::ShareFailure>>
         }
@@ -173,12 +174,10 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
         Singleton::PartialHeads => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
-        Singleton::ReportEpochs | Singleton::ClockOffsets | Singleton::SilentBlobs => {
-            Fixtures::assert_samples::<ByDevice<u64>>
-        }
+        Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
         Singleton::DuePublication => Fixtures::assert_samples::<bool>,
-        Singleton::InitialSyncs => Fixtures::assert_samples::<crate::holders::InitialSyncs>,
+        Singleton::InitialSyncs => Fixtures::assert_samples::<v3::peers::InitialSyncs>,
         Singleton::OrphanRedeposits => Fixtures::assert_samples::<transfers::OrphanRedeposits>,
         Singleton::RewindBackoffs => Fixtures::assert_samples::<ByDevice<transfers::RewindBackoff>>,
         Singleton::RequestedReleaseSeqs => {
@@ -228,7 +227,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Outbox => Fixtures::assert_samples::<outbox::StoredOutbox>,
         Singleton::Exchange => Fixtures::assert_samples::<ByDevice<exchange::PeerExchange>>,
         Singleton::Links => Fixtures::assert_samples::<links::StoredLinks>,
-        Singleton::Liveness => Fixtures::assert_samples::<ByDevice<liveness::PeerLiveness>>,
+        Singleton::Liveness => Fixtures::assert_samples::<ByDevice<v3::peers::PeerLiveness>>,
         Singleton::Repair => Fixtures::assert_samples::<v3::repair::StoredRepair>,
         Singleton::Transfers => Fixtures::assert_samples::<transfers::StoredTransfers>,
         Singleton::Custody => Fixtures::assert_samples::<BTreeMap<BranchId, custody::Takeover>>,
@@ -258,6 +257,7 @@ fn select_table_check(table: Table) -> Option<SampleCheck> {
         Table::Record | Table::Orphan => Fixtures::assert_samples::<StoredRecord>,
         Table::Inbox => Fixtures::assert_samples::<(Cursor, StoredContent)>,
         Table::FirstBlob => Fixtures::assert_samples::<Vec<BlobId>>,
+        Table::Peer => assert_tagged_samples::<peer_table::PeerRecord>,
         Table::SendKey => Fixtures::assert_samples::<BlobId>,
         Table::Partial => Fixtures::assert_samples::<reassembly::Partial>,
         Table::Fragment => Fixtures::assert_samples::<Fragments>,

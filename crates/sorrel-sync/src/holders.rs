@@ -7,7 +7,6 @@
 mod handover;
 mod handover_calls;
 mod holdings;
-mod initial_sync;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,16 +18,12 @@ pub(crate) use self::handover::{HandoverPolls, HandoverSlot};
 #[cfg(test)]
 pub(crate) use self::handover_calls::HandoverCall;
 pub(crate) use self::handover_calls::HandoverCalls;
-pub(crate) use self::holdings::Holdings;
-use self::holdings::PeerHoldings;
-use self::initial_sync::ReportedSeqs;
-#[cfg(test)]
-pub(crate) use self::{holdings::StoredHoldings, initial_sync::InitialSyncs};
+pub(crate) use self::holdings::{Holdings, LossSummary, StoredHoldings};
 use crate::changes::Changes;
 use crate::database::Database;
 use crate::history::{BranchId, History, Stream};
 use crate::identity::DeviceId;
-use crate::liveness::Liveness;
+use crate::peer_table::{PeerHoldings, PeerTable, ReportedBranch, ReportedSeqs};
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
@@ -62,8 +57,8 @@ struct Member<'a> {
 impl<'a> Holders<'a> {
     pub fn new(
         own_id: DeviceId,
-        (roster, holdings): (&'a Roster, &'a Holdings),
-        liveness: &Liveness,
+        roster: &'a Roster,
+        peers: &'a PeerTable,
         changes: &Changes,
     ) -> Self {
         let mut copy_epochs = BTreeMap::<DeviceId, u64>::new();
@@ -78,9 +73,9 @@ impl<'a> Holders<'a> {
         let listings =
             listings.filter(|(id, listing)| *id != own_id && listing.end_epoch.is_none());
         let members = listings.map(|(id, listing)| {
-            let (initial_seqs, holdings) = (holdings.get_initial_seqs(id), holdings.get_peer(id));
+            let (initial_seqs, holdings) = (peers.get_initial_seqs(id), peers.get_holdings(id));
             let holdings_epoch = holdings.map(|holdings| holdings.epoch);
-            let reported_epoch = holdings_epoch.max(liveness.get_inventory_epoch(id));
+            let reported_epoch = holdings_epoch.max(peers.get_inventory_epoch(id));
             let is_new = reported_epoch.is_none() && Some(listing.first_epoch) > own_epoch;
             let member = Member {
                 initial_seqs: initial_seqs.or(is_new.then_some(&NO_REPORTED_SEQS)),
@@ -415,7 +410,7 @@ impl<'a> Holders<'a> {
         history: &History,
         (id, device_id): (BranchId, DeviceId),
         after_seq: u64,
-        get_start: impl Fn(&holdings::ReportedBranch) -> u64,
+        get_start: impl Fn(&ReportedBranch) -> u64,
     ) -> Seqs {
         let acknowledged_seq = history.get_watermarks(id, device_id).acknowledged;
         let mut seqs = build_seqs(after_seq..acknowledged_seq);

@@ -22,10 +22,10 @@ use crate::envelope::MessageKind;
 use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{DeferralReason, GapOutcome, History};
-use crate::holders::{Holders, Holdings};
+use crate::holders::Holders;
 use crate::identity::DeviceId;
-use crate::liveness::Liveness;
 use crate::message::{LackedRecord, MAX_REPAIR_RANGES, RecordRange, RepairRequest, Status};
+use crate::peer_table::PeerTable;
 use crate::reassembly::has_partial_transfer;
 use crate::record::RecordId;
 use crate::roster::Roster;
@@ -76,9 +76,6 @@ pub(crate) struct PeerRepair {
     /// What it did not have after its drains.
     #[cbor(n(2), with = "positional")]
     pub lacked: Vec<LackedRecord>,
-    /// It too waits for a member's heads.
-    #[n(3)]
-    pub is_without_heads: bool,
 }
 
 #[derive(Default)]
@@ -106,8 +103,7 @@ pub(crate) struct RepairInputs<'a> {
     pub group: &'a Group,
     pub roster: &'a Roster,
     pub holders: &'a Holders<'a>,
-    pub holdings: &'a Holdings,
-    pub liveness: &'a Liveness,
+    pub peers: &'a PeerTable,
     pub completeness: &'a Completeness,
     pub history: &'a mut History,
     pub exchange: &'a mut Exchange,
@@ -190,11 +186,10 @@ impl Repair {
 
     /// Applies the newest status that `peer_id` has sent in this epoch.
     pub fn apply_status(&mut self, peer_id: DeviceId, status: &Status, context: &mut Context) {
-        let Some(inventory) = &status.inventory else {
+        if status.inventory.is_none() {
             return self.record_presence(peer_id, context);
-        };
+        }
         let peer = self.stored.peers.entry(peer_id).or_default();
-        peer.is_without_heads = !inventory.has_heads();
         let nonce = peer.request.as_ref().map(|request| request.nonce);
         let Some(answer) = status
             .repair_answer
@@ -402,7 +397,7 @@ impl Repair {
                     .iter()
                     .any(|claim| claim.device_id == peer_id && claim.is_acknowledged)
             });
-            let presence = inputs.liveness.get_heard_at(peer_id);
+            let presence = inputs.peers.get_heard_at(peer_id);
             (
                 !is_repeat(peer_id),
                 is_last_source,
@@ -512,13 +507,6 @@ impl Repair {
             }
         }
         Ok(())
-    }
-
-    pub fn is_without_heads(&self, peer_id: DeviceId) -> bool {
-        self.stored
-            .peers
-            .get(&peer_id)
-            .is_some_and(|peer| peer.is_without_heads)
     }
 
     /// Returns whether `peer_id` has yet to answer that it lacks one of `ranges`.

@@ -25,8 +25,22 @@ impl Timestamp {
 }
 
 /// A point on a device's [`Clock`], in milliseconds. It stays valid across restarts.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Instant(pub u64);
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    minicbor::Encode,
+    minicbor::Decode,
+)]
+#[cbor(transparent)]
+pub(crate) struct Instant(#[n(0)] pub u64);
 
 impl Instant {
     pub fn duration_since(self, earlier: Self) -> Duration {

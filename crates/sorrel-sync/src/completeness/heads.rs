@@ -9,6 +9,7 @@ use crate::database::Database;
 use crate::history::{History, LossCause};
 use crate::identity::DeviceId;
 use crate::message::{HeadsState, LostHistory};
+use crate::peer_table::PeerTable;
 use crate::storage::StorageResult;
 
 #[derive(Serialize, Deserialize)]
@@ -74,14 +75,9 @@ impl Completeness {
         matches!(&self.stored.heads, Heads::Unconfirmed(ids) if ids.contains(&peer_id))
     }
 
-    /// Returns whether `peer_id` will have the heads once its own peers have answered.
-    pub fn is_peer_recovering(&self, peer_id: DeviceId) -> bool {
-        self.stored.recovering_ids.contains(&peer_id)
-    }
-
     /// Returns whether this device expects its first heads from the recovering `peer_id`.
-    pub fn awaits_recovery_of(&self, peer_id: DeviceId) -> bool {
-        !self.has_heads() && self.is_peer_recovering(peer_id)
+    pub fn awaits_recovery_of(&self, peer_id: DeviceId, peers: &PeerTable) -> bool {
+        !self.has_heads() && peers.is_recovering(peer_id)
     }
 
     /// Takes the stored heads for complete: those of a founder, or of a device of format version 1.
@@ -192,18 +188,6 @@ impl Completeness {
             false => Heads::Known,
         });
         self.report_lost_history((epoch, LossCause::NoMemberWithHeads), history, database)
-    }
-
-    /// Records the `state` in the newest full status of `peer_id`.
-    pub fn record_peer_state(&mut self, peer_id: DeviceId, state: HeadsState) {
-        match state {
-            HeadsState::Recovering | HeadsState::Unconfirmed { .. } => {
-                self.stored.recovering_ids.insert(peer_id)
-            }
-            HeadsState::Complete { .. } | HeadsState::Missing => {
-                self.stored.recovering_ids.remove(&peer_id)
-            }
-        };
     }
 
     /// Returns whether the heads are unconfirmed, and each awaited peer is among `heard_ids`, which have told

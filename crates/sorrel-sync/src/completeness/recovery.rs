@@ -12,8 +12,8 @@ use crate::database::Database;
 use crate::group::Group;
 use crate::history::{History, LossCause};
 use crate::identity::DeviceId;
-use crate::liveness::Liveness;
 use crate::message::HeadsState;
+use crate::peer_table::PeerTable;
 use crate::storage::StorageResult;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,8 +72,8 @@ impl Completeness {
     }
 
     /// Returns whether `peer_id` has yet to say what it had sent to a mailbox that the relay has lost.
-    pub fn awaits_answer(&self, peer_id: DeviceId, group: &Group, liveness: &Liveness) -> bool {
-        self.is_recovering() && liveness.get_inventory_epoch(peer_id) != Some(group.epoch)
+    pub fn awaits_answer(&self, peer_id: DeviceId, group: &Group, peers: &PeerTable) -> bool {
+        self.is_recovering() && peers.get_inventory_epoch(peer_id) != Some(group.epoch)
     }
 
     /// Applies a new loss notice. A device without a checkpoint has no mailbox to lose, but its epoch may

@@ -147,14 +147,14 @@ impl Components {
         self.exchange.discard_uploads();
         self.transfers.discard_uploads();
         self.releases.discard_steps();
-        self.liveness.discard_probes();
+        self.probes.discard_probes();
         Ok(())
     }
 
     /// Runs once per storage and epoch, in the commit that applies its entry. So no blob becomes
     /// `sent` without a member that this device knows.
     fn enter_epoch(&mut self, group: &Group, context: &mut Context) {
-        let previous_ids = Vec::from_iter(self.liveness.iterate_peer_ids());
+        let previous_ids = Vec::from_iter(self.peers.iterate_peer_ids());
         self.releases.enter_epoch(|peer_id| {
             previous_ids.contains(&peer_id) || group.peers.contains_key(&peer_id)
         });
@@ -189,10 +189,9 @@ impl Components {
             .timers
             .retain_peers(|peer_id| group.peers.contains_key(&peer_id));
         Self::end_blockages(group, context);
-        self.liveness
+        self.peers
             .enter_epoch(group, &self.roster, context.timers.get_now());
-        let sources = (&self.roster, &self.holdings);
-        let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
+        let holders = Holders::new(group.own_id, &self.roster, &self.peers, &self.changes);
         self.outbox
             .enter_epoch((group, &self.roster), &holders, &mut self.history);
         self.releases
@@ -224,7 +223,7 @@ impl Components {
             .get_listing(peer_id)
             .and_then(|listing| listing.end_epoch);
         let epochs =
-            self.liveness.get_undrained_epoch(peer_id)..=end_epoch.map_or(0, |epoch| epoch - 1);
+            self.peers.get_undrained_epoch(peer_id)..=end_epoch.map_or(0, |epoch| epoch - 1);
         let originals = self.outbox.get_streams().iter().map(|stream| {
             let watermarks = self.history.get_watermarks(stream.get_branch_id(), peer_id);
             let after_seq = watermarks.acknowledged.max(watermarks.released_here);
@@ -254,7 +253,6 @@ impl Components {
             }
         }
         self.history.forget_watermarks(peer_id, &self.roster);
-        self.holdings.remove_peer(peer_id);
         self.releases.remove_peer(peer_id);
         self.transfers.remove_peer(peer_id);
         self.repair.end_abandonment(peer_id);

@@ -51,7 +51,7 @@ impl Components {
             HeadsChange::None => {}
             HeadsChange::Arrival => {
                 let peer_ids = self.group.iter().flat_map(|group| group.iterate_peer_ids());
-                for peer_id in peer_ids.filter(|&id| self.repair.is_without_heads(id)) {
+                for peer_id in peer_ids.filter(|&id| self.peers.is_without_heads(id)) {
                     self.exchange.announce(peer_id, &mut context.timers);
                 }
             }
@@ -79,9 +79,8 @@ impl Components {
         } else {
             !completeness.has_heads()
                 && !completeness.awaits_original()
-                && iterate_peer_ids().all(|id| {
-                    self.repair.is_without_heads(id) && !completeness.is_peer_recovering(id)
-                })
+                && iterate_peer_ids()
+                    .all(|id| self.peers.is_without_heads(id) && !self.peers.is_recovering(id))
         };
         if is_unavailable {
             let has_abandoned_peer = self.repair.has_abandoned_peer(group);
@@ -120,7 +119,7 @@ impl Components {
 
     /// Makes a full status for every peer due.
     pub(super) fn announce_to_peers(&mut self, context: &mut Context) {
-        for peer_id in self.liveness.iterate_peer_ids() {
+        for peer_id in self.peers.iterate_peer_ids() {
             self.exchange.announce(peer_id, &mut context.timers);
         }
     }

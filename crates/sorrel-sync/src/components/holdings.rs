@@ -21,12 +21,13 @@ impl Components {
         context: &mut Context,
     ) -> StorageResult {
         let Some(inventory) = &status.inventory else {
-            (self.holdings).record_partial_report(sender, status.report.epoch);
+            (self.peers).record_partial_report(sender, status.report.epoch);
             return Ok(());
         };
-        if self.holdings.is_newest_status(sender, status) {
+        if self.peers.is_newest_status(sender, status) {
             self.replace_statements(sender, (&status.report, inventory), context)?;
-            (self.holdings).apply_status(sender, status, &self.history, &mut context.database)?;
+            self.peers
+                .apply_holdings(sender, status, &self.history, &mut context.database)?;
         }
         self.repair.record_new_holdings();
         Ok(())
@@ -41,7 +42,7 @@ impl Components {
     ) -> StorageResult {
         // A mailbox has no order, so later blobs and acknowledgments may have arrived first. Those name only
         // the streams of the two devices. They stand unless something shows that the sender was restored.
-        let may_be_overtaken = self.holdings.has_partial_report(sender, report.epoch)
+        let may_be_overtaken = self.peers.has_partial_report(sender, report.epoch)
             && !self.history.has_copy(sender, &self.roster);
         let holder_ids =
             [sender, self.identities.get_current_id()].map(|id| self.roster.get_holder_id(id));
@@ -84,8 +85,7 @@ impl Components {
             .carry_polls_over(group, exchange, &mut context.timers);
         self.handover
             .drive((group, history), &mut self.holdings, exchange, context);
-        let sources = (&self.roster, &self.holdings);
-        let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
+        let holders = Holders::new(group.own_id, &self.roster, &self.peers, &self.changes);
         self.handover
             .repeat_polls((&holders, history), exchange, context);
         for peer_id in holders.iterate_unrecorded_ids(history) {
@@ -101,8 +101,7 @@ impl Components {
             (self.group.as_deref()).filter(|group| group.peers.contains_key(&peer_id))
             && context.handover.get_running_id().is_some()
         {
-            let sources = (&self.roster, &self.holdings);
-            let holders = Holders::new(group.own_id, sources, &self.liveness, &self.changes);
+            let holders = Holders::new(group.own_id, &self.roster, &self.peers, &self.changes);
             let is_step = (self.handover).record_advance(peer_id, &holders, (group, &self.history));
             context.counters.repair_steps += u64::from(is_step);
         }
@@ -155,7 +154,7 @@ impl Components {
     }
 
     fn has_sufficient_answers(&self, successor_id: Option<DeviceId>) -> bool {
-        let has_answered = |peer_id| self.handover.has_answer(peer_id, &self.holdings);
+        let has_answered = |peer_id| self.handover.has_answer(peer_id, &self.peers);
         self.get_group()
             .is_some_and(|group| self.handover.are_uploaded(group, &self.exchange))
             && self.changes.count_pending() == 0

@@ -1,4 +1,4 @@
-//! Tells [`Liveness`](crate::liveness::Liveness) which answers are due, and acts on its probes.
+//! Tells the [`PeerTable`](crate::peer_table::PeerTable) which answers are due, and acts on the probes.
 
 use sorrel_wire::CellId;
 
@@ -17,14 +17,15 @@ impl Components {
         for peer_id in group.iterate_peer_ids() {
             let is_answer_due =
                 self.awaits_status(peer_id, group) || self.awaits_acknowledgment(peer_id);
-            self.liveness.update_timer(peer_id, is_answer_due, context);
+            self.peers
+                .update_probe_timer(peer_id, is_answer_due, context);
         }
     }
 
     /// All mailboxes are drained, so no answer is unread.
     pub(super) fn probe_peers(&mut self, group: &Group, context: &mut Context) -> StorageResult {
         for peer_id in group.iterate_peer_ids() {
-            if !self.liveness.is_probe_due(peer_id, &context.timers)
+            if !self.probes.is_probe_due(peer_id, &context.timers)
                 || self.exchange.is_busy(peer_id, &context.timers)
             {
                 continue;
@@ -36,19 +37,17 @@ impl Components {
                 .filter(|_| awaits_status);
             if awaits_status || self.awaits_acknowledgment(peer_id) {
                 let record_cells = self.list_record_cells(peer_id, group, context)?;
-                (self.liveness).start_probe(peer_id, status_cell, record_cells, group);
+                self.probes
+                    .start_probe(peer_id, status_cell, record_cells, group);
             }
         }
-        for result in self.liveness.poll_probes(group, context) {
+        for result in self.probes.poll_probes(group, &mut self.peers, context) {
             let peer_id = result.peer_id;
             if result.needs_poll || self.awaits_status(peer_id, group) && !result.has_unread_status
             {
                 self.exchange.poll(peer_id, &mut context.timers);
                 // Its last full status may have preceded the loss.
-                if self
-                    .completeness
-                    .awaits_answer(peer_id, group, &self.liveness)
-                {
+                if self.completeness.awaits_answer(peer_id, group, &self.peers) {
                     self.exchange.announce(peer_id, &mut context.timers);
                 }
             }
@@ -62,7 +61,7 @@ impl Components {
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
             // A peer that is awake acks its redeposits.
-            let heard_at = self.liveness.get_heard_at(peer_id);
+            let heard_at = self.peers.get_heard_at(peer_id);
             if heard_at + context.timing.get_poll_timeout() <= context.timers.get_now() {
                 self.transfers.request_sample(peer_id);
             }
@@ -82,10 +81,10 @@ impl Components {
     pub(super) fn inspect_exclusive_copies(&mut self) {
         for stream in self.outbox.get_streams() {
             let (id, history) = (stream.get_branch_id(), &self.history);
-            let peer_ids = self.liveness.iterate_peer_ids();
+            let peer_ids = self.peers.iterate_peer_ids();
             let seqs = peer_ids.map(|peer_id| history.get_watermarks(id, peer_id).acknowledged);
             let after_seq = seqs.max().unwrap_or(0);
-            for owner_id in self.liveness.iterate_peer_ids() {
+            for owner_id in self.peers.iterate_peer_ids() {
                 // The upload of the next copy may resume after lost cells.
                 let through_seq = (stream.get_uploaded_seq(owner_id, history) + 1)
                     .min(stream.get_head_seq(history));
@@ -100,20 +99,18 @@ impl Components {
     fn replay_log(&mut self, peer_id: DeviceId, has_loss: bool) {
         if self
             .get_group()
-            .is_some_and(|group| self.liveness.is_behind(peer_id, group))
+            .is_some_and(|group| self.peers.is_behind(peer_id, group))
         {
-            let epoch = self.liveness.get_undrained_epoch(peer_id);
+            let epoch = self.peers.get_undrained_epoch(peer_id);
             self.replay.start(peer_id, epoch, has_loss, &self.roster);
         }
     }
 
     fn awaits_status(&self, peer_id: DeviceId, group: &Group) -> bool {
         self.exchange.is_polled(peer_id)
-            || self.liveness.is_behind(peer_id, group)
-            || self
-                .completeness
-                .awaits_answer(peer_id, group, &self.liveness)
-            || self.completeness.awaits_recovery_of(peer_id)
+            || self.peers.is_behind(peer_id, group)
+            || self.completeness.awaits_answer(peer_id, group, &self.peers)
+            || self.completeness.awaits_recovery_of(peer_id, &self.peers)
             || self.links.is_exchanging(peer_id)
             || self.repair.awaits_answer(peer_id)
             || self.shares.get_request(peer_id).is_some()

@@ -103,7 +103,7 @@ impl Components {
             Checkpoint::Token(_) => {
                 // The relay has probably lost the mailboxes of the peers too, and the log.
                 self.completeness.handle_mailbox_loss();
-                self.liveness.forget_inventories();
+                self.peers.handle_mailbox_loss();
                 self.replay.start_recovery();
                 self.reader.request_token();
             }
@@ -132,7 +132,7 @@ impl Components {
         // They may name older heads than the relay had.
         self.exchange.discard_uploads();
         context.session.discard_replies();
-        for peer_id in self.liveness.iterate_peer_ids() {
+        for peer_id in self.peers.iterate_peer_ids() {
             self.outbox.rewind(peer_id);
             self.exchange.poll_fully(peer_id, &mut context.timers);
         }
@@ -140,7 +140,7 @@ impl Components {
     }
 
     fn repeat_redeposits(&mut self, context: &mut Context) {
-        for peer_id in self.liveness.iterate_peer_ids() {
+        for peer_id in self.peers.iterate_peer_ids() {
             self.transfers.rewind_redeposits(peer_id);
             self.releases.forget_spared(peer_id);
         }
@@ -222,8 +222,8 @@ impl Components {
     /// written in this epoch.
     pub(super) fn request_fork_check(&mut self, group: &Group) {
         let may_have_forked = |peer_id| {
-            self.completeness.awaits_recovery_of(peer_id)
-                || self.completeness.has_noticed_loss() && self.liveness.is_behind(peer_id, group)
+            self.completeness.awaits_recovery_of(peer_id, &self.peers)
+                || self.completeness.has_noticed_loss() && self.peers.is_behind(peer_id, group)
         };
         if self.completeness.is_recovering() || group.iterate_peer_ids().any(may_have_forked) {
             self.replay.request_fork_check();

@@ -97,7 +97,7 @@ impl Components {
         let is_awaited = |&id: &DeviceId| {
             self.completeness.is_recovering()
                 && !self.repair.is_abandoned(id)
-                && (self.holdings.get_peer(id)).is_some_and(|peer| peer.awaits_original)
+                && (self.peers.get_holdings(id)).is_some_and(|peer| peer.awaits_original)
         };
         let own_id = (self.completeness.awaits_original()).then_some(group.own_id);
         let ids = group.iterate_peer_ids().filter(is_awaited).chain(own_id);

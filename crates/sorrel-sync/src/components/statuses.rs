@@ -149,7 +149,7 @@ impl Components {
                 .record_seen(sender, report.seen_counter, &mut context.timers);
             self.links.offer_key(own_id, sender, context);
             if has_acknowledged_own {
-                self.liveness.record_progress(sender, context);
+                self.peers.record_progress(sender, context);
                 context.timers.stop(Timer::Release(sender));
             }
         }
@@ -202,7 +202,7 @@ impl Components {
                 && follows_loss
                 && status.counter > self.exchange.get_seen_counter(sender);
             if is_answer || !self.completeness.is_recovering() {
-                self.liveness.record_inventory(sender, source.epoch);
+                self.peers.record_inventory(sender, source.epoch);
             }
             if is_answer {
                 self.completeness.handle_answer(state);
@@ -229,8 +229,8 @@ impl Components {
             context,
         );
         self.repair.apply_status(sender, &status, context);
-        if let Some(state) = heads_state {
-            self.completeness.record_peer_state(sender, state);
+        if let Some(inventory) = &status.inventory {
+            self.peers.handle_full_status(sender, inventory);
         }
         self.apply_head_answer(sender, &status.report, context);
         self.transfers.apply_request(sender, status.repair_request);
@@ -287,7 +287,7 @@ impl Components {
         for (id, peer_id) in crossed_breaks {
             let stream = self.history.get_stream_of(id);
             if stream.has_unacknowledged_before_break(id.index, peer_id)
-                && (self.liveness.iterate_peer_ids()).any(|other_id| other_id == peer_id)
+                && self.peers.contains_peer(peer_id)
             {
                 self.exchange.announce(peer_id, &mut context.timers);
             }
@@ -373,8 +373,8 @@ impl Components {
     }
 
     fn needs_heads(&self, peer_id: DeviceId, group: &Group) -> bool {
-        self.liveness.get_inventory_epoch(peer_id) < Some(group.epoch)
-            || self.repair.is_without_heads(peer_id)
+        self.peers.get_inventory_epoch(peer_id) < Some(group.epoch)
+            || self.peers.is_without_heads(peer_id)
     }
 
     /// Names the head of the branch `id`, and how far the other members are behind it.
@@ -447,7 +447,7 @@ impl Components {
         let needs_heads = self.needs_heads(peer_id, group);
         // A backup of version 1, or one whose tokens are lost, keeps its original's ID and acknowledgments.
         let may_be_backup = needs_heads && self.import.is_converted()
-            || (self.holdings.get_peer(peer_id)).is_some_and(|peer| peer.awaits_original);
+            || (self.peers.get_holdings(peer_id)).is_some_and(|peer| peer.awaits_original);
         let may_be_unknown = |&author: &DeviceId| {
             let end_epoch = self
                 .roster

@@ -127,8 +127,8 @@ impl Components {
         let mut silent_ids =
             (self.repair).list_silent_members(group, &mut self.history, database)?;
         silent_ids.extend(group.iterate_peer_ids().filter(|&id| {
-            !completeness.has_heads() && !self.repair.is_without_heads(id)
-                || completeness.awaits_answer(id, group, &self.liveness)
+            !completeness.has_heads() && !self.peers.is_without_heads(id)
+                || completeness.awaits_answer(id, group, &self.peers)
                 || completeness.awaits_confirmation(id)
                 || self.reassembly.head_requests.has_gap(id)
         }));
@@ -136,7 +136,8 @@ impl Components {
         silent_ids.retain(is_awaited);
         if silent_ids.is_empty() {
             let peer_ids = group.iterate_peer_ids().filter(is_awaited);
-            silent_ids.extend(peer_ids.filter(|&id| completeness.awaits_recovery_of(id)));
+            silent_ids
+                .extend(peer_ids.filter(|&id| completeness.awaits_recovery_of(id, &self.peers)));
             silent_ids.extend(self.iterate_awaited_originals(group));
         }
         silent_ids.sort();

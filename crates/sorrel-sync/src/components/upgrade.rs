@@ -26,11 +26,11 @@ impl Components {
 
     /// Makes the heads unconfirmed if 0.2.0 has imported them, and no peer has sent a full status.
     pub fn migrate_imported_heads(&mut self) {
-        let has_inventory = |id| self.liveness.get_inventory_epoch(id).is_some();
+        let has_inventory = |id| self.peers.get_inventory_epoch(id).is_some();
         if self.import.has_first_epoch(&self.roster)
-            && !self.liveness.iterate_peer_ids().any(has_inventory)
+            && !self.peers.iterate_peer_ids().any(has_inventory)
         {
-            let peer_ids = self.liveness.iterate_peer_ids();
+            let peer_ids = self.peers.iterate_peer_ids();
             for peer_id in peer_ids.filter(|&id| self.roster.was_member(id, 0)) {
                 self.completeness.await_confirmation(peer_id);
             }
@@ -68,8 +68,8 @@ impl Components {
         }
         self.accept_join_requests(group, is_new_drain, context);
         let silent_ids = group.iterate_peer_ids().filter(|&id| {
-            self.liveness.get_inventory_epoch(id).is_none()
-                && (is_new_drain || self.liveness.is_probe_due(id, &context.timers))
+            self.peers.get_inventory_epoch(id).is_none()
+                && (is_new_drain || self.probes.is_probe_due(id, &context.timers))
         });
         let (silent_ids, import) = (Vec::from_iter(silent_ids), &mut self.import);
         if !silent_ids.is_empty() && import.notice_reads.is_none() {

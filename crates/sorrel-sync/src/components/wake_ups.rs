@@ -53,7 +53,7 @@ impl Components {
         }
         let is_copy = group.own_id != group.own_holder_id;
         let lookup_epochs = is_copy.then(|| self.roster.get_first_epoch()..=group.epoch);
-        let get_heard_at = |peer_id| self.liveness.get_heard_at(peer_id);
+        let get_heard_at = |peer_id| self.peers.get_heard_at(peer_id);
         self.wake_ups.drive(get_heard_at, lookup_epochs, context)?;
         // The device that has left could read a ticket in this epoch's slots.
         let may_publish = !self.roster.is_secret_exposed();
@@ -148,7 +148,7 @@ impl Components {
         let answer = (self.transfers.get_answer(peer_id))
             .filter(|answer| answer.last_sent.is_some() || !answer.lacked.is_empty());
         record(Cause::RepairAnswer, answer.map(|answer| answer.nonce));
-        let is_behind = self.liveness.is_behind(peer_id, group);
+        let is_behind = self.peers.is_behind(peer_id, group);
         record(Cause::RosterChange, is_behind.then_some(group.epoch));
     }
 }

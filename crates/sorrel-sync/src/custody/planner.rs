@@ -17,9 +17,9 @@ use crate::history::{Branch, BranchId, History};
 use crate::holders::{Holders, Seqs, find_run_start};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
-use crate::liveness::Liveness;
 use crate::message::RecordRange;
 use crate::outbox::{Outbox, OwnStream};
+use crate::peer_table::PeerTable;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 use crate::time::Instant;
@@ -35,7 +35,7 @@ pub(crate) struct PlannerInputs<'a> {
     pub history: &'a History,
     pub holders: &'a Holders<'a>,
     pub outbox: &'a Outbox,
-    pub liveness: &'a Liveness,
+    pub peers: &'a PeerTable,
     pub exchange: &'a mut Exchange,
     pub shares: &'a mut ShareExchange,
     pub releases: &'a mut Releases,
@@ -66,7 +66,7 @@ impl Custody {
         inputs: PlannerInputs<'a>,
         context: &'a mut Context,
     ) -> StorageResult {
-        let (group, history, liveness) = (inputs.group, inputs.history, inputs.liveness);
+        let (group, history, peers) = (inputs.group, inputs.history, inputs.peers);
         let outbox = inputs.outbox;
         let busy_ids = group
             .iterate_peer_ids()
@@ -80,7 +80,7 @@ impl Custody {
         };
         for peer_id in group.iterate_peer_ids() {
             let timeout = planner.context.timing.get_holder_timeout();
-            if !liveness
+            if !peers
                 .get_silent_since(peer_id)
                 .is_some_and(|since| planner.schedule_unless_due(since + timeout))
             {
@@ -212,7 +212,7 @@ impl Planner<'_> {
         if redeposit.is_none() && !inputs.identities.contains_id(id.author) {
             (inputs.releases).record_spared(owner_id, copies, peer.after_seq..unheld_seq);
         }
-        let epochs = inputs.liveness.get_undrained_epoch(owner_id)..=inputs.group.epoch;
+        let epochs = inputs.peers.get_undrained_epoch(owner_id)..=inputs.group.epoch;
         inputs.releases.push_copies(owner_id, epochs, copies);
         true
     }
@@ -251,7 +251,7 @@ impl Planner<'_> {
             let (peer_id, timer) = (peer.device_id, Timer::Release(peer.device_id));
             start_release_timer(peer_id, branch.get_watermarks(peer_id), self.context);
             // An online peer empties its mailbox by itself.
-            let heard_at = self.inputs.liveness.get_heard_at(peer_id);
+            let heard_at = self.inputs.peers.get_heard_at(peer_id);
             // A refused sender waits only for a peer that this connection has heard, since it may be short.
             let is_unheard = self.inputs.outbox.get_stored_refusal(peer_id).is_some()
                 && self.context.session.is_established_after(heard_at);
@@ -302,14 +302,14 @@ impl Planner<'_> {
     fn poll_next_holder(&mut self, owner_id: DeviceId) {
         let PlannerInputs {
             holders,
-            liveness,
+            peers,
             exchange,
             ..
         } = &mut self.inputs;
         let candidates = holders
             .iterate_holder_ids()
             .filter(|&id| id != owner_id && !exchange.is_polled(id));
-        if let Some(holder_id) = candidates.max_by_key(|&id| liveness.get_heard_at(id)) {
+        if let Some(holder_id) = candidates.max_by_key(|&id| peers.get_heard_at(id)) {
             exchange.poll(holder_id, &mut self.context.timers);
             self.context.timers.start(Timer::CustodyPlan, REPLY_TIMEOUT);
         }
@@ -446,7 +446,7 @@ impl Planner<'_> {
         peer: LaggingPeer,
         timeout: Duration,
     ) -> StorageResult {
-        let (holders, liveness) = (self.inputs.holders, self.inputs.liveness);
+        let (holders, peers) = (self.inputs.holders, self.inputs.peers);
         let holder_ids = holders.iterate_holder_ids().filter(|&holder_id| {
             holder_id != peer.device_id
                 && branch.get_watermarks(holder_id).acknowledged > peer.after_seq
@@ -462,7 +462,7 @@ impl Planner<'_> {
         let candidates = holder_ids.filter(|&holder_id| {
             shares.get_request(holder_id).is_none() && !shares.has_failed(id, holder_id)
         });
-        let candidate = candidates.max_by_key(|&holder_id| liveness.get_heard_at(holder_id));
+        let candidate = candidates.max_by_key(|&holder_id| peers.get_heard_at(holder_id));
         if !requested_at.is_none_or(|time| self.schedule_unless_due(time + timeout)) {
             return Ok(());
         }

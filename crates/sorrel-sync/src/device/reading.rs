@@ -279,7 +279,7 @@ fn build_member_status(
             holders.count_unreceived(history, device_id)
         },
         has_deferred_history: (components.outbox).has_deferred_history(device_id, history),
-        last_seen: components.liveness.find_last_seen(device_id, clock),
+        last_seen: components.peers.find_last_seen(device_id, clock),
         refusal: copy_refusal
             .or(components.transfers.get_refusal(device_id))
             .or(components.exchange.get_refusal(device_id)),

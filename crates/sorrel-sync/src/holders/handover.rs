@@ -19,6 +19,7 @@ use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{BranchId, History};
 use crate::identity::DeviceId;
+use crate::peer_table::PeerTable;
 use crate::record::{BlobId, MAX_BLOB_BYTES};
 use crate::timers::{Timer, Timers};
 
@@ -281,8 +282,8 @@ impl HandoverPolls {
     }
 
     /// Returns whether `peer_id` has sent a full status after it had read its poll.
-    pub fn has_answer(&self, peer_id: DeviceId, holdings: &Holdings) -> bool {
-        let answer = holdings.get_peer(peer_id).zip(self.polls.get(&peer_id));
+    pub fn has_answer(&self, peer_id: DeviceId, peers: &PeerTable) -> bool {
+        let answer = peers.get_holdings(peer_id).zip(self.polls.get(&peer_id));
         answer
             .filter(|_| self.subject.is_some())
             .is_some_and(|(peer, poll)| {

@@ -4,6 +4,7 @@
 //! whose layout has changed in memory, and the first commit that writes anything stores them with the new version.
 
 pub(crate) mod completeness;
+pub(crate) mod peers;
 pub(crate) mod reader;
 pub(crate) mod repair;
 
@@ -15,8 +16,8 @@ use serde::de::DeserializeOwned;
 use crate::database::{Database, FORMAT_VERSION, Key, Singleton, Table};
 use crate::encoding::{Encoding, Tagged};
 use crate::history::History;
-use crate::holders::Holdings;
 use crate::identity::DeviceId;
+use crate::peer_table::PeerTable;
 use crate::roster::Roster;
 use crate::storage::StorageResult;
 
@@ -25,6 +26,9 @@ pub(crate) const MIN_READABLE_VERSION: u32 = 2;
 
 /// The values that the conversion replaces.
 const REPLACED_SINGLETONS: &[Singleton] = &[
+    Singleton::Liveness,
+    Singleton::Holdings,
+    Singleton::InitialSyncs,
     Singleton::Reader,
     Singleton::ReadPosition,
     Singleton::HeadsEpoch,
@@ -51,6 +55,7 @@ pub(crate) fn convert_entries(database: &mut Database) -> StorageResult<Option<u
     let version = find_outdated_version(database)?;
     if version.is_some() {
         completeness::convert_entries(database)?;
+        peers::convert_entries(database)?;
         reader::convert_entries(database)?;
         repair::convert_entries(database)?;
     }
@@ -74,7 +79,7 @@ pub(crate) fn finish_migration(database: &mut Database) -> StorageResult {
 /// Corrects what version 3 has stored about the members of a group with a copy or skipped history. It follows
 /// each load, because the app's first call may be `prune`.
 pub(crate) fn correct_holdings(
-    holdings: &mut Holdings,
+    peers: &mut PeerTable,
     history: &mut History,
     roster: &Roster,
     database: &mut Database,
@@ -83,7 +88,9 @@ pub(crate) fn correct_holdings(
     if !(history.iterate_authors().chain(listed_ids)).any(|id| history.has_copy(id, roster)) {
         return Ok(());
     }
-    holdings.forget_unproven_peers();
+    // They may be from a status of 0.2.0, which hid its losses.
+    peers
+        .forget_holdings(|peer| !(peer.has_loss() || peer.is_handing_over || peer.awaits_original));
     // Its streams credit an original with the pruning of its copies.
     let stated_seqs: BTreeMap<DeviceId, BTreeMap<DeviceId, u64>> =
         load_singleton(Singleton::OriginalPrunedSeqs, database)?;

@@ -96,7 +96,7 @@ impl Repair {
     fn holds_lower_gap(&self, peer_id: DeviceId, id: RecordId, inputs: &RepairInputs) -> bool {
         let (history, author) = (&*inputs.history, id.author);
         let branches =
-            (inputs.holdings.get_peer(peer_id)).map_or(&[][..], |peer| peer.get_branches(author));
+            (inputs.peers.get_holdings(peer_id)).map_or(&[][..], |peer| peer.get_branches(author));
         let mut claims = (history.get_stream(author).into_iter()).flat_map(|stream| &stream.claims);
         claims.any(|claim| {
             let position = claim.position;

@@ -57,7 +57,7 @@ impl Inspection {
         Self {
             owner_id,
             final_cells,
-            epochs: inputs.liveness.get_undrained_epoch(owner_id)..=inputs.group.epoch,
+            epochs: inputs.peers.get_undrained_epoch(owner_id)..=inputs.group.epoch,
             missing_seqs: Vec::new(),
             candidates: Vec::new(),
             lookups: Vec::new(),

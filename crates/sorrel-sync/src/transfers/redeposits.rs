@@ -341,7 +341,7 @@ impl Transfers {
     ) -> StorageResult {
         // A probe can rewind the outbox, which then uploads the originals again.
         let awaits_probe =
-            inputs.is_drained && inputs.liveness.awaits_probe(owner_id, &context.timers);
+            inputs.is_drained && inputs.peers.awaits_probe(owner_id, &context.timers);
         while let Some(mut window) = self.take_window(owner_id, inputs, context)? {
             let is_inspected = !awaits_probe && window.inspection.poll(inputs.roster, context)?;
             let mut section = window.section.clone();

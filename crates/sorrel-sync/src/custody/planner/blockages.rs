@@ -70,7 +70,7 @@ impl Planner<'_> {
                 true => timing.get_presence_timeout(),
                 false => timing.release_after,
             };
-            if self.schedule_unless_due(self.inputs.liveness.get_heard_at(owner_id) + timeout)
+            if self.schedule_unless_due(self.inputs.peers.get_heard_at(owner_id) + timeout)
                 && !self.inputs.releases.has_answer(owner_id)
                 && self.are_ranges_kept(&ranges, owner_id)?
             {
@@ -90,12 +90,12 @@ impl Planner<'_> {
 
     /// Forgets the answers in sealed mailboxes that their owner has drained, and releases the unread ones.
     pub(super) fn release_retired_answers(&mut self) -> StorageResult {
-        let liveness = self.inputs.liveness;
+        let peers = self.inputs.peers;
         for index in (0..self.inputs.transfers.get_retired_answers().len()).rev() {
             let answer = &self.inputs.transfers.get_retired_answers()[index];
             let (owner_id, epoch, ranges) = (answer.owner_id, answer.epoch, answer.ranges.clone());
-            let deadline = liveness.get_heard_at(owner_id) + self.context.timing.release_after;
-            if epoch < liveness.get_undrained_epoch(owner_id) {
+            let deadline = peers.get_heard_at(owner_id) + self.context.timing.release_after;
+            if epoch < peers.get_undrained_epoch(owner_id) {
                 self.inputs.transfers.take_retired_answer(index);
             } else if self.schedule_unless_due(deadline)
                 && self.are_ranges_kept(&ranges, owner_id)?

@@ -105,7 +105,7 @@ impl Planner<'_> {
     fn poll_owner(&mut self, owner_id: DeviceId) -> bool {
         let poll_timeout = self.context.timing.get_poll_timeout();
         // An owner that answers fetches the records by itself.
-        let silent_since = self.inputs.liveness.get_silent_since(owner_id);
+        let silent_since = self.inputs.peers.get_silent_since(owner_id);
         if self.schedule_unless_due(
             silent_since.unwrap_or(self.context.timers.get_now()) + poll_timeout,
         ) {
@@ -113,7 +113,7 @@ impl Planner<'_> {
         }
         if silent_since.is_none()
             && !self.inputs.exchange.is_polled(owner_id)
-            && self.schedule_unless_due(self.inputs.liveness.get_heard_at(owner_id) + poll_timeout)
+            && self.schedule_unless_due(self.inputs.peers.get_heard_at(owner_id) + poll_timeout)
         {
             self.inputs
                 .exchange
@@ -203,19 +203,16 @@ impl Planner<'_> {
 
     /// Polls one of `holder_ids` if none has been heard from for long, and all if it does not answer.
     fn check_holders(&mut self, owner_id: DeviceId, holder_ids: &[DeviceId]) {
-        let (liveness, timing) = (self.inputs.liveness, self.context.timing);
-        let Some(&latest_id) = holder_ids
-            .iter()
-            .max_by_key(|&&id| liveness.get_heard_at(id))
-        else {
+        let (peers, timing) = (self.inputs.peers, self.context.timing);
+        let Some(&latest_id) = holder_ids.iter().max_by_key(|&&id| peers.get_heard_at(id)) else {
             return;
         };
         if !self.schedule_unless_due(
-            liveness.get_heard_at(latest_id) + timing.get_holder_check_interval(holder_ids.len()),
+            peers.get_heard_at(latest_id) + timing.get_holder_check_interval(holder_ids.len()),
         ) {
             return;
         }
-        let silent_since = liveness
+        let silent_since = peers
             .get_silent_since(latest_id)
             .unwrap_or(self.context.timers.get_now());
         let has_timed_out = self.schedule_unless_due(silent_since + timing.get_poll_timeout());

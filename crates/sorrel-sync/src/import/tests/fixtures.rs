@@ -98,6 +98,7 @@ fn opens_version_1_device_with_entries_in_every_table() {
         Table::Stream,
         Table::Epoch,
         Table::TokenSession,
+        Table::Peer,
     ];
     let expected_tables = expected_tables.into_iter().map(|table| table as u8);
     assert_eq!(tables, expected_tables.chain([v1::CORE_TABLE]).collect());

@@ -34,7 +34,7 @@ pub(crate) struct RelayLosses {
 pub(crate) struct StoredRecovery {
     complete_epoch: u64,
     answered_ids: BTreeSet<DeviceId>,
-    recovering_ids: BTreeSet<DeviceId>,
+    pub(super) recovering_ids: BTreeSet<DeviceId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -64,7 +64,6 @@ fn load_state(database: &mut Database) -> StorageResult<StoredCompleteness> {
     let history: StoredHistory = load_singleton(Singleton::History, database)?;
     let repair: StoredRepair = load_singleton(Singleton::Repair, database)?;
     let losses: RelayLosses = load_singleton(Singleton::RelayLosses, database)?;
-    let recovery: StoredRecovery = load_singleton(Singleton::Recovery, database)?;
     let restores: Restores = load_singleton(Singleton::Restores, database)?;
     let awaited_ids: BTreeSet<DeviceId> =
         load_singleton(Singleton::AwaitedConfirmations, database)?;
@@ -83,7 +82,6 @@ fn load_state(database: &mut Database) -> StorageResult<StoredCompleteness> {
             epoch,
             cause: LossCause::Unrecorded,
         }),
-        recovering_ids: recovery.recovering_ids,
         recovery: if repair.is_mailbox_lost {
             RecoveryState::Recovering
         } else if losses.has_noticed_loss || restores.own_id.is_some() {

@@ -33,7 +33,6 @@ pub(super) fn convert_entries(database: &mut Database) -> StorageResult {
             request: peer.request,
             is_answered: peer.is_answered,
             lacked: peer.lacked,
-            is_without_heads: peer.is_without_heads,
         };
         (peer_id, converted)
     });
