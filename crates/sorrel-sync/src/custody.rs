@@ -14,12 +14,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::PlannerInputs;
-pub(crate) use self::releases::{Copies, PrefixRelease, ReleaseInputs, Releases, derive_copy_keys};
+pub(crate) use self::releases::{Copies, ReleaseInputs, Releases};
 pub(crate) use self::residue::ResidueChecks;
 pub(crate) use self::share_exchange::ShareExchange;
 #[cfg(test)]
 pub(crate) use self::{
-    releases::{RequestedReleaseSeqs, SparedCopies, Task},
+    releases::Task,
     share_exchange::{ShareFailure, StoredShares},
 };
 use crate::context::Context;

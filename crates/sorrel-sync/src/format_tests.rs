@@ -101,13 +101,14 @@ const ALL_SINGLETONS: &[Singleton] = {
         Deferrals,
         Keys,
         RewindBackoffs,
-        OrphanRedeposits,
         UnprovenRecords,
         SilentBlobs,
         ReadProgress,
         Checkpoint,
         RepairRequests,
         OwnHoldings,
+        Evictions,
+        Answers,
     ]
 };
 
@@ -171,19 +172,22 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
             Fixtures::assert_samples::<BTreeMap<BranchId, custody::ShareFailure>>
         }
         Singleton::RetiredAnswers => Fixtures::assert_samples::<Vec<transfers::UnreadAnswer>>,
-        Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<custody::PrefixRelease>>,
+        Singleton::PrefixReleases => Fixtures::assert_samples::<ByDevice<evictions::PrefixRelease>>,
         Singleton::PartialHeads => Fixtures::assert_samples::<bool>,
         Singleton::AbandonedPeers => Fixtures::assert_samples::<BTreeSet<DeviceId>>,
         Singleton::SilentBlobs => Fixtures::assert_samples::<ByDevice<u64>>,
         Singleton::OriginalPrunedSeqs => Fixtures::assert_samples::<ByDevice<ByDevice<u64>>>,
         Singleton::DuePublication => Fixtures::assert_samples::<bool>,
         Singleton::InitialSyncs => Fixtures::assert_samples::<v3::peers::InitialSyncs>,
-        Singleton::OrphanRedeposits => Fixtures::assert_samples::<transfers::OrphanRedeposits>,
+        Singleton::Evictions => assert_tagged_samples::<evictions::StoredEvictions>,
+        Singleton::Answers => Fixtures::assert_samples::<ByDevice<transfers::Answer>>,
         Singleton::RewindBackoffs => Fixtures::assert_samples::<ByDevice<transfers::RewindBackoff>>,
         Singleton::RequestedReleaseSeqs => {
-            Fixtures::assert_samples::<custody::RequestedReleaseSeqs>
+            Fixtures::assert_samples::<v3::evictions::ByMailbox<u64>>
         }
-        Singleton::SparedCopies => Fixtures::assert_samples::<custody::SparedCopies>,
+        Singleton::SparedCopies => {
+            Fixtures::assert_samples::<v3::evictions::ByMailbox<Vec<(u64, u64)>>>
+        }
         Singleton::UnreportedRejections => {
             Fixtures::assert_samples::<changes::UnreportedRejections>
         }
@@ -229,7 +233,7 @@ fn select_singleton_check(singleton: Singleton) -> SampleCheck {
         Singleton::Links => Fixtures::assert_samples::<links::StoredLinks>,
         Singleton::Liveness => Fixtures::assert_samples::<ByDevice<v3::peers::PeerLiveness>>,
         Singleton::Repair => Fixtures::assert_samples::<v3::repair::StoredRepair>,
-        Singleton::Transfers => Fixtures::assert_samples::<transfers::StoredTransfers>,
+        Singleton::Transfers => Fixtures::assert_samples::<v3::evictions::StoredTransfers>,
         Singleton::Custody => Fixtures::assert_samples::<BTreeMap<BranchId, custody::Takeover>>,
         Singleton::Releases => Fixtures::assert_samples::<ByDevice<Vec<custody::Task>>>,
         Singleton::Shares => Fixtures::assert_samples::<custody::StoredShares>,

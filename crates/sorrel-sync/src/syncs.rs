@@ -238,8 +238,12 @@ impl RunningSync {
 
     /// Returns whether a round starts, for which the delayed acknowledgments must become due.
     fn advance_flush(&mut self, components: &Components, context: &mut Context) -> bool {
-        let transfer_ids =
-            (self.transfer_ids).get_or_insert_with(|| components.transfers.iterate_ids().collect());
+        let transfer_ids = (self.transfer_ids).get_or_insert_with(|| {
+            components
+                .transfers
+                .iterate_ids(&components.evictions)
+                .collect()
+        });
         let head_seqs = self.head_seqs.as_deref().unwrap_or_default();
         let is_member = matches!(
             self.state,

@@ -31,7 +31,8 @@ impl Components {
     /// Returns whether an own blob through `head_seqs`, or one of `transfer_ids`, is being uploaded.
     pub fn is_uploading_data(&self, head_seqs: &[u64], transfer_ids: &[TransferId]) -> bool {
         let mut ids = self.list_attempted_ids().into_iter().zip(head_seqs);
-        ids.any(|(id, &head_seq)| id.seq < head_seq) || self.transfers.is_busy_with(transfer_ids)
+        ids.any(|(id, &head_seq)| id.seq < head_seq)
+            || self.transfers.is_busy_with(transfer_ids, &self.evictions)
     }
 
     /// Returns whether the relay has shown, since the last requested drain began, that the roster is current

@@ -81,7 +81,7 @@ impl Components {
             return false;
         };
         let (id, previous_seq) = (BranchId::first(blob_id.sender), blob_id.seq - 1);
-        let prefix = self.releases.get_prefix_release(owner_id);
+        let prefix = self.evictions.get_prefix_release(owner_id);
         let prefix = prefix.map(|release| (release.blob_id, release.cell_count));
         previous_seq <= self.history.get_watermarks(id, owner_id).get_settled_seq()
             && (self.outbox.get_partial_upload(owner_id)).is_none_or(|cells| prefix == Some(cells))

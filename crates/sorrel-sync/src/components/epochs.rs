@@ -155,16 +155,18 @@ impl Components {
     /// `sent` without a member that this device knows.
     fn enter_epoch(&mut self, group: &Group, context: &mut Context) {
         let previous_ids = Vec::from_iter(self.peers.iterate_peer_ids());
-        self.releases.enter_epoch(|peer_id| {
-            previous_ids.contains(&peer_id) || group.peers.contains_key(&peer_id)
-        });
+        let is_member =
+            |peer_id| previous_ids.contains(&peer_id) || group.peers.contains_key(&peer_id);
+        self.releases.enter_epoch(is_member);
+        self.evictions.enter_epoch(is_member);
         for &peer_id in previous_ids
             .iter()
             .filter(|id| !group.peers.contains_key(id))
         {
             // It may have released copies since their inspection.
             for owner_id in group.iterate_peer_ids() {
-                self.transfers.rewind_redeposits(owner_id);
+                self.transfers
+                    .rewind_redeposits(owner_id, &mut self.evictions);
             }
             self.remove_peer(peer_id);
         }
@@ -235,9 +237,12 @@ impl Components {
             )
         });
         let redeposits = self
-            .transfers
+            .evictions
             .take_redeposits(|owner_id, _, _| owner_id == peer_id)
             .into_iter();
+        if redeposits.len() > 0 {
+            self.transfers.handle_ended_redeposit(peer_id);
+        }
         let redeposits = redeposits
             .map(|((_, id), range)| (id, range.after_seq, range.through_seq, Some(range.number)));
         for (branch_id, after_seq, through_seq, redeposit) in originals.chain(redeposits) {
@@ -253,8 +258,7 @@ impl Components {
             }
         }
         self.history.forget_watermarks(peer_id, &self.roster);
-        self.releases.remove_peer(peer_id);
-        self.transfers.remove_peer(peer_id);
+        self.evictions.remove_peer(peer_id);
         self.repair.end_abandonment(peer_id);
         self.links.require_rekeys();
         self.registration.record_removal();

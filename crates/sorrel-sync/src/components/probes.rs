@@ -56,7 +56,7 @@ impl Components {
                     true => self.outbox.rewind_once(peer_id, &self.history),
                     false => self.outbox.rewind(peer_id),
                 }
-                self.releases.forget_spared(peer_id);
+                self.evictions.forget_spared(peer_id);
                 Self::schedule_plan(context);
                 self.exchange.poll_fully(peer_id, &mut context.timers);
             }
@@ -89,7 +89,7 @@ impl Components {
                 let through_seq = (stream.get_uploaded_seq(owner_id, history) + 1)
                     .min(stream.get_head_seq(history));
                 if after_seq < through_seq {
-                    (self.transfers).start_sampled_redeposit(owner_id, id, after_seq..through_seq);
+                    (self.evictions).start_sampled_redeposit(owner_id, id, after_seq..through_seq);
                 }
             }
         }
@@ -145,7 +145,7 @@ impl Components {
     ) -> StorageResult<Vec<CellId>> {
         let (stream, mut cell_ids) = (self.outbox.get_current_stream(), Vec::new());
         let redeposit = self
-            .transfers
+            .evictions
             .get_redeposit(peer_id, stream.get_branch_id());
         let min_seq = redeposit.map_or(0, |redeposit| redeposit.through_seq) + 1;
         let range = (stream.find_stored_range(peer_id, &self.history))

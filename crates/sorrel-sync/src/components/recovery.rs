@@ -141,8 +141,9 @@ impl Components {
 
     fn repeat_redeposits(&mut self, context: &mut Context) {
         for peer_id in self.peers.iterate_peer_ids() {
-            self.transfers.rewind_redeposits(peer_id);
-            self.releases.forget_spared(peer_id);
+            self.transfers
+                .rewind_redeposits(peer_id, &mut self.evictions);
+            self.evictions.forget_spared(peer_id);
         }
         Self::schedule_plan(context);
     }

@@ -395,7 +395,7 @@ impl Components {
             && !self.completeness.awaits_original())
         .then(|| self.outbox.get_current_stream());
         let seq = own_stream.map_or(branch.head.seq, |own| {
-            let prefix = self.releases.get_prefix_release(peer_id);
+            let prefix = self.evictions.get_prefix_release(peer_id);
             let prefix = prefix.filter(|release| release.blob_id.sender == own.sender);
             // A rewind can lower the uploaded seq below a release. This status replaces the one that
             // announced that release, and a repeated upload of those copies meets their tombstones.
@@ -403,7 +403,7 @@ impl Components {
                 .max(own.sent_seq)
                 .max(branch.get_watermarks(peer_id).released_here)
                 .max(self.releases.find_pending_seq(peer_id, id))
-                .max(self.releases.get_requested_seq(peer_id, id))
+                .max(self.evictions.get_requested_seq(peer_id, id))
                 .max(prefix.map_or(0, |release| release.blob_id.seq))
         });
         if seq == 0 {

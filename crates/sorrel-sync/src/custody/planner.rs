@@ -11,6 +11,7 @@ use super::{
     Copies, Custody, Releases, ShareExchange, Takeover, find_least_watermarks, start_release_timer,
 };
 use crate::context::Context;
+use crate::evictions::EvictionLedger;
 use crate::exchange::Exchange;
 use crate::group::Group;
 use crate::history::{Branch, BranchId, History};
@@ -39,6 +40,7 @@ pub(crate) struct PlannerInputs<'a> {
     pub exchange: &'a mut Exchange,
     pub shares: &'a mut ShareExchange,
     pub releases: &'a mut Releases,
+    pub evictions: &'a mut EvictionLedger,
     pub transfers: &'a mut Transfers,
 }
 
@@ -210,7 +212,12 @@ impl Planner<'_> {
         let copies = self.announce_release(owner_id, id, seqs, redeposit);
         let inputs = &mut self.inputs;
         if redeposit.is_none() && !inputs.identities.contains_id(id.author) {
-            (inputs.releases).record_spared(owner_id, copies, peer.after_seq..unheld_seq);
+            (inputs.evictions).record_spared(
+                owner_id,
+                id,
+                copies.after_seq..through_seq,
+                peer.after_seq..unheld_seq,
+            );
         }
         let epochs = inputs.peers.get_undrained_epoch(owner_id)..=inputs.group.epoch;
         inputs.releases.push_copies(owner_id, epochs, copies);

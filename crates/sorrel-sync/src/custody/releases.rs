@@ -8,22 +8,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
+use crate::evictions::EvictionLedger;
 use crate::exchange::{Exchange, ObsoleteStatus};
 use crate::group::Group;
-use crate::history::{BranchId, History, StoredRecord, Watermarks};
-use crate::holders::{Holders, Seqs, build_seqs, find_run_end, subtract};
+use crate::history::{BranchId, History, Watermarks};
+use crate::holders::{Holders, build_seqs, find_run_end};
 use crate::identities::Identities;
 use crate::identity::DeviceId;
-use crate::outbox::derive_original_keys;
 use crate::outgoing::MessageKeys;
-use crate::record::BlobId;
 use crate::request::Requests;
 use crate::roster::{Epoch, Roster};
-use crate::shares::Dealer;
 use crate::storage::StorageResult;
-use crate::time::Instant;
 use crate::timers::{Timer, Timers};
-use crate::transfers::derive_redeposit_keys;
+use crate::transfers::derive_copy_keys;
 
 /// Cells after which a step takes no further record, and keys after which its requests take no further
 /// mailbox. Each step stores its progress.
@@ -36,22 +33,10 @@ const MAX_ACTIVE_COUNT: usize = 16;
 pub(crate) struct Releases {
     /// By mailbox owner, in order.
     tasks: Cached<BTreeMap<DeviceId, Vec<Task>>>,
-    spared: Cached<SparedCopies>,
-    requested_seqs: Cached<RequestedReleaseSeqs>,
-    /// The last one in each mailbox of this epoch.
-    prefixes: Cached<BTreeMap<DeviceId, PrefixRelease>>,
     active: BTreeMap<DeviceId, Step>,
     /// The tasks that this process has finished, by owner.
     finished_counts: BTreeMap<DeviceId, u64>,
 }
-
-/// By mailbox owner and branch: the original copies that a custodian's release has passed and left in the
-/// mailbox. It may lack their keys, and so cannot inspect them.
-pub(crate) type SparedCopies = BTreeMap<(DeviceId, BranchId), Vec<(u64, u64)>>;
-
-/// By mailbox owner and branch: the last original copy of which a request of this device may have released
-/// a cell. It is committed before that request is sent.
-pub(crate) type RequestedReleaseSeqs = BTreeMap<(DeviceId, BranchId), u64>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -68,14 +53,6 @@ enum Cells {
     Answer(Vec<MessageKeys>),
     /// That many leading cells of one original copy, whose upload is unfinished.
     Prefix(Copies, usize),
-}
-
-/// The release of the confirmed cells of a refused copy. The owner's statuses name its blob from then on.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct PrefixRelease {
-    pub blob_id: BlobId,
-    pub cell_count: usize,
-    pub started_at: Instant,
 }
 
 /// The copies of the records of one branch with `after_seq < seq <= through_seq`.
@@ -110,16 +87,11 @@ pub(crate) struct ReleaseInputs<'a> {
     pub holders: &'a Holders<'a>,
     pub exchange: &'a Exchange,
     pub history: &'a mut History,
+    pub evictions: &'a mut EvictionLedger,
 }
 
 impl Releases {
     pub fn transfer(&mut self, database: &mut Database, direction: Direction) -> StorageResult {
-        self.prefixes
-            .transfer(database, Singleton::PrefixReleases, direction)?;
-        self.requested_seqs
-            .transfer(database, Singleton::RequestedReleaseSeqs, direction)?;
-        self.spared
-            .transfer(database, Singleton::SparedCopies, direction)?;
         self.tasks
             .transfer(database, Singleton::Releases, direction)
     }
@@ -135,45 +107,6 @@ impl Releases {
             tasks.retain(|task| matches!(task.cells, Cells::Status(_)));
         }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
-        self.spared.retain(|&(owner_id, _), _| is_member(owner_id));
-        self.prefixes.clear();
-    }
-
-    /// Lists the copies for `owner_id` that need no redeposit, although they count as released.
-    pub fn list_spared(&self, owner_id: DeviceId, id: BranchId) -> Seqs {
-        let ranges = self.spared.get(&(owner_id, id)).into_iter().flatten();
-        Seqs::from_iter(
-            ranges.flat_map(|&(after_seq, through_seq)| build_seqs(after_seq..through_seq)),
-        )
-    }
-
-    /// Records that the release of `copies` spares the records `spared_range`.
-    pub fn record_spared(&mut self, owner_id: DeviceId, copies: Copies, spared_range: Range<u64>) {
-        let key = (owner_id, copies.branch_id);
-        let mut spared = self.list_spared(owner_id, copies.branch_id);
-        spared.extend(build_seqs(spared_range));
-        subtract(
-            &mut spared,
-            build_seqs(copies.after_seq..copies.through_seq),
-        );
-        if !spared.is_empty() || self.spared.contains_key(&key) {
-            let ranges = spared.into_iter().map(|range| (range.start, range.end));
-            self.spared.insert(key, ranges.collect());
-        }
-    }
-
-    /// Makes the spared copies for `owner_id` count as released, because the relay may have lost them.
-    pub fn forget_spared(&mut self, owner_id: DeviceId) {
-        self.spared.retain(|key, _| key.0 != owner_id);
-    }
-
-    pub fn get_requested_seq(&self, owner_id: DeviceId, id: BranchId) -> u64 {
-        let seq = self.requested_seqs.get(&(owner_id, id));
-        seq.copied().unwrap_or(0)
-    }
-
-    pub fn remove_peer(&mut self, peer_id: DeviceId) {
-        self.requested_seqs.retain(|key, _| key.0 != peer_id);
     }
 
     pub fn discard_steps(&mut self) {
@@ -214,23 +147,15 @@ impl Releases {
         tasks.any(|task| matches!(task.cells, Cells::Answer(_)))
     }
 
-    pub fn get_prefix_release(&self, owner_id: DeviceId) -> Option<PrefixRelease> {
-        self.prefixes.get(&owner_id).copied()
-    }
-
+    /// Releases the first `cell_count` cells of the one copy in `copies`.
     pub fn push_prefix(
         &mut self,
         owner_id: DeviceId,
         epoch: u64,
         copies: Copies,
-        release: PrefixRelease,
+        cell_count: usize,
     ) {
-        self.prefixes.insert(owner_id, release);
-        self.push_task(
-            owner_id,
-            epoch..=epoch,
-            Cells::Prefix(copies, release.cell_count),
-        );
+        self.push_task(owner_id, epoch..=epoch, Cells::Prefix(copies, cell_count));
     }
 
     pub fn push_copies(&mut self, owner_id: DeviceId, epochs: RangeInclusive<u64>, copies: Copies) {
@@ -262,7 +187,7 @@ impl Releases {
                         break;
                     };
                     if !task.has_second_holder(owner_id, &inputs) {
-                        self.cancel_task(owner_id, context);
+                        self.cancel_task(owner_id, inputs.evictions, context);
                         continue;
                     }
                     let step = task.build_step(&inputs, context)?;
@@ -271,9 +196,11 @@ impl Releases {
                         && !step.messages.is_empty()
                         && inputs.group.peers.contains_key(&owner_id)
                     {
-                        let key = (owner_id, copies.branch_id);
-                        let seq = self.requested_seqs.entry(key).or_default();
-                        *seq = step.last_seq.max(*seq);
+                        (inputs.evictions).record_request(
+                            owner_id,
+                            copies.branch_id,
+                            step.last_seq,
+                        );
                     }
                     self.active.insert(owner_id, step);
                 }
@@ -295,10 +222,15 @@ impl Releases {
     }
 
     /// Drops the first task for `owner_id`. The next plan decides again.
-    fn cancel_task(&mut self, owner_id: DeviceId, context: &mut Context) {
+    fn cancel_task(
+        &mut self,
+        owner_id: DeviceId,
+        evictions: &mut EvictionLedger,
+        context: &mut Context,
+    ) {
         let task = self.tasks.entry(owner_id).or_default().remove(0);
-        if let (Cells::Prefix(..), Some(release)) = (task.cells, self.prefixes.get_mut(&owner_id)) {
-            release.cell_count = 0;
+        if let Cells::Prefix(..) = task.cells {
+            evictions.cancel_prefix_release(owner_id);
         }
         self.tasks.retain(|_, tasks| !tasks.is_empty());
         context
@@ -472,29 +404,4 @@ impl Copies {
         }
         Ok((messages, self.through_seq))
     }
-}
-
-/// Returns the keys of the copies of `record` in the redeposit with the number `redeposit`, or of its originals.
-///
-/// An original whose secret is unknown has no keys: its cells stay until the owner reads them.
-pub(crate) fn derive_copy_keys(
-    record: &StoredRecord,
-    redeposit: Option<u64>,
-    identities: &Identities,
-    history: &History,
-) -> Vec<MessageKeys> {
-    let identities = identities.get_all().iter();
-    if let Some(number) = redeposit {
-        return identities
-            .map(|identity| derive_redeposit_keys(identity, number, record, history))
-            .collect();
-    }
-    // The author's identity, and each later one, may have uploaded it.
-    let dealers = identities.skip_while(|identity| identity.device_id != record.id.author);
-    let secrets =
-        dealers.map(|identity| Dealer::new(identity, record.id.position.hash).get_secret());
-    let secrets = secrets.chain(record.secret.clone());
-    secrets
-        .map(|secret| derive_original_keys(record, history, secret))
-        .collect()
 }

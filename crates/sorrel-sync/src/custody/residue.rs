@@ -10,7 +10,7 @@ use sorrel_wire::mailbox::{
     CellState, MAX_BATCH_IDS, RefusalReason, WriteOperation, WriteResponse,
 };
 
-use super::{Copies, PlannerInputs, derive_copy_keys};
+use super::{Copies, PlannerInputs};
 use crate::context::Context;
 use crate::history::BranchId;
 use crate::holders::{Seqs, build_seqs};
@@ -18,6 +18,7 @@ use crate::identity::DeviceId;
 use crate::request::Requests;
 use crate::storage::StorageResult;
 use crate::timers::Timer;
+use crate::transfers::derive_copy_keys;
 
 /// By mailbox owner.
 #[derive(Default)]

@@ -18,9 +18,23 @@ use crate::record::Position;
 const MAX_CLAIMS_PER_DEVICE: usize = 128;
 
 /// Names a branch on this device. Branch 0 of the device's own stream is the one that it writes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    minicbor::Encode,
+    minicbor::Decode,
+)]
 pub(crate) struct BranchId {
+    #[n(0)]
     pub author: DeviceId,
+    #[n(1)]
     pub index: usize,
 }
 

@@ -4,6 +4,7 @@
 //! whose layout has changed in memory, and the first commit that writes anything stores them with the new version.
 
 pub(crate) mod completeness;
+pub(crate) mod evictions;
 pub(crate) mod peers;
 pub(crate) mod reader;
 pub(crate) mod repair;
@@ -29,6 +30,10 @@ const REPLACED_SINGLETONS: &[Singleton] = &[
     Singleton::Liveness,
     Singleton::Holdings,
     Singleton::InitialSyncs,
+    Singleton::Transfers,
+    Singleton::SparedCopies,
+    Singleton::PrefixReleases,
+    Singleton::RequestedReleaseSeqs,
     Singleton::Reader,
     Singleton::ReadPosition,
     Singleton::HeadsEpoch,
@@ -55,6 +60,7 @@ pub(crate) fn convert_entries(database: &mut Database) -> StorageResult<Option<u
     let version = find_outdated_version(database)?;
     if version.is_some() {
         completeness::convert_entries(database)?;
+        evictions::convert_entries(database)?;
         peers::convert_entries(database)?;
         reader::convert_entries(database)?;
         repair::convert_entries(database)?;

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use sorrel_wire::mailbox::{CellState, MAX_BATCH_IDS, WriteOperation, WriteResponse};
 
 use super::TransferInputs;
+use super::derive_copy_keys;
 use crate::context::Context;
-use crate::custody::derive_copy_keys;
 use crate::history::StoredRecord;
 use crate::identity::DeviceId;
 use crate::outgoing::MessageKeys;

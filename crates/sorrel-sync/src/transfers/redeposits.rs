@@ -8,19 +8,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sorrel_wire::codec;
 
+use super::copy_keys::derive_redeposit_secret;
 use super::inspection::{Cells, Inspection};
 use super::{Label, TransferInputs, Transfers};
 use crate::context::Context;
 use crate::database::{Cached, Database, Direction, Singleton};
 use crate::envelope::{FRAGMENT_BYTES, MessageKind};
+use crate::evictions::{EvictionLedger, Source};
 use crate::history::{BranchId, History, StoredRecord};
 use crate::holders::find_run_end;
-use crate::identity::{DeviceId, Identity, Secret};
+use crate::identity::DeviceId;
 use crate::message::encode_record;
-use crate::outgoing::{MessageKeys, OutgoingMessage};
-use crate::record::RecordId;
+use crate::outgoing::OutgoingMessage;
 use crate::storage::StorageResult;
 use crate::time::Instant;
 use crate::timers::Timer;
@@ -34,9 +34,6 @@ const MIN_RECORD_CELLS: usize = 8;
 
 /// Random records of each redeposit in a sample.
 const SAMPLE_RECORD_COUNT: usize = 8;
-
-/// The newest records that [`Transfers::start_sampled_redeposit`] inspects completely.
-const NEWEST_RECORD_COUNT: u64 = 16;
 
 /// What the redeposits keep beside their ranges, all by mailbox owner.
 #[derive(Default)]
@@ -53,29 +50,11 @@ pub(super) struct RedepositState {
     waiting_ids: BTreeSet<DeviceId>,
 }
 
-/// Records of one branch, of which their last holder keeps a copy in a member's mailboxes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Redeposit {
-    pub number: u64,
-    pub after_seq: u64,
-    pub through_seq: u64,
-    /// Each record through here had an intact copy, or has got one.
-    confirmed_seq: u64,
-}
-
 /// Spaces the rewinds for cells that their owner may have acked.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RewindBackoff {
     rewind_count: u32,
     ends_at: Instant,
-}
-
-/// Where the records of a redeposit are.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Source {
-    Branch(BranchId),
-    /// Behind a gap in the stream of that author.
-    Orphans(DeviceId),
 }
 
 /// Some records of one redeposit.
@@ -136,55 +115,17 @@ impl RedepositState {
 }
 
 impl Transfers {
-    /// Makes the redeposit of the branch `id` for `owner_id` cover the records `seqs`.
-    pub fn start_redeposit(&mut self, owner_id: DeviceId, id: BranchId, seqs: Range<u64>) {
-        let known = self.stored.redeposits.get(&(owner_id, id));
-        if known.is_some_and(|known| known.after_seq <= seqs.start && seqs.end <= known.through_seq)
-        {
-            return;
-        }
-        let stored = &mut *self.stored;
-        stored.redeposit_count += 1;
-        let redeposit = (stored.redeposits.entry((owner_id, id)))
-            .or_insert(Redeposit::new(stored.redeposit_count, seqs.clone()));
-        redeposit.through_seq = redeposit.through_seq.max(seqs.end);
-        if seqs.start < redeposit.after_seq {
-            (redeposit.after_seq, redeposit.confirmed_seq) = (seqs.start, seqs.start);
-        }
-    }
-
-    /// Like [`Self::start_redeposit`], but a new redeposit leaves all but its newest records to the samples.
-    /// Every device learns of a loss in any shard, and must not then inspect its whole backlog.
-    pub fn start_sampled_redeposit(&mut self, owner_id: DeviceId, id: BranchId, seqs: Range<u64>) {
-        let is_new = self.get_redeposit(owner_id, id).is_none();
-        let confirmed_seq = seqs.start.max(seqs.end.saturating_sub(NEWEST_RECORD_COUNT));
-        self.start_redeposit(owner_id, id, seqs);
-        if is_new && let Some(redeposit) = self.stored.redeposits.get_mut(&(owner_id, id)) {
-            redeposit.confirmed_seq = confirmed_seq;
-        }
-    }
-
-    pub fn get_redeposit(&self, owner_id: DeviceId, id: BranchId) -> Option<Redeposit> {
-        self.stored.redeposits.get(&(owner_id, id)).copied()
-    }
-
     /// Starts the redeposits for `owner_id` over, because copies may have vanished.
-    pub fn rewind_redeposits(&mut self, owner_id: DeviceId) {
-        let redeposits = Vec::from_iter(self.iterate_redeposits(owner_id));
-        if redeposits.is_empty() {
-            return;
+    pub fn rewind_redeposits(&mut self, owner_id: DeviceId, evictions: &mut EvictionLedger) {
+        if evictions.rewind_redeposits(owner_id) {
+            self.discard_window(owner_id);
+            self.partial_messages.remove(&owner_id);
+            self.redeposit_state.samples.remove(&owner_id);
         }
-        for (source, mut redeposit) in redeposits {
-            redeposit.confirmed_seq = redeposit.after_seq;
-            self.replace_redeposit(owner_id, source, redeposit);
-        }
-        self.discard_window(owner_id);
-        self.partial_messages.remove(&owner_id);
-        self.redeposit_state.samples.remove(&owner_id);
     }
 
     /// Forgets what this process has inspected and queued for `owner_id`.
-    pub(super) fn discard_window(&mut self, owner_id: DeviceId) {
+    pub fn discard_window(&mut self, owner_id: DeviceId) {
         self.uploads.remove(&owner_id);
         self.redeposit_state.windows.remove(&owner_id);
     }
@@ -194,29 +135,20 @@ impl Transfers {
         self.redeposit_state.samples.entry(owner_id).or_default();
     }
 
-    /// Removes and returns the redeposits that satisfy `is_needless`, for their release.
-    pub fn take_redeposits(
-        &mut self,
-        is_needless: impl Fn(DeviceId, BranchId, &Redeposit) -> bool,
-    ) -> Vec<((DeviceId, BranchId), Redeposit)> {
-        let redeposits = &mut self.stored.redeposits;
-        let taken = Vec::from_iter(redeposits.extract_if(.., |&(owner_id, id), redeposit| {
-            is_needless(owner_id, id, redeposit)
-        }));
-        for ((owner_id, _), _) in &taken {
-            self.uploads.remove(owner_id);
-            self.redeposit_state.rewind_backoffs.remove(owner_id);
-        }
-        taken
+    /// A redeposit for `owner_id` has ended.
+    pub fn handle_ended_redeposit(&mut self, owner_id: DeviceId) {
+        self.uploads.remove(&owner_id);
+        self.redeposit_state.rewind_backoffs.remove(&owner_id);
     }
 
     /// Runs the inspections, after which [`Self::build_redeposit_message`] knows the missing records.
     pub(super) fn drive_redeposits(
         &mut self,
+        evictions: &mut EvictionLedger,
         inputs: &TransferInputs,
         context: &mut Context,
     ) -> StorageResult {
-        let owner_ids = BTreeSet::from_iter(self.iterate_all_redeposits().map(|(id, ..)| id));
+        let owner_ids = BTreeSet::from_iter(evictions.iterate_all_redeposits().map(|(id, ..)| id));
         let state = &mut self.redeposit_state;
         state.waiting_ids.clear();
         state.samples.retain(|id, _| owner_ids.contains(id));
@@ -228,9 +160,9 @@ impl Transfers {
             state.pressured_ids.retain(|id| owner_ids.contains(id));
         }
         for owner_id in owner_ids {
-            self.drive_sample(owner_id, inputs, context)?;
+            self.drive_sample(owner_id, evictions, inputs, context)?;
             if !self.poll_pressure(owner_id, inputs, context) {
-                self.advance_redeposits(owner_id, inputs, context)?;
+                self.advance_redeposits(owner_id, evictions, inputs, context)?;
             }
         }
         Ok(())
@@ -270,48 +202,6 @@ impl Transfers {
         Ok(Some((message, Label::Redeposit(section))))
     }
 
-    /// Records that each record of `section` has a copy. That is void once another process has replaced the
-    /// redeposit, or has rewound it below the section.
-    pub(super) fn confirm_section(&mut self, owner_id: DeviceId, section: &Section) {
-        let known = self
-            .iterate_redeposits(owner_id)
-            .find(|&(source, redeposit)| {
-                (source, redeposit.number) == (section.source, section.number)
-                    && section.seqs.contains(&redeposit.confirmed_seq)
-            });
-        if let Some((source, mut redeposit)) = known {
-            redeposit.confirmed_seq = section.seqs.end;
-            self.replace_redeposit(owner_id, source, redeposit);
-        }
-    }
-
-    /// Iterates over the redeposits with their owners.
-    pub(super) fn iterate_all_redeposits(
-        &self,
-    ) -> impl Iterator<Item = (DeviceId, Source, Redeposit)> {
-        let of_orphans = (self.orphan_redeposits.iter())
-            .map(|(key, known)| (key.0, Source::Orphans(key.1), known.redeposit));
-        (self.stored.redeposits.iter())
-            .map(|(key, &redeposit)| (key.0, Source::Branch(key.1), redeposit))
-            .chain(of_orphans)
-    }
-
-    fn iterate_redeposits(&self, owner_id: DeviceId) -> impl Iterator<Item = (Source, Redeposit)> {
-        (self.iterate_all_redeposits()).filter_map(move |(id, source, redeposit)| {
-            (id == owner_id).then_some((source, redeposit))
-        })
-    }
-
-    fn replace_redeposit(&mut self, owner_id: DeviceId, source: Source, redeposit: Redeposit) {
-        match source {
-            Source::Branch(id) => drop(self.stored.redeposits.insert((owner_id, id), redeposit)),
-            Source::Orphans(author) => {
-                (self.orphan_redeposits.entry((owner_id, author)))
-                    .and_modify(|known| known.redeposit = redeposit);
-            }
-        }
-    }
-
     /// Returns whether the pressure at which the redeposits for `owner_id` have stopped may last.
     fn poll_pressure(
         &mut self,
@@ -336,13 +226,14 @@ impl Transfers {
     fn advance_redeposits(
         &mut self,
         owner_id: DeviceId,
+        evictions: &mut EvictionLedger,
         inputs: &TransferInputs,
         context: &mut Context,
     ) -> StorageResult {
         // A probe can rewind the outbox, which then uploads the originals again.
         let awaits_probe =
             inputs.is_drained && inputs.peers.awaits_probe(owner_id, &context.timers);
-        while let Some(mut window) = self.take_window(owner_id, inputs, context)? {
+        while let Some(mut window) = self.take_window(owner_id, evictions, inputs, context)? {
             let is_inspected = !awaits_probe && window.inspection.poll(inputs.roster, context)?;
             let mut section = window.section.clone();
             let missing_seq = window.inspection.find_missing_seq(section.seqs.start);
@@ -352,7 +243,7 @@ impl Transfers {
                 break;
             }
             section.seqs.end = missing_seq.map_or(section.seqs.end, |seq| seq - 1);
-            self.confirm_section(owner_id, &section);
+            section.confirm(owner_id, evictions);
             if missing_seq.is_some() {
                 // Stopping at pressure leaves room in the mailbox for new records and statuses.
                 if (context.session).is_under_pressure(inputs.group.get_address(owner_id)) {
@@ -369,15 +260,16 @@ impl Transfers {
     fn take_window(
         &mut self,
         owner_id: DeviceId,
+        evictions: &mut EvictionLedger,
         inputs: &TransferInputs,
         context: &mut Context,
     ) -> StorageResult<Option<Window>> {
         let mut current = self.redeposit_state.windows.remove(&owner_id);
         // An unfinished release could remove a copy after its inspection.
-        if inputs.releases.has_copies(owner_id) {
+        if (inputs.has_pending_release)(owner_id) {
             return Ok(None);
         }
-        for section in self.list_due_sections(owner_id, inputs) {
+        for section in self.list_due_sections(owner_id, evictions, inputs) {
             if let Some(mut window) = current.take_if(|window| window.section.is_start_of(&section))
             {
                 window.section.seqs.start = section.seqs.start;
@@ -394,9 +286,14 @@ impl Transfers {
 
     /// Lists the next records of each unfinished redeposit for `owner_id`. All stop at pressure, so those go
     /// last whose originals this device can neither inspect nor knows to be released.
-    fn list_due_sections(&mut self, owner_id: DeviceId, inputs: &TransferInputs) -> Vec<Section> {
+    fn list_due_sections(
+        &self,
+        owner_id: DeviceId,
+        evictions: &mut EvictionLedger,
+        inputs: &TransferInputs,
+    ) -> Vec<Section> {
         let (mut sections, mut uncertain_sections) = (Vec::new(), Vec::new());
-        let redeposits = self.iterate_redeposits(owner_id);
+        let redeposits = evictions.iterate_redeposits(owner_id);
         let unfinished = redeposits.filter(|(_, redeposit)| !redeposit.is_finished());
         for (source, redeposit) in Vec::from_iter(unfinished) {
             let build_section = |seqs| Section {
@@ -410,10 +307,7 @@ impl Transfers {
                 source,
                 inputs,
             );
-            self.confirm_section(
-                owner_id,
-                &build_section(0..seqs.start.min(redeposit.through_seq)),
-            );
+            build_section(0..seqs.start.min(redeposit.through_seq)).confirm(owner_id, evictions);
             let certain_seq = match source {
                 Source::Orphans(_) => 0,
                 Source::Branch(id) if inputs.identities.contains_id(id.author) => seqs.end,
@@ -421,7 +315,7 @@ impl Transfers {
                     .history
                     .get_watermarks(id, owner_id)
                     .get_settled_seq())
-                .max(inputs.releases.get_requested_seq(owner_id, id))
+                .max(evictions.get_requested_seq(owner_id, id))
                 .min(seqs.end),
             };
             if seqs.start < certain_seq {
@@ -457,12 +351,13 @@ impl Transfers {
     fn drive_sample(
         &mut self,
         owner_id: DeviceId,
+        evictions: &mut EvictionLedger,
         inputs: &TransferInputs,
         context: &mut Context,
     ) -> StorageResult {
         let mut sample = match self.redeposit_state.samples.remove(&owner_id) {
             None => return Ok(()),
-            Some(None) => self.draw_sample(owner_id, inputs, context)?,
+            Some(None) => self.draw_sample(owner_id, evictions, inputs, context)?,
             Some(Some(sample)) => sample,
         };
         let state = &mut self.redeposit_state;
@@ -472,7 +367,7 @@ impl Transfers {
             // Without a token nothing is acked there, so no rewind deposits a record twice.
             && (!sample.has_token() || state.take_rewind(owner_id, context))
         {
-            self.rewind_redeposits(owner_id);
+            self.rewind_redeposits(owner_id, evictions);
             // Its confirmation says whether the mailbox is still under pressure.
             (context.timers).start(Timer::Status(owner_id), Duration::ZERO);
         }
@@ -484,11 +379,12 @@ impl Transfers {
     fn draw_sample(
         &self,
         owner_id: DeviceId,
+        evictions: &EvictionLedger,
         inputs: &TransferInputs,
         context: &mut Context,
     ) -> StorageResult<Inspection> {
         let mut sample = Inspection::new(owner_id, Cells::Outer, inputs);
-        for (source, redeposit) in self.iterate_redeposits(owner_id) {
+        for (source, redeposit) in evictions.iterate_redeposits(owner_id) {
             let range = trim_seqs(
                 redeposit.after_seq..redeposit.confirmed_seq,
                 owner_id,
@@ -553,22 +449,12 @@ impl Source {
     }
 }
 
-impl Redeposit {
-    pub(super) fn new(number: u64, seqs: Range<u64>) -> Self {
-        Self {
-            number,
-            after_seq: seqs.start,
-            through_seq: seqs.end,
-            confirmed_seq: seqs.start,
-        }
-    }
-
-    pub(super) fn is_finished(&self) -> bool {
-        self.through_seq <= self.confirmed_seq
-    }
-}
-
 impl Section {
+    /// Records that each of its records has a copy.
+    pub(super) fn confirm(&self, owner_id: DeviceId, evictions: &mut EvictionLedger) {
+        evictions.confirm_redeposit(owner_id, (self.source, self.number), self.seqs.clone());
+    }
+
     /// Returns whether it has the first record of `other`, and none after its last.
     fn is_start_of(&self, other: &Self) -> bool {
         (self.source, self.number) == (other.source, other.number)
@@ -613,22 +499,6 @@ impl Window {
             inspection,
         })
     }
-}
-
-/// Returns the keys of the message with which the redeposit `number` carries `record`.
-pub(crate) fn derive_redeposit_keys(
-    identity: &Identity,
-    number: u64,
-    record: &StoredRecord,
-    history: &History,
-) -> MessageKeys {
-    let batch_bytes = encode_record(record.header, None, None).len();
-    let secret = derive_redeposit_secret(identity, number, record.id);
-    MessageKeys::new(secret, batch_bytes + history.count_content_bytes(record))
-}
-
-fn derive_redeposit_secret(identity: &Identity, number: u64, id: RecordId) -> Secret {
-    identity.derive_secret("redeposit", &codec::encode(&(number, id)))
 }
 
 /// Omits the leading records of `seqs` that are pruned or that `owner_id` has received, and those from the

@@ -28,7 +28,7 @@ impl Transfers {
     /// request after its drains.
     pub fn enter_epoch(&mut self, previous_epoch: u64) {
         self.partial_messages.clear();
-        for (owner_id, answer) in std::mem::take(&mut self.stored.answers) {
+        for (owner_id, answer) in std::mem::take(&mut *self.answers) {
             if !answer.messages.is_empty() {
                 self.retired_answers.push(UnreadAnswer {
                     owner_id,
@@ -66,7 +66,7 @@ impl Transfers {
         peer_id: DeviceId,
         is_under_pressure: bool,
     ) -> Option<Vec<RecordRange>> {
-        let answer = self.stored.answers.get(&peer_id)?;
+        let answer = self.answers.get(&peer_id)?;
         let is_filling = is_under_pressure || answer.progress.has_filled_mailbox;
         (is_filling && !answer.messages.is_empty()).then(|| answer.list_served_ranges())
     }
@@ -75,7 +75,7 @@ impl Transfers {
     /// The repair then advances even if a new epoch ends this answer.
     pub fn has_filling_answer(&self, peer_id: DeviceId) -> bool {
         let is_refused = self.refusals.get(&peer_id) == Some(&RefusalReason::MailboxQuota);
-        let answer = self.stored.answers.get(&peer_id);
+        let answer = self.answers.get(&peer_id);
         answer.is_some_and(|answer| is_refused || answer.progress.has_filled_mailbox)
             && self.count_confirmed_messages(peer_id) > 0
     }
@@ -92,7 +92,7 @@ impl Transfers {
             .count()
             // A partly uploaded message may be unloaded.
             .max(self.partial_messages.contains_key(&peer_id).into());
-        let answer = self.stored.answers.get(&peer_id);
+        let answer = self.answers.get(&peer_id);
         answer.map_or(0, |answer| {
             answer.messages.len().saturating_sub(queued_count)
         })
@@ -105,7 +105,7 @@ impl Transfers {
         kept_count: usize,
         timers: &mut Timers,
     ) -> Vec<MessageKeys> {
-        let Some(answer) = self.stored.answers.get_mut(&peer_id) else {
+        let Some(answer) = self.answers.get_mut(&peer_id) else {
             return Vec::new();
         };
         answer.progress.has_filled_mailbox = false;

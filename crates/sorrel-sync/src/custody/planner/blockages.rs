@@ -3,7 +3,7 @@
 use sorrel_wire::mailbox::RefusalReason;
 
 use super::Planner;
-use crate::custody::PrefixRelease;
+use crate::evictions::PrefixRelease;
 use crate::identity::DeviceId;
 use crate::message::RecordRange;
 use crate::outbox::OwnStream;
@@ -28,7 +28,7 @@ impl Planner<'_> {
             return true;
         }
         // An upload that has restarted can stop at the same cell again.
-        let previous = self.inputs.releases.get_prefix_release(owner_id);
+        let previous = self.inputs.evictions.get_prefix_release(owner_id);
         let is_repeat = previous.is_some_and(|previous| {
             (previous.blob_id, previous.cell_count) == (blob_id, cell_count)
                 && !self
@@ -42,9 +42,8 @@ impl Planner<'_> {
                 cell_count,
                 started_at: now,
             };
-            inputs
-                .releases
-                .push_prefix(owner_id, inputs.group.epoch, copies, release);
+            inputs.evictions.record_prefix_release(owner_id, release);
+            (inputs.releases).push_prefix(owner_id, inputs.group.epoch, copies, cell_count);
         }
         false
     }

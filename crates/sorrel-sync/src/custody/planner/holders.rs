@@ -46,7 +46,7 @@ impl Planner<'_> {
             }
             let mut kept = holders.list_kept(history, id, owner_id, |id| self.is_reliable(id));
             if !self.inputs.identities.contains_id(id.author) {
-                kept.extend(self.inputs.releases.list_spared(owner_id, id));
+                kept.extend(self.inputs.evictions.list_spared(owner_id, id));
             }
             let holder_ids =
                 Vec::from_iter(holders.iterate_keeper_ids(owner_id).filter(|&holder_id| {
@@ -57,7 +57,7 @@ impl Planner<'_> {
             if let Some(span) = find_uncovered_span(&kept, after_seq..released_seq)
                 && self.poll_owner(owner_id)
             {
-                self.inputs.transfers.start_redeposit(owner_id, id, span);
+                self.inputs.evictions.start_redeposit(owner_id, id, span);
             }
         }
         Ok(())
@@ -72,7 +72,7 @@ impl Planner<'_> {
             holders,
             ..
         } = self.inputs;
-        self.inputs.transfers.adopt_orphan_redeposits(history);
+        self.inputs.evictions.adopt_orphan_redeposits(history);
         for stream in history
             .iterate_streams()
             .filter(|stream| stream.orphan_count > 0)
@@ -92,10 +92,12 @@ impl Planner<'_> {
                 if !holder_ids.contains(&owner_id)
                     && !holders.is_replaced(owner_id)
                     && self.poll_owner(owner_id)
+                    && self
+                        .inputs
+                        .evictions
+                        .start_orphan_redeposit(owner_id, stream)
                 {
-                    self.inputs
-                        .transfers
-                        .start_orphan_redeposit(owner_id, stream);
+                    self.inputs.transfers.discard_window(owner_id);
                 }
             }
         }
@@ -174,7 +176,7 @@ impl Planner<'_> {
         owner_id: DeviceId,
     ) -> u64 {
         let inputs = &self.inputs;
-        let redeposit = inputs.transfers.get_redeposit(owner_id, id);
+        let redeposit = inputs.evictions.get_redeposit(owner_id, id);
         let limit = redeposit
             .map(|redeposit| redeposit.after_seq)
             .filter(|&seq| {
@@ -196,7 +198,7 @@ impl Planner<'_> {
             let mut safe = holders.list_surely_received(history, id, owner_id);
             safe.extend(holders.list_kept(history, id, owner_id, |id| self.is_reliable(id)));
             if let Some(lost) = find_uncovered_span(&safe, acknowledged) {
-                (self.inputs.transfers).start_redeposit(owner_id, id, lost);
+                (self.inputs.evictions).start_redeposit(owner_id, id, lost);
             }
         }
     }
@@ -248,7 +250,7 @@ impl Planner<'_> {
         let (responsive_ids, busy_ids) = (&self.responsive_ids, &self.busy_ids);
         let redeposits = self
             .inputs
-            .transfers
+            .evictions
             .take_redeposits(|owner_id, id, redeposit| {
                 let is_reliable = |id| responsive_ids.contains(&id) && !holders.is_handing_over(id);
                 let kept = holders.list_kept(history, id, owner_id, is_reliable);
@@ -258,6 +260,7 @@ impl Planner<'_> {
                     && !busy_ids.contains(&owner_id)
             });
         for ((device_id, id), redeposit) in redeposits {
+            self.inputs.transfers.handle_ended_redeposit(device_id);
             let after_seq = find_received_seq(device_id, id, redeposit.after_seq);
             let peer = LaggingPeer {
                 device_id,
